@@ -1,0 +1,70 @@
+// Package failure defines the errors that users can act on. Their codes are the same in Go, JSON and the outbox.
+package failure
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies a failure. It is an error itself, so that errors.Is(err, failure.Conflict) works.
+type Code string
+
+// The codes.
+const (
+	Conflict       Code = "conflict"        // something the transaction saw has changed
+	Rejected       Code = "rejected"        // a constraint or require() failed
+	SQL            Code = "sql"             // the statement is wrong or unsupported
+	Forbidden      Code = "forbidden"       // a capability is missing
+	Removed        Code = "removed"         // this device is no longer a member
+	NoQuorum       Code = "no_quorum"       // certainly not committed
+	UnknownOutcome Code = "unknown_outcome" // may have committed; the outbox settles it
+	CatchingUp     Code = "catching_up"     // the local replica can't answer yet
+	InviteUsed     Code = "invite_used"
+	InviteExpired  Code = "invite_expired"
+	InviteInvalid  Code = "invite_invalid"
+	TooLarge       Code = "too_large"  // past a stated limit of size or time
+	Overloaded     Code = "overloaded" // certainly not committed; try again later
+	DiskFull       Code = "disk_full"
+	NotFound       Code = "not_found" // no such strand, member, invitation or queued write
+	Invalid        Code = "invalid"   // a malformed argument
+	Internal       Code = "internal"  // anything else
+)
+
+func (c Code) Error() string { return string(c) }
+
+// Error is a failure with its explanation.
+type Error struct {
+	Code    Code
+	Message string
+	// ID names the transaction whose outcome is unknown.
+	ID string
+	// SQLite is SQLite's extended result code, if SQLite raised the error.
+	SQLite int
+	// Statement counts, from 1, the statement of the transaction that failed. It is 0 if no single one did.
+	Statement int
+}
+
+// New returns an error with a formatted message.
+func New(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Unwrap exposes the code to errors.Is.
+func (e *Error) Unwrap() error { return e.Code }
+
+// From returns the *Error in err's chain, or describes err as one. It returns nil for nil.
+func From(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	code, ok := errors.AsType[Code](err)
+	if !ok {
+		code = Internal
+	}
+	return &Error{Code: code, Message: err.Error()}
+}

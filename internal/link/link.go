@@ -1,0 +1,97 @@
+// Package link is what a node asks of the network. Package mesh provides it over relays and direct paths,
+// and simulations provide it in memory.
+package link
+
+import (
+	"context"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// MaxMessage is the size of the largest message in bytes.
+const MaxMessage = 72 << 20
+
+// Lane says how a message travels. Messages of one lane keep their order unless the path changes.
+type Lane uint8
+
+const (
+	// Early is like Urgent, but may ride in a handshake's first flight, where a relay can replay it.
+	Early Lane = iota
+	// Urgent is for small messages that someone is waiting on. They overtake the other lanes.
+	Urgent
+	// Steady is for log entries and other live messages that may be large.
+	Steady
+	// Bulk is for catch-up. It has its own circuit and yields to everything else.
+	Bulk
+)
+
+// Circle is the part of the network that one strand uses.
+type Circle struct {
+	// Relays are addresses as a relay prints them, with pass and weight.
+	Relays []string
+	// Peers may learn this device's addresses and send it large messages.
+	Peers []ids.Device
+	// Storage asks for a standby reservation, and for dead paths to be noticed sooner.
+	Storage bool
+}
+
+// Handler receives what the network delivers. Its methods are called concurrently and must not block.
+type Handler interface {
+	// Receive takes ownership of a message from an authenticated device, which may be a stranger.
+	Receive(from ids.Device, lane Lane, message []byte)
+}
+
+// Path describes how a peer is reached.
+type Path struct {
+	// Kind is "direct", "relayed" or "none".
+	Kind string `json:"kind"`
+	// Via is the relay's or the peer's address, without any pass.
+	Via       string        `json:"via,omitempty"`
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+	// Problem says in plain words why the last attempt failed.
+	Problem string `json:"problem,omitempty"`
+}
+
+// RelayState describes this device's standing with one relay.
+type RelayState struct {
+	// Address has no pass.
+	Address   string        `json:"address"`
+	Reserved  bool          `json:"reserved"`
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+	// Problem says in plain words why the last attempt failed.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Network carries messages between devices, encrypted end to end.
+type Network interface {
+	// Send queues a message without blocking, and opens a path if there is none. The message must not be changed
+	// afterwards. It may be lost, but outside the Early lane it is delivered at most once.
+	// A device in no circle can be answered for as long as the path that it opened lasts.
+	Send(to ids.Device, lane Lane, message []byte)
+	// Cut drops what is still queued for a device.
+	Cut(peer ids.Device)
+
+	// SetCircle starts or changes a strand's use of the network; DropCircle ends it. Neither blocks.
+	SetCircle(strand ids.Strand, circle Circle)
+	DropCircle(strand ids.Strand)
+
+	// Publish keeps a record filed at relays, where only holders of secret can find or read it,
+	// until it is called again for that secret. A nil record withdraws it. It doesn't block.
+	Publish(secret [32]byte, relays []string, record []byte)
+	// Lookup calls found with each record filed under secret, and its verified publisher, as relays answer.
+	// It returns when all have answered or ctx ends.
+	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
+
+	// Path reports how a peer is reached now.
+	Path(peer ids.Device) Path
+	// Relays reports on a strand's relays, or on all of them for the zero strand.
+	Relays(strand ids.Strand) []RelayState
+
+	// Suspend closes every socket and stops every timer, until Resume.
+	Suspend()
+	Resume()
+	// Changed says that the device's addresses changed or that it slept, so that open paths are suspect.
+	Changed()
+	Close() error
+}

@@ -1,0 +1,59 @@
+// Package pages describes a database as numbered pages, and encodes the difference between two states of it.
+// It knows nothing of SQL.
+package pages
+
+// Size is the size of every page in bytes.
+const Size = 4096
+
+// Page is the contents of one page. Once shared, a page is never changed.
+type Page = [Size]byte
+
+// Source is a database at one moment. Pages are numbered from 0.
+type Source interface {
+	// Count is the number of pages.
+	Count() uint32
+	// Read copies page n, which must be below Count, into dst.
+	Read(n uint32, dst *Page) error
+}
+
+// Changes turns one state of a database into the next.
+type Changes struct {
+	// Count is the number of pages afterwards.
+	Count uint32
+	// Pages holds the new contents of the pages that were written. All are numbered below Count.
+	Pages map[uint32]*Page
+}
+
+// Overlay is a Source with Changes on top.
+type Overlay struct {
+	Base    Source
+	Changes Changes
+}
+
+// Count implements [Source].
+func (o Overlay) Count() uint32 { return o.Changes.Count }
+
+// Read implements [Source]. A page that neither layer holds is zero.
+func (o Overlay) Read(n uint32, dst *Page) error {
+	switch page := o.Changes.Pages[n]; {
+	case page != nil:
+		*dst = *page
+	case n < o.Base.Count():
+		return o.Base.Read(n, dst)
+	default:
+		*dst = Page{}
+	}
+	return nil
+}
+
+// Empty is the database with no pages.
+type Empty struct{}
+
+// Count implements [Source].
+func (Empty) Count() uint32 { return 0 }
+
+// Read implements [Source].
+func (Empty) Read(_ uint32, dst *Page) error {
+	*dst = Page{}
+	return nil
+}
