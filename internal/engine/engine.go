@@ -1,0 +1,114 @@
+// Package engine runs SQLite over pages.
+//
+// A device runs a transaction on a snapshot with a [Tx], whose writes go to a private overlay. The Tx records
+// each statement with a digest of what the application saw. That record is a program. The leader's [Writer]
+// replays programs on the head of the order, and commits one only if every digest matches: the application would
+// then have done just the same at that place in the order. A [OneShot] program showed the application nothing,
+// so it can't conflict.
+//
+// Programs are untrusted. Capabilities, constraints and limits are enforced wherever one runs, and only the
+// Writer's verdict counts. The package knows nothing of the network or the disk.
+package engine
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// Statement is one SQL statement with its arguments, each nil, int64, float64, string or []byte.
+// An int or bool is taken as an int64.
+type Statement struct {
+	SQL string
+	// Args binds parameters by number.
+	Args []any
+	// Named binds parameters by name, with or without the leading ':', '@' or '$'.
+	Named map[string]any
+}
+
+// Column describes one column of a result.
+type Column struct{ Name, DeclType string }
+
+// Result is what one statement produced.
+type Result struct {
+	Columns      []Column
+	Rows         [][]any
+	RowsAffected int64
+	// LastInsertID is last_insert_rowid() after the statement.
+	LastInsertID int64
+	// HasLastInsertID reports that this statement inserted that row. In a [Tx], the table must also declare an
+	// INTEGER PRIMARY KEY: a hidden row id isn't worth the conflicts that taking it causes.
+	HasLastInsertID bool
+	// Statement counts, from 1, the statement's place in its transaction.
+	Statement int
+}
+
+// Description is what can be known of a statement without running it.
+type Description struct {
+	Columns []Column
+	// Params names each parameter, with its prefix. The name of a bare '?' is empty.
+	Params   []string
+	ReadOnly bool
+	Explain  bool
+}
+
+// Env is who runs a transaction, and all that its SQL can learn of the world.
+type Env struct {
+	Device ids.Device
+	Member string
+	Caps   caps.Set
+	// Now is the time for the whole transaction, to the millisecond.
+	Now time.Time
+	// Seed determines random(), randomblob() and uuid7().
+	Seed [32]byte
+	// Position and Stale are returned by strand_position() and strand_stale().
+	Position uint64
+	Stale    bool
+}
+
+// Base is committed state. Equal Strand and Index mean equal pages. Along one Epoch, Index only grows.
+type Base struct {
+	Strand       ids.Strand
+	Epoch, Index uint64
+	Pages        pages.Source
+}
+
+// Budget bounds one program. A zero field sets no bound.
+type Budget struct {
+	Time time.Duration
+	// SchemaTime replaces Time once a permitted schema change starts.
+	SchemaTime time.Duration
+	// MaxPages is the strand's size limit. A program that doesn't grow the database still works at or past it.
+	MaxPages uint32
+	// MaxDirtyPages bounds the pages that the program changes.
+	MaxDirtyPages int
+}
+
+// Outcome is the verdict on one program.
+type Outcome struct {
+	// Results is what a one-shot program produced, for [DecodeResults].
+	Results []byte
+	// Err is a *failure.Error if the program is refused: conflict, rejected, sql, forbidden or too_large.
+	// Any other error is a fault of this machine, such as an unreadable page, and no verdict.
+	Err error
+	// OutOfTime reports that Err is too_large only because the budget's time ran out.
+	OutOfTime bool
+	// Wrote reports that the program committed, rather than failing or only being validated.
+	Wrote bool
+}
+
+// OneShotOptions adjusts a one-shot program.
+type OneShotOptions struct {
+	// ForeignKeysOff suspends foreign keys and their actions, and checks all of them at the commit.
+	// It needs the schema capability.
+	ForeignKeysOff bool
+}
+
+// System runs the node's own SQL, with full authority. Statements are cached.
+// Arguments are as in a [Statement]; any other integer type is taken as an int64 too.
+type System interface {
+	Exec(sql string, args ...any) error
+	Query(sql string, args ...any) ([][]any, error)
+}
