@@ -1,0 +1,31 @@
+package strandline
+
+import "github.com/strandline/strandline/internal/failure"
+
+// Error is a failure with its code and explanation. Its ID is set for [ErrUnknownOutcome].
+type Error = failure.Error
+
+// Code classifies an [Error]. Its text is the same in Go, JSON and the outbox.
+type Code = failure.Code
+
+// The classes of error, for errors.Is.
+const (
+	ErrConflict       = failure.Conflict       // something that the transaction saw has changed
+	ErrRejected       = failure.Rejected       // a constraint or require() failed
+	ErrSQL            = failure.SQL            // the statement is wrong or unsupported
+	ErrForbidden      = failure.Forbidden      // a capability is missing
+	ErrRemoved        = failure.Removed        // this device is no longer a member
+	ErrNoQuorum       = failure.NoQuorum       // no majority is reachable; certainly not committed
+	ErrUnknownOutcome = failure.UnknownOutcome // may have committed; the outbox settles it under Error.ID
+	ErrCatchingUp     = failure.CatchingUp     // the local replica can't answer yet; see [Remote]
+	ErrInviteUsed     = failure.InviteUsed     // another device redeemed the invitation
+	ErrInviteExpired  = failure.InviteExpired  // the invitation is past its expiry
+	ErrInviteInvalid  = failure.InviteInvalid  // the link is damaged, or the invitation was cancelled
+	ErrTooLarge       = failure.TooLarge       // past a stated limit of size or time
+	ErrOverloaded     = failure.Overloaded     // certainly not committed; try again later
+	ErrDiskFull       = failure.DiskFull       // the node's disk has too little space
+	ErrNotFound       = failure.NotFound       // no such strand, member, invitation or queued write
+	ErrInvalid        = failure.Invalid        // a malformed argument, or a use after Close, Commit or Rollback
+)
+
+var errUnwired = failure.New(failure.Internal, "not implemented yet")

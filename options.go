@@ -1,0 +1,36 @@
+package strandline
+
+import "time"
+
+// An Option adjusts a read, a write or a transaction. Options that don't concern a call are ignored.
+type Option func(*options)
+
+type options struct {
+	stale, remote, optimistic bool
+	readOnly, foreignKeysOff  bool
+	key                       string
+	expires                   time.Time
+}
+
+// Stale reads the local replica at once, without asking whether it is current. It works with no network.
+func Stale() Option { return func(o *options) { o.stale = true } }
+
+// Remote makes a fresh read on a storage device. It works while the local replica is still catching up.
+func Remote() Option { return func(o *options) { o.remote = true } }
+
+// Optimistic makes [Strand.Begin] start at once on the local replica. The transaction's reads are labelled stale,
+// and Commit validates them even if nothing was written. It is what BEGIN IMMEDIATE means, and what Update does.
+func Optimistic() Option { return func(o *options) { o.optimistic = true } }
+
+// ReadOnly makes [Strand.Begin] and [Strand.Run] refuse writes.
+func ReadOnly() Option { return func(o *options) { o.readOnly = true } }
+
+// ForeignKeysOff defers foreign keys and their actions for one transaction, as migrations need.
+// It takes the schema capability, and the keys are checked at the commit.
+func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true } }
+
+// Key makes a one-shot or queued write safe to repeat: the same key on the same device gives the first outcome again.
+func Key(key string) Option { return func(o *options) { o.key = key } }
+
+// Expires rejects a queued write that has not committed by t.
+func Expires(t time.Time) Option { return func(o *options) { o.expires = t } }
