@@ -1,0 +1,407 @@
+package check
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// story writes the record of a correct strand that serves one request at a time, for tests to doctor.
+type story struct {
+	Record
+	now       time.Duration
+	states    []model
+	transfers int64
+}
+
+func newStory() *story {
+	return &story{Record: Record{Ops: make([]Op, 0, 64)}, states: []model{opening()}}
+}
+
+func (s *story) head() model { return s.states[len(s.states)-1] }
+
+// position leaves room below for the commits that set a strand up.
+func position(m model) uint64 { return uint64(m.seq) + 10 }
+
+// add returns the stored request, which stays valid in stories short enough not to grow Ops.
+func (s *story) add(op Op) *Op {
+	if op.Node == "" {
+		op.Node = "a"
+	}
+	op.Device = "device-" + op.Node
+	op.Start, op.End = s.now+time.Millisecond, s.now+2*time.Millisecond
+	s.now = op.End
+	s.Ops = append(s.Ops, op)
+	return &s.Ops[len(s.Ops)-1]
+}
+
+func (s *story) transfer(amount int64) Transfer {
+	s.transfers++
+	return Transfer{ID: TransferID(s.transfers), Payer: 0, Payee: 1, Amount: amount}
+}
+
+func (s *story) commit(t Transfer) uint64 {
+	s.states = append(s.states, s.head().after(t))
+	s.Audit.Ledger = append(s.Audit.Ledger, Row{Seq: s.head().seq, Transfer: t, Device: "device-a"})
+	return position(s.head())
+}
+
+func (s *story) pay(amount int64) *Op {
+	t := s.transfer(amount)
+	return s.add(Op{Kind: Pay, Transfer: t, Position: s.commit(t)})
+}
+
+func (s *story) fail(code failure.Code, amount int64) *Op {
+	return s.add(Op{Kind: Pay, Transfer: s.transfer(amount), Code: code})
+}
+
+func (s *story) queue(ticket string) *Op {
+	return s.add(Op{Kind: Queue, Transfer: s.transfer(1), Ticket: ticket})
+}
+
+func (s *story) settle(op *Op) *Op {
+	return s.add(Op{Kind: Settle, Ticket: op.Ticket, Position: s.commit(op.Transfer)})
+}
+
+func (s *story) read(node string, level Level, seq int) *Op {
+	m := s.states[seq]
+	return s.add(Op{Kind: Read, Node: node, Level: level, LabelledStale: level == Stale, State: m.state(), Position: position(m)})
+}
+
+func (s *story) fault(node string, e Effect, lasts time.Duration) {
+	s.now += time.Millisecond
+	s.Faults = append(s.Faults, Fault{Node: node, Effect: e, Start: s.now, End: s.now + lasts})
+}
+
+func (s *story) invite() {
+	s.add(Op{Kind: Invite, Subject: "i", Lifetime: time.Minute})
+}
+
+func (s *story) join(node string, code failure.Code, admitted bool) {
+	op := s.add(Op{Kind: Join, Node: node, Subject: "i", Code: code})
+	if admitted {
+		s.Audit.Devices = append(s.Audit.Devices, op.Device)
+	}
+}
+
+func (s *story) finish() *Record {
+	s.Audit.Replicas = append(s.Audit.Replicas, Replica{Node: "a", State: s.head().state(), Ledger: Digest(s.Audit.Ledger)})
+	return &s.Record
+}
+
+// Each story is told twice, and differs only in its flaw.
+var stories = []struct {
+	name   string
+	breaks Promise
+	tell   func(s *story, flawed bool)
+}{
+	{"lost commit", Durable, func(s *story, flawed bool) {
+		s.fail(pick(flawed, "", NoReply), 1)
+		s.fault("a", Down, 0)
+		s.Faults[0].Start = 0
+	}},
+	{"refused write commits", RefusalFinal, func(s *story, flawed bool) {
+		op := s.fail(pick(flawed, failure.NoQuorum, ""), 1)
+		op.Position = s.commit(op.Transfer)
+	}},
+	{"row from nowhere", RefusalFinal, func(s *story, flawed bool) {
+		if flawed {
+			s.commit(Transfer{})
+		}
+	}},
+	{"keyed repeat commits again", AtMostOnce, func(s *story, flawed bool) {
+		op := s.add(*s.pay(1))
+		if flawed {
+			s.commit(op.Transfer)
+		}
+	}},
+	{"credit spent twice", NoOverspend, func(s *story, flawed bool) {
+		s.pay(600)
+		s.pay(pick[int64](flawed, 401, 400))
+	}},
+	{"commit on an outdated read", Serializable, func(s *story, flawed bool) {
+		s.pay(1)
+		saw := pick[int64](flawed, 1000, 999)
+		s.pay(1).Saw = []Balance{{Account: 0, Min: saw, Max: saw}}
+	}},
+	{"rejection justified only afterwards", Serializable, func(s *story, flawed bool) {
+		rejection := s.fail(failure.Rejected, 600)
+		if later := s.pay(600); !flawed {
+			rejection.End = later.End
+		}
+	}},
+	{"decline on an old snapshot", Serializable, func(s *story, flawed bool) {
+		paid := s.pay(1)
+		if op := s.add(Op{Kind: Decline, Saw: []Balance{{Account: 1, Max: 1000}}}); !flawed {
+			op.Start = paid.Start
+		}
+	}},
+	{"commit ordered before an earlier one", RealTime, func(s *story, flawed bool) {
+		first, second := s.pay(1), s.pay(1)
+		if first.Start, first.End = second.End+1, second.End+2; !flawed {
+			first.Start = second.Start
+		}
+	}},
+	{"read from the future", RealTime, func(s *story, flawed bool) {
+		paid := s.pay(1)
+		if op := s.read("b", Stale, 1); flawed {
+			paid.Start, paid.End = op.End+1, op.End+2
+		}
+	}},
+	{"fresh read misses a commit", FreshRead, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", pick(flawed, Fresh, Stale), 0)
+	}},
+	{"remote read misses a commit", FreshRead, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", Remote, pick(flawed, 0, 1))
+	}},
+	{"torn read", Snapshot, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", Fresh, 1).State.Balances = s.states[pick(flawed, 0, 1)].state().Balances
+	}},
+	{"read of a commit that was dropped", Snapshot, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", Fresh, 1).State.Chain += pick[int64](flawed, 1, 0)
+	}},
+	{"stamp ahead of the snapshot", Stamp, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", Stale, 0).Position += pick[uint64](flawed, 1, 0)
+	}},
+	{"two commits at one position", Stamp, func(s *story, flawed bool) {
+		s.pay(1)
+		s.pay(1).Position -= pick[uint64](flawed, 1, 0)
+	}},
+	{"stale read unlabelled", Stamp, func(s *story, flawed bool) {
+		s.read("b", Stale, 0).LabelledStale = !flawed
+	}},
+	{"position falls after a restart", Monotonic, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", Stale, 1)
+		s.fault("b", pick(flawed, Down, DiskLost), 0)
+		s.read("b", Stale, 0)
+	}},
+	{"own commit silently missing", OwnWrites, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("a", Stale, 0).LacksOwnWrites = !flawed
+	}},
+	{"queued write vanishes", Settled, func(s *story, flawed bool) {
+		s.queue("q")
+		s.fault("a", pick(flawed, Down, DiskLost), 0)
+	}},
+	{"queued write vanishes before its disk does", Settled, func(s *story, flawed bool) {
+		if s.queue("q"); flawed {
+			s.add(Op{Kind: Drained})
+		}
+		s.fault("a", DiskLost, 0)
+	}},
+	{"unknown outcome never settles", Settled, func(s *story, flawed bool) {
+		op := s.fail(failure.UnknownOutcome, 1)
+		if op.Ticket = "u"; !flawed {
+			s.settle(op)
+		}
+	}},
+	{"passing failure rejects a queued write", Settled, func(s *story, flawed bool) {
+		s.queue("q").Transfer.Amount = 2000
+		s.add(Op{Kind: Settle, Ticket: "q", Code: pick(flawed, failure.NoQuorum, failure.Rejected), Message: "why"})
+	}},
+	{"rejection without a reason", Settled, func(s *story, flawed bool) {
+		s.queue("q").Transfer.Amount = 2000
+		s.add(Op{Kind: Settle, Ticket: "q", Code: failure.Rejected, Message: pick(flawed, "", "why")})
+	}},
+	{"queued writes swap", OutboxOrder, func(s *story, flawed bool) {
+		first, second := s.queue("1"), s.queue("2")
+		if flawed {
+			first, second = second, first
+		}
+		first.Position, second.Position = s.commit(first.Transfer), s.commit(second.Transfer)
+		s.add(Op{Kind: Settle, Ticket: first.Ticket})
+		s.add(Op{Kind: Settle, Ticket: second.Ticket})
+	}},
+	{"removed device commits", RemovedWrites, func(s *story, flawed bool) {
+		s.add(Op{Kind: Remove, Node: "b", Subject: pick(flawed, "device-a", "device-c")})
+		s.pay(1)
+	}},
+	{"removed device commits in the removal's shadow", RemovedWrites, func(s *story, flawed bool) {
+		paid := s.pay(1)
+		s.add(Op{Kind: Remove, Node: "b", Subject: "device-a", Position: pick(flawed, paid.Position-1, paid.Position+1)})
+	}},
+	{"removed device reads on", RemovedReads, func(s *story, flawed bool) {
+		s.add(Op{Kind: Remove, Subject: "device-b"})
+		s.pay(1)
+		s.read("b", Stale, pick(flawed, 1, 0))
+	}},
+	{"invitation admits two", SingleUse, func(s *story, flawed bool) {
+		s.invite()
+		s.join("b", "", true)
+		s.join("b", "", true)
+		s.join("c", pick(flawed, "", failure.InviteUsed), flawed)
+	}},
+	{"invitation admits a second unseen", SingleUse, func(s *story, flawed bool) {
+		s.invite()
+		s.join("b", failure.NoQuorum, flawed)
+		s.join("c", "", true)
+	}},
+	{"invitation burnt", SingleUse, func(s *story, flawed bool) {
+		if s.invite(); !flawed {
+			s.join("b", failure.UnknownOutcome, true)
+		}
+		s.join("c", failure.InviteUsed, false)
+	}},
+	{"revoked invitation admits", SingleUse, func(s *story, flawed bool) {
+		s.invite()
+		s.add(Op{Kind: Revoke, Subject: "i"})
+		s.join("b", pick(flawed, "", failure.InviteInvalid), flawed)
+	}},
+	{"expired invitation admits", SingleUse, func(s *story, flawed bool) {
+		s.invite()
+		s.now += pick(flawed, time.Hour, time.Second)
+		s.join("b", "", true)
+	}},
+	{"commit without a majority", NoQuorum, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "a", "b"), NoMajority, time.Minute)
+		s.pay(1)
+	}},
+	{"late refusal", NoQuorum, func(s *story, flawed bool) {
+		s.fault("a", NoMajority, time.Minute)
+		s.now += 10 * time.Second
+		s.fail(failure.NoQuorum, 1).End += pick(flawed, 5*time.Second, 4*time.Second)
+	}},
+	{"stale read needs a majority", StaleWorks, func(s *story, flawed bool) {
+		s.fault("a", NoMajority, time.Minute)
+		s.read("a", Stale, 0).Code = pick(flawed, failure.NoQuorum, "")
+	}},
+	{"hang", Answered, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), Stalled, time.Minute)
+		s.fail(TimedOut, 1)
+	}},
+	{"replicas differ", Converges, func(s *story, flawed bool) {
+		s.pay(1)
+		s.Audit.Replicas = []Replica{{Node: "b", State: s.states[pick(flawed, 0, 1)].state(), Ledger: Digest(s.Audit.Ledger)}}
+	}},
+}
+
+func pick[T any](flawed bool, wrong, right T) T {
+	if flawed {
+		return wrong
+	}
+	return right
+}
+
+func TestEachFlawBreaksItsPromiseAndNoOther(t *testing.T) {
+	for _, tc := range stories {
+		t.Run(tc.name, func(t *testing.T) {
+			for _, flawed := range []bool{false, true} {
+				s := newStory()
+				tc.tell(s, flawed)
+				report := Check(s.finish())
+				if got, want := slices.Collect(maps.Keys(report.Broken)), pick(flawed, []Promise{tc.breaks}, nil); !slices.Equal(got, want) {
+					t.Errorf("flawed=%v: broke %v, want %v\n%v", flawed, got, want, report.Examples)
+				}
+			}
+		})
+	}
+}
+
+func TestRunWithoutAnAuditFails(t *testing.T) {
+	if report := Check(&Record{}); report.Broken[Converges] != 1 {
+		t.Errorf("broke %v", report.Broken)
+	}
+}
+
+// busyStory returns a correct history whose requests overlap by up to blur.
+func busyStory(random *rand.Rand, requests int, blur time.Duration) *story {
+	s := newStory()
+	for range requests {
+		t := s.transfer(1 + random.Int64N(OpeningBalance))
+		t.Payer = random.IntN(2)
+		t.Payee = 1 - t.Payer
+		switch {
+		case random.IntN(3) == 0:
+			s.read(string(rune('b'+random.IntN(20))), Remote, len(s.states)-1)
+		case s.head().balances[t.Payer] < t.Amount:
+			s.add(Op{Kind: Pay, Transfer: t, Code: failure.Rejected})
+		default:
+			s.add(Op{Kind: Pay, Transfer: t, Position: s.commit(t)})
+		}
+		op := &s.Ops[len(s.Ops)-1]
+		op.Start -= time.Duration(random.Int64N(int64(blur)))
+		op.End += time.Duration(random.Int64N(int64(blur)))
+	}
+	s.read("b", Remote, len(s.states)-1)
+	s.Ops[requests].Start, s.Ops[requests].End = time.Hour*24, time.Hour*25
+	return s
+}
+
+// The checker follows a witness, and Porcupine searches without one. The closing read fixes the order, so they must agree.
+func TestAgreesWithPorcupine(t *testing.T) {
+	ledger := porcupine.Model{
+		Init: func() any { return opening() },
+		Step: func(state, input, _ any) (bool, any) {
+			m, op := state.(model), input.(Op)
+			if op.Kind == Read {
+				return m.state() == op.State, m
+			}
+			if m.balances[op.Transfer.Payer] < op.Transfer.Amount {
+				return !op.succeeded(), m
+			}
+			return op.succeeded(), m.after(op.Transfer)
+		},
+	}
+	verdicts := map[bool]int{}
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := busyStory(random, 10, 3*time.Millisecond)
+		for range 2 {
+			op, shift := &s.Ops[random.IntN(10)], time.Duration(random.NormFloat64()*float64(5*time.Millisecond))
+			op.Start, op.End = op.Start+shift, op.End+shift
+		}
+		var history []porcupine.Operation
+		for _, op := range s.Ops {
+			history = append(history, porcupine.Operation{Input: op, Call: int64(op.Start), Return: int64(op.End)})
+		}
+		want, report := porcupine.CheckOperations(ledger, history), Check(s.finish())
+		if got := report.Violations() == 0; got != want {
+			t.Fatalf("seed %d: passed=%v, but Porcupine says %v\n%v", seed, got, want, report.Examples)
+		}
+		verdicts[want]++
+	}
+	if verdicts[true] < 300 || verdicts[false] < 300 {
+		t.Errorf("the histories are too one-sided to compare the checkers: %v", verdicts)
+	}
+}
+
+func TestRecordSurvivesSaving(t *testing.T) {
+	want := busyStory(rand.New(rand.NewPCG(1, 0)), 100, time.Second).finish()
+	var file bytes.Buffer
+	if err := want.Save(&file); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(bytes.NewReader(file.Bytes()[:file.Len()/2])); err == nil {
+		t.Error("half a record loaded")
+	}
+	got, err := Load(&file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func BenchmarkMillionRequests(b *testing.B) {
+	record := busyStory(rand.New(rand.NewPCG(1, 0)), 1_000_000, time.Second).finish()
+	for b.Loop() {
+		if report := Check(record); report.Violations() > 0 {
+			b.Fatal(report.Examples)
+		}
+	}
+}

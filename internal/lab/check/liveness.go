@@ -1,0 +1,84 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+const (
+	// RefusalLimit is how long a node without a majority may take to say so.
+	RefusalLimit = 5 * time.Second
+	// doubtPeriod is how long after losing its majority a node may still send a write, and so not know its outcome.
+	doubtPeriod = 2 * time.Second
+)
+
+// checkOutages judges the requests that a node got while it certainly had no majority.
+func (c *checker) checkOutages() {
+	for _, f := range c.record.Faults {
+		if f.Effect != NoMajority {
+			continue
+		}
+		from, _ := slices.BinarySearchFunc(c.ops, f.Start, startsAt)
+		to, _ := slices.BinarySearchFunc(c.ops, f.End, startsAt)
+		for _, op := range c.ops[from:to] {
+			if op.Node == f.Node {
+				c.checkDuringOutage(op, f)
+			}
+		}
+	}
+}
+
+func (c *checker) checkDuringOutage(op *Op, outage Fault) {
+	switch {
+	case op.Kind == Read && op.Level == Stale, op.Kind == Queue:
+		if op.End < outage.End || op.Start+RefusalLimit < outage.End {
+			prompt := op.succeeded() && op.End-op.Start <= RefusalLimit
+			c.expect(prompt, StaleWorks, "a request that needs no majority failed or waited for one", op)
+		}
+	case op.Kind == Pay, op.Kind == Decline, op.Kind == Read:
+		if op.End < outage.End && !c.repeats(op) {
+			c.expect(!op.succeeded(), NoQuorum, "a request succeeded without a majority", op)
+		}
+		if op.Start > outage.Start+doubtPeriod && op.Start+RefusalLimit < outage.End && op.Code != NotSent && !c.repeats(op) {
+			c.expect(op.Code == failure.NoQuorum, NoQuorum, "a request without a majority was not refused as no_quorum", op)
+			c.expect(op.End-op.Start <= RefusalLimit, NoQuorum, "a refusal for want of a majority was late", op)
+		}
+	}
+}
+
+// repeats reports whether op sends a keyed write again. Its answer may be the first attempt's, whatever the network does.
+func (c *checker) repeats(op *Op) bool {
+	return op.Kind == Pay && c.byID[op.Transfer.ID].first() != op
+}
+
+// checkAnswers verifies that every failure is one that the faults can explain.
+func (c *checker) checkAnswers() {
+	removedFrom := map[string]time.Duration{}
+	for _, op := range slices.Backward(c.ops) {
+		if op.Kind == Remove {
+			removedFrom[op.Subject] = op.Start
+		}
+	}
+	for _, op := range c.ops {
+		fits := true
+		switch op.Code {
+		case TimedOut:
+			fits = c.suffered(op.Node, op.Start, op.End, Stalled, Down)
+		case NoReply:
+			fits = c.suffered(op.Node, op.Start, op.End, Down)
+		case failure.Removed:
+			from, removed := removedFrom[op.Device]
+			fits = removed && from < op.End
+		case failure.Conflict:
+			fits = len(op.Saw) > 0
+		case failure.Internal, failure.NotFound:
+			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost)
+		case failure.SQL, failure.Forbidden, failure.Invalid, failure.TooLarge:
+			fits = false
+		default:
+		}
+		c.expect(fits, Answered, "no fault explains this failure", op)
+	}
+}
