@@ -1,0 +1,211 @@
+// Package client talks to a running node: [Client] and [Strand] over the JSON API, and [DB] over Hrana.
+//
+// An error that the node reported is a *failure.Error, so errors.Is(err, failure.Conflict) works. [ErrNoNode] means
+// that the request was certainly not sent. After any other error, a write's outcome is unknown.
+// No write is ever retried.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+)
+
+// The messages that callers handle.
+type (
+	// Level says where a read runs.
+	Level = jsonapi.Level
+	// Transaction is SQL to run or queue through the JSON API.
+	Transaction = jsonapi.Transaction
+	// Result is what a Transaction produced.
+	Result = jsonapi.Result
+	// Write is an entry of the outbox.
+	Write = jsonapi.Write
+)
+
+// The levels.
+const (
+	Fresh  = jsonapi.Fresh
+	Stale  = jsonapi.Stale
+	Remote = jsonapi.Remote
+)
+
+// ErrNoNode reports that no connection could be made, so nothing was sent.
+var ErrNoNode = errors.New("no node is running")
+
+const (
+	maxIdleConns = 1024        // a load generator keeps hundreds of requests in flight
+	idleTimeout  = time.Minute // less than the server's, so that the server never closes a connection under a request
+)
+
+// Client is a connection to one node. It is safe for concurrent use.
+type Client struct {
+	url, token string
+	http       *http.Client
+}
+
+// Open finds the node that uses a data folder.
+func Open(dir string) (*Client, error) {
+	address, err := os.ReadFile(filepath.Join(dir, jsonapi.AddressFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s", ErrNoNode, dir)
+	} else if err != nil {
+		return nil, err
+	}
+	token, err := os.ReadFile(filepath.Join(dir, jsonapi.TokenFile))
+	if err != nil {
+		return nil, err
+	}
+	return New(strings.TrimSpace(string(address)), strings.TrimSpace(string(token))), nil
+}
+
+// New returns a client for the node at address. Any path is ignored, so a strand's URL will do.
+func New(address, token string) *Client {
+	if u, err := url.Parse(address); err == nil { // a bad address fails in the first request
+		address = u.Scheme + "://" + u.Host
+	}
+	transport := &http.Transport{
+		DialContext:         dial,
+		MaxIdleConnsPerHost: maxIdleConns,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+	}
+	return &Client{url: address, token: token, http: &http.Client{Transport: transport}}
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, fmt.Errorf("%w at %s: %w", ErrNoNode, address, err)
+	}
+	return conn, nil
+}
+
+// URL is the node's address, with no path.
+func (c *Client) URL() string { return c.url }
+
+// Token is the bearer token.
+func (c *Client) Token() string { return c.token }
+
+// Close closes idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Status reports on the node and all its strands.
+func (c *Client) Status(ctx context.Context) (strandline.NodeStatus, error) {
+	return call[strandline.NodeStatus](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// Doctor explains what stands between the node and its strands.
+func (c *Client) Doctor(ctx context.Context) ([]strandline.Finding, error) {
+	reply, err := call[jsonapi.Findings](ctx, c, http.MethodGet, "/v1/doctor", nil)
+	return reply.Findings, err
+}
+
+// Strands lists the node's strands.
+func (c *Client) Strands(ctx context.Context) ([]strandline.Status, error) {
+	reply, err := call[jsonapi.Strands](ctx, c, http.MethodGet, "/v1/strands", nil)
+	return reply.Strands, err
+}
+
+// Create starts a strand. A relative o.From is taken from this process's working folder.
+func (c *Client) Create(ctx context.Context, name string, o strandline.CreateOptions) (status strandline.Status, err error) {
+	if o.From != "" {
+		if o.From, err = filepath.Abs(o.From); err != nil {
+			return status, err
+		}
+	}
+	return call[strandline.Status](ctx, c, http.MethodPost, "/v1/strands", jsonapi.Create{Name: name, CreateOptions: o})
+}
+
+// Join redeems an invitation, and calls o.Progress, if set, while the strand is copied.
+func (c *Client) Join(ctx context.Context, link string, o strandline.JoinOptions) (status strandline.Status, err error) {
+	for e, err := range c.events(ctx, http.MethodPost, "/v1/join", jsonapi.Join{Link: link, JoinOptions: o}) {
+		if err != nil {
+			return status, err
+		}
+		if e.name == jsonapi.EventJoined {
+			err = json.Unmarshal(e.data, &status)
+			return status, err
+		}
+		var progress strandline.Progress
+		if o.Progress != nil && json.Unmarshal(e.data, &progress) == nil {
+			o.Progress(progress)
+		}
+	}
+	return status, io.ErrUnexpectedEOF
+}
+
+// Metrics returns the node's metrics in Prometheus's text format.
+func (c *Client) Metrics(ctx context.Context) ([]byte, error) { return c.download(ctx, "/metrics") }
+
+// Profile returns a pprof profile, such as "heap" or "profile?seconds=5".
+func (c *Client) Profile(ctx context.Context, name string) ([]byte, error) {
+	return c.download(ctx, "/debug/pprof/"+name)
+}
+
+func (c *Client) download(ctx context.Context, path string) ([]byte, error) {
+	body, err := c.send(ctx, http.MethodGet, path, "*/*", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+func call[T any](ctx context.Context, c *Client, method, path string, request any) (reply T, err error) {
+	body, err := c.send(ctx, method, path, "application/json", request)
+	if err != nil {
+		return reply, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return reply, err
+	}
+	err = json.Unmarshal(data, &reply)
+	return reply, err
+}
+
+// send makes a request of the JSON API, and returns the body of a successful answer.
+func (c *Client) send(ctx context.Context, method, path, accept string, request any) (io.ReadCloser, error) {
+	var body bytes.Buffer
+	if request != nil {
+		if err := json.NewEncoder(&body).Encode(request); err != nil {
+			return nil, err
+		}
+	}
+	r, err := http.NewRequestWithContext(ctx, method, c.url+path, &body)
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("Authorization", "Bearer "+c.token)
+	r.Header.Set("Content-Type", "application/json")
+	r.Header.Set("Accept", accept)
+	response, err := c.http.Do(r)
+	if err != nil {
+		return nil, errors.Unwrap(err) // *url.Error adds only the route, which means nothing to a user
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var f jsonapi.Failure
+	if json.NewDecoder(response.Body).Decode(&f) != nil || f.Error.Code == "" {
+		return nil, fmt.Errorf("%s is not answering as a node does: %s", c.url, response.Status)
+	}
+	return nil, f.Err()
+}

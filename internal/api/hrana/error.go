@@ -1,0 +1,58 @@
+package hrana
+
+import (
+	"strings"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// Error is a failure as Hrana carries it.
+type Error struct {
+	Message string `json:"message"`
+	Code    string `json:"code"`
+	// ID is Strandline's addition: the transaction whose outcome is unknown.
+	ID string `json:"id,omitempty"`
+}
+
+// Conflicts and rejections take SQLite's names, which ORMs already know how to handle.
+const (
+	codeConflict = "SQLITE_BUSY_SNAPSHOT"
+	codeRejected = "SQLITE_CONSTRAINT"
+	codePrefix   = "STRANDLINE_"
+)
+
+// StreamExpired is the code with which libSQL refuses a baton that it has forgotten.
+const StreamExpired = "STREAM_EXPIRED"
+
+// ErrorFrom describes err in Hrana's terms.
+func ErrorFrom(err error) *Error {
+	f := failure.From(err)
+	e := &Error{Message: f.Message, ID: f.ID}
+	switch f.Code {
+	case failure.Conflict:
+		e.Code = codeConflict
+	case failure.Rejected:
+		e.Code = codeRejected
+	default:
+		e.Code = codePrefix + strings.ToUpper(string(f.Code))
+	}
+	// Hrana clients show the message and drop fields that they don't know.
+	if !strings.Contains(e.Message, e.ID) {
+		e.Message += " (transaction " + e.ID + ")"
+	}
+	return e
+}
+
+// Failure is the inverse of ErrorFrom.
+func (e *Error) Failure() *failure.Error {
+	f := &failure.Error{Code: failure.Internal, Message: e.Message, ID: e.ID}
+	switch name, ours := strings.CutPrefix(e.Code, codePrefix); {
+	case ours:
+		f.Code = failure.Code(strings.ToLower(name))
+	case e.Code == codeConflict, e.Code == StreamExpired: // either way nothing committed, and the cure is to start again
+		f.Code = failure.Conflict
+	case e.Code == codeRejected:
+		f.Code = failure.Rejected
+	}
+	return f
+}

@@ -1,0 +1,153 @@
+// Package hrana reads and writes the JSON messages of libSQL's Hrana protocol, versions 2 and 3, for both ends
+// of a connection. It knows nothing of HTTP or of what the messages mean.
+//
+// Values are nil, int64, float64, string or []byte. Decoded messages never alias their input.
+package hrana
+
+// The HTTP headers that Strandline adds to the protocol.
+const (
+	PositionHeader = "Strandline-Position"
+	StaleHeader    = "Strandline-Stale"
+	KeyHeader      = "Idempotency-Key"
+)
+
+// Pipeline is the body of a request to /pipeline. An empty Baton opens a stream.
+type Pipeline struct {
+	Baton    string
+	Requests []Request
+}
+
+// Cursor is the body of a request to /cursor.
+type Cursor struct {
+	Baton string
+	Steps []Step
+}
+
+// Op is the type of a request, and of its response.
+type Op string
+
+// The requests that a stream takes.
+const (
+	Close         Op = "close"
+	Execute       Op = "execute"
+	Batch         Op = "batch"
+	Sequence      Op = "sequence"
+	Describe      Op = "describe"
+	StoreSQL      Op = "store_sql"
+	CloseSQL      Op = "close_sql"
+	GetAutocommit Op = "get_autocommit"
+)
+
+var ops = []Op{Execute, Batch, Close, StoreSQL, Sequence, Describe, CloseSQL, GetAutocommit}
+
+// Request is one operation on a stream.
+type Request struct {
+	Op    Op
+	Stmt  Stmt   // Execute uses all of it; Sequence, Describe, StoreSQL and CloseSQL only its text and id
+	Steps []Step // Batch
+}
+
+// Stmt is a statement, given by its text or by the id under which its text was stored.
+type Stmt struct {
+	SQL    string
+	ID     int32
+	HasID  bool
+	NoRows bool
+	Args   []any
+	Named  map[string]any
+}
+
+// Step is a statement of a batch. It runs only if its condition holds.
+type Step struct {
+	If   Cond
+	Stmt Stmt
+}
+
+// CondKind is the type of a condition.
+type CondKind string
+
+// The conditions.
+const (
+	Always       CondKind = ""
+	StepOK       CondKind = "ok"
+	StepFailed   CondKind = "error"
+	Not          CondKind = "not"
+	And          CondKind = "and"
+	Or           CondKind = "or"
+	IsAutocommit CondKind = "is_autocommit"
+)
+
+var condKinds = []CondKind{StepOK, Not, And, IsAutocommit, StepFailed, Or}
+
+// Cond is a condition on earlier steps. The zero Cond always holds.
+type Cond struct {
+	Kind CondKind
+	Step int    // StepOK and StepFailed
+	Of   []Cond // Not has exactly one
+}
+
+// Holds evaluates c after the steps in done. A step that is not among them neither succeeded nor failed.
+func (c *Cond) Holds(done []Outcome, autocommit bool) bool {
+	switch c.Kind {
+	case StepOK:
+		return c.Step < len(done) && done[c.Step].Result != nil
+	case StepFailed:
+		return c.Step < len(done) && done[c.Step].Err != nil
+	case Not:
+		return !c.Of[0].Holds(done, autocommit)
+	case And, Or:
+		decisive := c.Kind == Or
+		for i := range c.Of {
+			if c.Of[i].Holds(done, autocommit) == decisive {
+				return decisive
+			}
+		}
+		return !decisive
+	case IsAutocommit:
+		return autocommit
+	default:
+		return true
+	}
+}
+
+// Reply is the body of the answer to a Pipeline. An empty Baton means that the stream is closed.
+type Reply struct {
+	Baton     string
+	Responses []Response
+}
+
+// Response answers one Request. If Err is set, nothing else is.
+type Response struct {
+	Op          Op
+	Err         *Error
+	Result      *Result      // Execute
+	Steps       []Outcome    // Batch
+	Description *Description // Describe
+	Autocommit  bool         // GetAutocommit
+}
+
+// Outcome is what became of a step. It is zero if the step was skipped.
+type Outcome struct {
+	Result *Result
+	Err    *Error
+}
+
+// Result is what a statement returned.
+type Result struct {
+	Columns         []Column
+	Rows            [][]any
+	RowsAffected    int64
+	LastInsertID    int64
+	HasLastInsertID bool
+}
+
+// Column is a column of a result. DeclType is empty for an expression.
+type Column struct{ Name, DeclType string }
+
+// Description is what is known of a statement without running it. A nameless parameter is "".
+type Description struct {
+	Params   []string
+	Columns  []Column
+	Explain  bool
+	ReadOnly bool
+}

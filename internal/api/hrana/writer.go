@@ -1,0 +1,107 @@
+package hrana
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
+)
+
+// writer appends JSON to a buffer.
+type writer struct {
+	jx.Writer
+	err error
+}
+
+func (w *writer) raw(s string) { w.Buf = append(w.Buf, s...) }
+
+// string writes s. JSON can't carry bytes that aren't UTF-8, though SQLite's text can hold them.
+func (w *writer) string(s string) {
+	if !utf8.ValidString(s) {
+		s = strings.ToValidUTF8(s, "\uFFFD")
+	}
+	w.Str(s)
+}
+
+// optional writes s, or null if it is empty.
+func (w *writer) optional(s string) {
+	if s == "" {
+		w.raw("null")
+	} else {
+		w.string(s)
+	}
+}
+
+// separate writes the comma that goes before every element of an array but the first.
+func (w *writer) separate(i int) {
+	if i > 0 {
+		w.raw(",")
+	}
+}
+
+func (w *writer) value(v any) {
+	switch v := v.(type) {
+	case nil:
+		w.raw(`{"type":"null"}`)
+	case int:
+		w.integer(int64(v))
+	case int64:
+		w.integer(v)
+	case float64:
+		w.float(v)
+	case string:
+		w.raw(`{"type":"text","value":`)
+		w.string(v)
+		w.raw(`}`)
+	case []byte:
+		w.raw(`{"type":"blob","base64":"`)
+		w.Buf = base64.StdEncoding.AppendEncode(w.Buf, v)
+		w.raw(`"}`)
+	default:
+		w.err = fmt.Errorf("a %T is not a SQL value", v)
+		w.value(nil)
+	}
+}
+
+func (w *writer) integer(n int64) {
+	w.raw(`{"type":"integer","value":"`)
+	w.Int64(n)
+	w.raw(`"}`)
+}
+
+func (w *writer) float(f float64) {
+	if math.IsNaN(f) { // SQLite stores NaN as NULL
+		w.value(nil)
+		return
+	}
+	w.raw(`{"type":"float","value":`)
+	w.Buf = AppendFloat(w.Buf, f)
+	w.raw(`}`)
+}
+
+// AppendFloat appends a JSON number that reads back as f. JSON has no infinity, so that is a number too large to be anything else.
+func AppendFloat(dst []byte, f float64) []byte {
+	switch {
+	case math.IsInf(f, 1):
+		return append(dst, "9e999"...)
+	case math.IsInf(f, -1):
+		return append(dst, "-9e999"...)
+	case f == math.Trunc(f) && math.Abs(f) < 1e21:
+		return strconv.AppendFloat(dst, f, 'f', 1, 64) // the ".0" tells it from an integer
+	default:
+		return strconv.AppendFloat(dst, f, 'g', -1, 64)
+	}
+}
+
+func (w *writer) values(values []any) {
+	w.raw("[")
+	for i, v := range values {
+		w.separate(i)
+		w.value(v)
+	}
+	w.raw("]")
+}

@@ -1,0 +1,155 @@
+package jsonapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/go-faster/jx"
+
+	"github.com/strandline/strandline/internal/api/hrana"
+)
+
+// Values is a row, or positional arguments: each nil, int64, float64, string or []byte.
+//
+// In JSON they keep their types. A float always has a point or an exponent, and a blob is {"base64": "…"}.
+// True and false are read as 1 and 0.
+type Values []any
+
+// Named holds arguments by name, written as [Values] are.
+type Named map[string]any
+
+// MarshalJSON implements json.Marshaler.
+func (values Values) MarshalJSON() ([]byte, error) {
+	var e jx.Encoder
+	e.ArrStart()
+	for _, v := range values {
+		if err := encodeValue(&e, v); err != nil {
+			return nil, err
+		}
+	}
+	e.ArrEnd()
+	return e.Bytes(), nil
+}
+
+// MarshalJSON implements json.Marshaler.
+func (named Named) MarshalJSON() ([]byte, error) {
+	fields := make(map[string]json.RawMessage, len(named)) // encoding/json sorts the names
+	for name, v := range named {
+		var e jx.Encoder
+		if err := encodeValue(&e, v); err != nil {
+			return nil, err
+		}
+		fields[name] = e.Bytes()
+	}
+	return json.Marshal(fields)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (values *Values) UnmarshalJSON(data []byte) error {
+	*values = nil
+	if string(data) == "null" {
+		return nil
+	}
+	return jx.DecodeBytes(data).Arr(func(d *jx.Decoder) error {
+		v, err := decodeValue(d)
+		*values = append(*values, v)
+		return err
+	})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (named *Named) UnmarshalJSON(data []byte) error {
+	*named = Named{}
+	if string(data) == "null" {
+		return nil
+	}
+	return jx.DecodeBytes(data).Obj(func(d *jx.Decoder, name string) (err error) {
+		(*named)[name], err = decodeValue(d)
+		return err
+	})
+}
+
+func encodeValue(e *jx.Encoder, v any) error {
+	switch v := v.(type) {
+	case nil:
+		e.Null()
+	case bool:
+		e.Bool(v)
+	case int:
+		e.Int(v)
+	case int64:
+		e.Int64(v)
+	case float64:
+		if math.IsNaN(v) { // SQLite stores NaN as NULL
+			e.Null()
+		} else {
+			e.Raw(hrana.AppendFloat(nil, v))
+		}
+	case string:
+		e.StrEscape(v)
+	case []byte:
+		e.ObjStart()
+		e.FieldStart("base64")
+		e.Base64(append([]byte{}, v...)) // a nil slice would be written as null
+		e.ObjEnd()
+	default:
+		return fmt.Errorf("a %T is not a SQL value", v)
+	}
+	return nil
+}
+
+var errNotValue = errors.New(`a SQL value is null, a boolean, a number, a string or {"base64": "…"}`)
+
+func decodeValue(d *jx.Decoder) (any, error) {
+	switch d.Next() {
+	case jx.Null:
+		return nil, d.Null()
+	case jx.String:
+		return d.Str()
+	case jx.Bool:
+		b, err := d.Bool()
+		if b {
+			return int64(1), err
+		}
+		return int64(0), err
+	case jx.Number:
+		return decodeNumber(d)
+	case jx.Object:
+		return decodeBlob(d)
+	default:
+		return nil, errNotValue
+	}
+}
+
+// decodeNumber reads a number as SQLite reads a literal: as an integer if it is written as one and fits.
+func decodeNumber(d *jx.Decoder) (any, error) {
+	text, err := d.Raw()
+	if err != nil {
+		return nil, err
+	}
+	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return n, nil
+	}
+	f, err := strconv.ParseFloat(string(text), 64)
+	if math.IsInf(f, 0) {
+		return f, nil
+	}
+	return f, err
+}
+
+func decodeBlob(d *jx.Decoder) (any, error) {
+	text, err := d.Raw()
+	if err != nil {
+		return nil, err
+	}
+	var blob struct {
+		Base64 []byte `json:"base64"`
+	}
+	if err := json.Unmarshal(text, &blob); err != nil || blob.Base64 == nil {
+		return nil, errNotValue
+	}
+	return blob.Base64, nil
+}
