@@ -1,0 +1,111 @@
+// Package council follows a strand's voters through time. Each set of voters is signed by a majority of the set
+// before it, so a device that slept through changes can learn today's voters from anyone, and believe no ex-voter.
+package council
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// MaxVoters bounds a council.
+const MaxVoters = 64
+
+// EpochShift places the epoch above the bits that count log indexes, terms and positions,
+// so that everything after a recovery is numbered above everything before it.
+const EpochShift = 40
+
+// New returns an unsigned council.
+func New(epoch, number uint64, devices ...ids.Device) *wire.Council {
+	c := &wire.Council{Epoch: epoch, Number: number}
+	for _, d := range slices.SortedFunc(slices.Values(devices), ids.Device.Compare) {
+		c.Devices = append(c.Devices, d[:])
+	}
+	return c
+}
+
+// Devices lists the voters.
+func Devices(c *wire.Council) []ids.Device {
+	devices := make([]ids.Device, 0, len(c.GetDevices()))
+	for _, b := range c.GetDevices() {
+		if d, ok := ids.DeviceFrom(b); ok {
+			devices = append(devices, d)
+		}
+	}
+	return devices
+}
+
+// Has reports whether d votes in c.
+func Has(c *wire.Council, d ids.Device) bool {
+	return slices.ContainsFunc(c.GetDevices(), func(b []byte) bool { return bytes.Equal(b, d[:]) })
+}
+
+// Majority is the number of voters that can act for c.
+func Majority(c *wire.Council) int { return len(c.GetDevices())/2 + 1 }
+
+// Compare orders councils by age, oldest first.
+func Compare(a, b *wire.Council) int {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNumber(), b.GetNumber()))
+}
+
+// After returns the part of chain that is newer than known.
+func After(chain []*wire.Council, known *wire.Council) []*wire.Council {
+	first := len(chain)
+	for first > 0 && Compare(chain[first-1], known) > 0 {
+		first--
+	}
+	return chain[first:]
+}
+
+func statement(strand ids.Strand, c *wire.Council) []byte {
+	b := append([]byte("strandline council 1\x00"), strand[:]...)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, c.GetEpoch()), c.GetNumber())
+	for _, d := range c.GetDevices() {
+		b = append(append(b, byte(len(d))), d...)
+	}
+	return b
+}
+
+// Sign returns a device's signature on c.
+func Sign(key ed25519.PrivateKey, strand ids.Strand, c *wire.Council) *wire.Signature {
+	d := ids.DeviceOf(key)
+	return &wire.Signature{Device: d[:], Signature: ed25519.Sign(key, statement(strand, c))}
+}
+
+// Signers counts the distinct eligible devices that have signed c.
+func Signers(strand ids.Strand, c *wire.Council, eligible func(ids.Device) bool) int {
+	if len(c.GetDevices()) == 0 || len(c.GetDevices()) > MaxVoters || len(c.GetSignatures()) > MaxVoters {
+		return 0
+	}
+	signed, seen := statement(strand, c), map[ids.Device]bool{}
+	for _, s := range c.GetSignatures() {
+		if d, ok := ids.DeviceFrom(s.GetDevice()); ok && !seen[d] && eligible(d) && d.Verify(signed, s.GetSignature()) {
+			seen[d] = true
+		}
+	}
+	return len(seen)
+}
+
+// HandsOver reports whether a majority of prev has signed next as its successor.
+func HandsOver(strand ids.Strand, prev, next *wire.Council) bool {
+	return next.GetEpoch() == prev.GetEpoch() && next.GetNumber() == prev.GetNumber()+1 &&
+		Signers(strand, next, func(d ids.Device) bool { return Has(prev, d) }) >= Majority(prev)
+}
+
+// Advance returns the newest council that chain proves to descend from known, or known itself.
+// A new epoch needs no voter's consent, only the signature of a device that mayRecover.
+func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayRecover func(ids.Device) bool) *wire.Council {
+	for _, next := range After(chain, known) {
+		recovered := next.GetEpoch() > known.GetEpoch() && next.GetNumber() == 0 && Signers(strand, next, mayRecover) > 0
+		if !recovered && !HandsOver(strand, known, next) {
+			break
+		}
+		known = next
+	}
+	return known
+}

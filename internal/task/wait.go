@@ -1,0 +1,36 @@
+package task
+
+import (
+	"context"
+	"time"
+)
+
+// Until waits for done to hold, looking again after each Broadcast.
+func (s *Signal) Until(ctx context.Context, done func() bool) error {
+	for {
+		changed := s.Next()
+		if done() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Backoff returns the pause after a number of failures in a row: first, doubling up to longest.
+func Backoff(failures int, first, longest time.Duration) time.Duration {
+	return min(first<<min(max(failures-1, 0), 20), longest)
+}

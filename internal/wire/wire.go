@@ -1,0 +1,68 @@
+// Package wire defines what nodes send one another and what they store. docs/formats/protocol.md tells the story.
+package wire
+
+//go:generate protoc --go_out=. --go_opt=paths=source_relative messages.proto records.proto
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// Version is the first byte of every message and record.
+const Version = 1
+
+// Sender queues a message about one strand. It never blocks, and may deliver to the local device before it returns.
+type Sender func(to ids.Device, lane link.Lane, e *Envelope)
+
+// Marshal encodes a message or record.
+func Marshal(m proto.Message) []byte {
+	return Append(append(make([]byte, 0, 1+proto.Size(m)), Version), m)
+}
+
+// Append encodes m without a version, as a part of something that has one.
+func Append(b []byte, m proto.Message) []byte {
+	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
+	if err != nil {
+		panic(err) // only a string that isn't UTF-8 can fail, and callers clean theirs
+	}
+	return b
+}
+
+// Unmarshal reverses [Marshal].
+func Unmarshal(b []byte, m proto.Message) error {
+	if len(b) == 0 {
+		return errors.New("empty record")
+	}
+	if b[0] != Version {
+		return fmt.Errorf("format %d is not one that this release reads; upgrade it", b[0])
+	}
+	return proto.Unmarshal(b[1:], m)
+}
+
+// FailureOf describes err for the wire. It returns nil for nil.
+func FailureOf(err error) *Failure {
+	e := failure.From(err)
+	if e == nil {
+		return nil
+	}
+	return &Failure{Code: string(e.Code), Message: Text(e.Message), Sqlite: int32(e.SQLite), Statement: int32(e.Statement)}
+}
+
+// Err reverses [FailureOf].
+func (f *Failure) Err() error {
+	if f == nil {
+		return nil
+	}
+	return &failure.Error{
+		Code: failure.Code(f.GetCode()), Message: f.GetMessage(), SQLite: int(f.GetSqlite()), Statement: int(f.GetStatement()),
+	}
+}
+
+// Is reports whether f has the given code.
+func (f *Failure) Is(code failure.Code) bool { return f.GetCode() == string(code) }
