@@ -1,0 +1,104 @@
+package roster
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
+)
+
+// The stated limits. Every device holds the whole roster in memory, and every open invitation costs rendezvous records.
+const (
+	maxOp                   = 16 << 10
+	maxDevices              = 10_000 // removed ones included
+	maxDevicesPerMember     = 32
+	maxInvitations          = 2_000
+	maxInvitationsPerMember = 100 // admins are exempt
+	maxRelays               = 64
+	maxLifetime             = 366 * 24 * time.Hour
+)
+
+// Context is an Op's place in the order.
+type Context struct {
+	Strand   ids.Strand
+	Actor    ids.Device
+	Now      time.Time
+	Position uint64
+	// Seated reports whether a device may still be in the Raft group.
+	Seated func(ids.Device) bool
+}
+
+// change is one Op being applied. Its roster is the state before the Op, and is its own to scribble on.
+type change struct {
+	Context
+	*Roster
+	db engine.System
+	// member and holds are the actor's authority.
+	member string
+	holds  caps.Set
+}
+
+// Apply checks an untrusted Op and applies it. A refusal is a *failure.Error; after any error the caller must undo s.
+// Redeem is the only Op that a stranger may send.
+func Apply(s engine.System, ctx Context, op []byte) (result []byte, err error) {
+	m, err := decode(op)
+	if err != nil {
+		return nil, err
+	}
+	c := &change{Context: ctx, db: s}
+	if c.Roster, err = Load(s); err != nil {
+		return nil, err
+	}
+	if redeem := m.GetRedeem(); redeem != nil {
+		member, err := c.redeem(redeem)
+		return []byte(member), err
+	}
+	if c.member, c.holds, err = c.Authority(c.Actor); err != nil {
+		return nil, err
+	}
+	switch op := m.Change.(type) {
+	case *rosterpb.Op_Invite:
+		return c.invite(op.Invite)
+	case *rosterpb.Op_Revoke:
+		return nil, c.revoke(op.Revoke)
+	case *rosterpb.Op_Grant:
+		return nil, c.grant(op.Grant)
+	case *rosterpb.Op_Unseat:
+		return nil, c.unseat(op.Unseat)
+	case *rosterpb.Op_Remove:
+		return nil, c.remove(op.Remove)
+	case *rosterpb.Op_AddRelay:
+		return nil, c.addRelay(op.AddRelay)
+	case *rosterpb.Op_RemoveRelay:
+		return nil, c.removeRelay(op.RemoveRelay)
+	case *rosterpb.Op_TakeSeat:
+		return nil, c.takeSeat(op.TakeSeat)
+	default:
+		return nil, errUnknownOp
+	}
+}
+
+var errUnknownOp = failure.New(failure.Invalid, "the leader doesn't understand this change of membership: it may need an upgrade")
+
+func decode(op []byte) (*rosterpb.Op, error) {
+	if len(op) > maxOp {
+		return nil, failure.New(failure.TooLarge, "a change of membership may take %d bytes, and this one takes %d", maxOp, len(op))
+	}
+	var m rosterpb.Op
+	if err := proto.Unmarshal(op, &m); err != nil || m.Version != version {
+		return nil, errUnknownOp
+	}
+	return &m, nil
+}
+
+func need(holds caps.Set, c caps.Cap, doing string) error {
+	if holds.Has(c) {
+		return nil
+	}
+	return failure.New(failure.Forbidden, "%s needs the %s capability: ask an admin of the strand", doing, c)
+}

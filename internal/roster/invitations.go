@@ -1,0 +1,250 @@
+package roster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
+)
+
+func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
+	if err := c.closeWhere(stateExpired, c.expired); err != nil {
+		return nil, err
+	}
+	v, err := c.draft(m)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
+		return nil, err
+	}
+	if err := c.db.Exec(`INSERT INTO strand_invitations VALUES (?, ?, ?, nullif(?, ''), nullif(?, ''), ?, ?, ?, ?, ?, NULL)`,
+		v.ID, string(v.Kind), v.Caps.String(), v.Name, v.Member, v.Issuer, v.IssuerDevice.String(),
+		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
+		return nil, err
+	}
+	if err := c.db.Exec(`INSERT INTO strand_private_invitations VALUES (?, ?, ?)`, v.ID, v.Secret[:], c.Position); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(&rosterpb.Issued{
+		Id: v.ID, Kind: string(v.Kind), Can: v.Caps.String(), Name: v.Name, Member: v.Member, Issuer: v.Issuer, Expires: v.Expires.Unix(),
+	})
+}
+
+// draft checks the form of a request for an invitation, and fills in its defaults.
+func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
+	if len(m.Key) != ed25519.PublicKeySize {
+		return v, errUnknownOp
+	}
+	if m.LifetimeMs <= 0 || m.LifetimeMs > maxLifetime.Milliseconds() {
+		return v, failure.New(failure.Invalid, "an invitation must expire in the future, and within a year")
+	}
+	v = Invitation{
+		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
+		Expires: c.Now.Add(time.Duration(m.LifetimeMs)*time.Millisecond + time.Second - 1).Truncate(time.Second),
+	}
+	if v.Caps, err = caps.Parse(m.Can); err != nil {
+		return v, err
+	}
+	if v.Name, err = memberName(m.Name); err != nil {
+		return v, err
+	}
+	switch v.Kind {
+	case NewMember:
+		v.Caps = readable(cmp.Or(v.Caps, c.DefaultCaps))
+	case NewHost:
+		v.Caps = caps.Of(caps.Read, caps.Storage)
+	case NewDevice:
+		if !v.Caps.Without(caps.Storage).IsZero() || v.Name != "" {
+			return v, failure.New(failure.Invalid, "a device has its member's name and capabilities: only storage can be added")
+		}
+		target, err := c.findActive(cmp.Or(m.Member, c.member))
+		v.Member = target.Member
+		return v, err
+	default:
+		return v, errUnknownOp
+	}
+	return v, nil
+}
+
+// mayIssue checks that v's issuing device holds all that v gives. It runs at issue and again at redemption.
+func (r *Roster) mayIssue(v Invitation) error {
+	member, holds, err := r.Authority(v.IssuerDevice)
+	switch {
+	case err != nil:
+		return err
+	case holds.Has(caps.Admin): // An admin without storage could grant itself that.
+		return nil
+	case v.Kind == NewHost:
+		return need(holds, caps.Admin, "adding a host")
+	case v.Kind == NewDevice && v.Member != member:
+		return need(holds, caps.Admin, "adding a device for another member")
+	case v.Kind == NewDevice:
+		err = need(holds, caps.Devices, "adding a device")
+	default:
+		err = need(holds, caps.Invite, "inviting a member")
+	}
+	if err == nil && !holds.Covers(v.Caps) {
+		return failure.New(failure.Forbidden, "nobody can grant more than they hold: the invitation gives %s, and its issuer holds %s", v.Caps, holds)
+	}
+	return err
+}
+
+func (c *change) roomForInvitation() error {
+	own := 0
+	for _, v := range c.Invitations {
+		if v.Issuer == c.member {
+			own++
+		}
+	}
+	if len(c.Invitations) >= maxInvitations || own >= maxInvitationsPerMember && !c.holds.Has(caps.Admin) {
+		return failure.New(failure.TooLarge, "too many invitations are open (a strand may have %d, and a member %d): revoke some",
+			maxInvitations, maxInvitationsPerMember)
+	}
+	return nil
+}
+
+func (c *change) keyIsNew(id string) error {
+	state, _, err := c.fate(id)
+	if state != "" {
+		return failure.New(failure.Invalid, "invitation %s exists already", id)
+	}
+	return err
+}
+
+func (c *change) revoke(id string) error {
+	id = strings.TrimSpace(id)
+	v, open := c.open(id)
+	if open {
+		if v.Issuer != c.member && v.Member != c.member {
+			if err := need(c.holds, caps.Admin, "revoking another member's invitation"); err != nil {
+				return err
+			}
+		}
+		return c.close(id, stateCancelled)
+	}
+	switch state, _, err := c.fate(id); {
+	case err != nil:
+		return err
+	case state == "":
+		return failure.New(failure.NotFound, "the strand has no invitation %.64q", id)
+	case state == stateUsed:
+		return failure.New(failure.InviteUsed, "the invitation has been used: remove the member or device that it admitted")
+	default:
+		return nil
+	}
+}
+
+func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
+	if !signed(m) || ids.Strand(m.Strand) != c.Strand || ids.Device(m.Device) != c.Actor || !CheckConsent(c.Actor, c.Strand, m.Consent) {
+		return "", failure.New(failure.InviteInvalid, "the invitation is not signed for this device and strand")
+	}
+	v, open := c.open(invite.IDOf(m.Key))
+	if !open || v.Secret != invite.SecretOf(m.Key) {
+		return c.redeemAgain(invite.IDOf(m.Key))
+	}
+	if err := c.mayRedeem(v); err != nil {
+		return "", err
+	}
+	member = v.Member
+	if v.Kind != NewDevice {
+		newcomer := Member{ID: memberID(m.Key), Name: cmp.Or(v.Name, m.Name), Caps: v.Caps.Without(caps.Storage)}
+		c.Invitations = slices.DeleteFunc(c.Invitations, func(other Invitation) bool { return other.ID == v.ID }) // frees its name
+		if err := c.admitMember(newcomer, v.Issuer); err != nil {
+			return "", err
+		}
+		member = newcomer.ID
+	}
+	if err := c.admitDevice(Device{
+		ID: c.Actor, Member: member, Storage: v.Caps.Has(caps.Storage), Host: v.Kind == NewHost, AddedBy: v.Issuer, Consent: m.Consent,
+	}); err != nil {
+		return "", err
+	}
+	if err := c.close(v.ID, stateUsed); err != nil {
+		return "", err
+	}
+	return member, c.db.Exec(`UPDATE strand_invitations SET member = ?, device = ? WHERE id = ?`, member, c.Actor.String(), v.ID)
+}
+
+var errExpired = failure.New(failure.InviteExpired, "the invitation has expired: ask for a new one")
+
+func (c *change) mayRedeem(v Invitation) error {
+	known, returning := c.Devices[c.Actor]
+	switch {
+	case c.expired(v):
+		return errExpired
+	case returning && !known.Removed:
+		return failure.New(failure.Invalid, "this device is already a member of the strand; the invitation is still unused")
+	case returning && v.position <= known.Since:
+		return failure.New(failure.Removed, "this device was removed from the strand after the invitation was made: ask for a new one")
+	case c.mayIssue(v) != nil:
+		return failure.New(failure.InviteInvalid, "whoever made the invitation may no longer grant what it gives: ask for a new one")
+	}
+	return nil
+}
+
+// redeemAgain answers for an invitation that isn't open. A joiner that crashed after redeeming it resumes here.
+func (c *change) redeemAgain(id string) (member string, err error) {
+	switch state, device, err := c.fate(id); {
+	case err != nil:
+		return "", err
+	case state == stateUsed && device == c.Actor.String():
+		member, _, err := c.Authority(c.Actor)
+		return member, err
+	case state == stateUsed:
+		return "", failure.New(failure.InviteUsed, "another device has used the invitation: ask for a new one")
+	case state == stateExpired:
+		return "", errExpired
+	case state == stateCancelled:
+		return "", failure.New(failure.InviteInvalid, "the invitation was cancelled: ask for a new one")
+	default:
+		return "", failure.New(failure.InviteInvalid, "the strand has no such invitation: ask for a new one")
+	}
+}
+
+func (c *change) expired(v Invitation) bool { return !c.Now.Before(v.Expires) }
+
+func (r *Roster) open(id string) (Invitation, bool) {
+	if i := slices.IndexFunc(r.Invitations, func(v Invitation) bool { return v.ID == id }); i >= 0 {
+		return r.Invitations[i], true
+	}
+	return Invitation{}, false
+}
+
+// fate returns an invitation's state, which is "" if there never was one, and the device that used it.
+func (c *change) fate(id string) (state, device string, err error) {
+	rows, err := c.db.Query(`SELECT state, device FROM strand_invitations WHERE id = ?`, id)
+	if err != nil || len(rows) == 0 {
+		return "", "", err
+	}
+	w := &row{values: rows[0]}
+	return next[string](w), next[string](w), nil
+}
+
+func (c *change) close(id, state string) error {
+	if err := c.db.Exec(`DELETE FROM strand_private_invitations WHERE id = ?`, id); err != nil {
+		return err
+	}
+	return c.db.Exec(`UPDATE strand_invitations SET state = ? WHERE id = ?`, state, id)
+}
+
+func (c *change) closeWhere(state string, match func(Invitation) bool) error {
+	for _, v := range c.Invitations {
+		if match(v) {
+			if err := c.close(v.ID, state); err != nil {
+				return err
+			}
+		}
+	}
+	c.Invitations = slices.DeleteFunc(c.Invitations, match)
+	return nil
+}

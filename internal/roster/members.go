@@ -1,0 +1,224 @@
+package roster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
+)
+
+const (
+	memberIDLength = 16
+	maxName        = 64
+)
+
+// memberID derives an id from something that a strand uses only once: its own id, or an invitation's key.
+func memberID(origin []byte) string {
+	sum := sha256.Sum256(append([]byte("strandline member id\x00"), origin...))
+	return ids.Encoding.EncodeToString(sum[:])[:memberIDLength]
+}
+
+// memberName tidies a name, which may be empty. Names are shown to others, so they can't hold terminal escapes.
+func memberName(name string) (string, error) {
+	name = strings.Join(strings.Fields(name), " ")
+	hidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
+	if utf8.RuneCountInString(name) > maxName || strings.ContainsFunc(name, hidden) {
+		return "", failure.New(failure.Invalid, "a member's name has at most %d characters, all printable", maxName)
+	}
+	return name, nil
+}
+
+// nameIsFree checks that no member has a name, and that no invitation has promised it.
+func (c *change) nameIsFree(name string) error {
+	taken := slices.ContainsFunc(c.Invitations, func(v Invitation) bool { return !c.expired(v) && strings.EqualFold(v.Name, name) })
+	for _, m := range c.Members {
+		taken = taken || !m.Removed && strings.EqualFold(m.Name, name)
+	}
+	if taken && name != "" {
+		return failure.New(failure.Invalid, "the name %q is taken in this strand: choose another", name)
+	}
+	return nil
+}
+
+// readable adds read, since every device holds the whole database anyway.
+func readable(c caps.Set) caps.Set {
+	if c.Has(caps.Read) {
+		return c
+	}
+	return c.With(caps.Read)
+}
+
+func (c *change) admitMember(m Member, invitedBy string) error {
+	name, err := memberName(m.Name)
+	if err != nil {
+		return err
+	}
+	name = cmp.Or(name, "member-"+m.ID[:6])
+	if err := c.nameIsFree(name); err != nil {
+		return err
+	}
+	return c.db.Exec(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), invitedBy, c.Now.Unix())
+}
+
+// admitDevice adds a device, or brings back one that was removed.
+func (c *change) admitDevice(d Device) error {
+	if len(c.Devices) >= maxDevices || len(c.DevicesOf(d.Member)) >= maxDevicesPerMember {
+		return failure.New(failure.TooLarge, "a strand may have %d devices, and a member %d", maxDevices, maxDevicesPerMember)
+	}
+	if err := c.db.Exec(`INSERT INTO strand_devices VALUES (?1, ?2, ?3, ?4, nullif(?5, ''), ?6, NULL)
+		ON CONFLICT DO UPDATE SET member = ?2, storage = ?3, host = ?4, added_by = ?5, joined_at = ?6, removed_at = NULL`,
+		d.ID.String(), d.Member, d.Storage, d.Host, d.AddedBy, c.Now.Unix()); err != nil {
+		return err
+	}
+	return c.db.Exec(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0])
+}
+
+func (r *Roster) findActive(who string) (Target, error) {
+	t, err := r.Find(who)
+	if err == nil && r.gone(t) {
+		return t, failure.New(failure.NotFound, "%s was removed from the strand", who)
+	}
+	return t, err
+}
+
+func (r *Roster) gone(t Target) bool {
+	return r.Members[t.Member].Removed || r.Devices[t.Device].Removed
+}
+
+// has reports whether d is, or belongs to, the target.
+func (t Target) has(d Device) bool {
+	return d.Member == t.Member && (t.Device.IsZero() || t.Device == d.ID)
+}
+
+func (c *change) grant(m *rosterpb.Grant) error {
+	if err := need(c.holds, caps.Admin, "granting capabilities"); err != nil {
+		return err
+	}
+	t, err := c.findActive(m.Who)
+	if err != nil {
+		return err
+	}
+	can, err := caps.Parse(m.Can)
+	if err != nil {
+		return err
+	}
+	if can.IsZero() {
+		return failure.New(failure.Invalid, "name the capabilities to grant; the least is read")
+	}
+	if err := c.grantMember(t.Member, can.Without(caps.Storage)); err != nil {
+		return err
+	}
+	switch devices := c.Active(t.has); {
+	case can.Has(caps.Storage) && len(devices) != 1:
+		return failure.New(failure.Invalid, "storage belongs to one device, and %s has %d: name the device", m.Who, len(devices))
+	case can.Has(caps.Storage):
+		return c.db.Exec(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, devices[0].ID.String())
+	case !t.Device.IsZero():
+		return c.dropStorage(t)
+	default:
+		return nil
+	}
+}
+
+func (c *change) grantMember(member string, can caps.Set) error {
+	if can.IsZero() {
+		return nil
+	}
+	if !can.Has(caps.Admin) {
+		if err := c.keepsAnAdmin(Target{Member: member}); err != nil {
+			return err
+		}
+	}
+	return c.db.Exec(`UPDATE strand_members SET can = ? WHERE id = ?`, readable(can).String(), member)
+}
+
+// keepsAnAdmin checks that, without t, some device can still act as an admin.
+func (r *Roster) keepsAnAdmin(without Target) error {
+	if len(r.Active(func(d Device) bool { return !without.has(d) && r.Members[d.Member].Caps.Has(caps.Admin) })) == 0 {
+		return failure.New(failure.Forbidden, "that would leave the strand with no admin: grant admin to another member first")
+	}
+	return nil
+}
+
+// removable resolves who, and checks that the actor may remove it.
+func (c *change) removable(who string) (Target, error) {
+	t, err := c.Find(cmp.Or(who, c.member))
+	switch {
+	case err != nil:
+	case t.Member != c.member:
+		err = need(c.holds, caps.Admin, "removing another member or their device")
+	case !t.Device.IsZero() && t.Device != c.Actor:
+		err = need(c.holds, caps.Devices, "removing another of your devices")
+	}
+	return t, cmp.Or(err, c.keepsAnAdmin(t))
+}
+
+func (c *change) unseat(who string) error {
+	t, err := c.removable(who)
+	if err != nil {
+		return err
+	}
+	return c.dropStorage(t)
+}
+
+func (c *change) remove(who string) error {
+	t, err := c.removable(who)
+	if err != nil || c.gone(t) {
+		return err
+	}
+	for _, d := range c.Active(t.has) {
+		// A voter is demoted first, or its removal could wait on its own vote.
+		if d.Storage || c.Seated(d.ID) {
+			return failure.New(failure.Overloaded, "device %s is still a voter: try again once the others have taken over", d.ID.Short())
+		}
+		if err := c.removeDevice(d); err != nil {
+			return err
+		}
+	}
+	if t.Device.IsZero() {
+		if err := c.db.Exec(`UPDATE strand_members SET removed_at = ? WHERE id = ?`, c.Now.Unix(), t.Member); err != nil {
+			return err
+		}
+	}
+	if err := c.closeWhere(stateCancelled, func(v Invitation) bool {
+		return c.Devices[v.IssuerDevice].Removed || t.Device.IsZero() && v.Member == t.Member
+	}); err != nil {
+		return err
+	}
+	c.rotateDiscoveryKey()
+	return c.saveSettings(c.db)
+}
+
+func (c *change) removeDevice(d Device) error {
+	d.Removed = true
+	c.Devices[d.ID] = d
+	if err := c.db.Exec(`UPDATE strand_devices SET removed_at = ? WHERE id = ?`, c.Now.Unix(), d.ID.String()); err != nil {
+		return err
+	}
+	return c.db.Exec(`UPDATE strand_private_devices SET since = ? WHERE id = ?`, c.Position, d.ID.String())
+}
+
+// rotateDiscoveryKey adds a key, and drops those under which no remaining device joined.
+func (r *Roster) rotateDiscoveryKey() {
+	keys, eras := make([][32]byte, 1), make([]int64, 1)
+	rand.Read(keys[0][:])
+	needed := map[int64]bool{}
+	for _, d := range r.Devices {
+		needed[d.era] = needed[d.era] || !d.Removed
+	}
+	for i, era := range r.eras {
+		eras[0] = max(eras[0], era+1)
+		if needed[era] {
+			keys, eras = append(keys, r.DiscoveryKeys[i]), append(eras, era)
+		}
+	}
+	r.DiscoveryKeys, r.eras = keys, eras
+}

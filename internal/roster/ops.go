@@ -1,0 +1,131 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
+)
+
+// Offer is an invitation that is being asked for.
+type Offer struct {
+	Key  ed25519.PublicKey
+	Kind Kind
+	// Caps is the strand's default if zero. For a device, it may hold only storage.
+	Caps     caps.Set
+	Lifetime time.Duration
+	// Name fixes a new member's name. For names the member who gains a device, if that is not the issuer.
+	Name, For string
+}
+
+// Invite records an invitation. Pass its result to [Issued].
+func Invite(o Offer) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Invite{Invite: &rosterpb.Invite{
+		Key: o.Key, Kind: string(o.Kind), Can: text(o.Caps.String()),
+		LifetimeMs: o.Lifetime.Milliseconds(), Name: text(o.Name), Member: text(o.For),
+	}}})
+}
+
+// Issued decodes the result of an [Invite]. It lacks the Secret and IssuerDevice, which the issuer knows.
+func Issued(result []byte) (Invitation, error) {
+	var m rosterpb.Issued
+	if err := proto.Unmarshal(result, &m); err != nil {
+		return Invitation{}, fmt.Errorf("decode invitation: %w", err)
+	}
+	c, err := caps.Parse(m.Can)
+	return Invitation{
+		ID: m.Id, Kind: Kind(m.Kind), Caps: c, Name: m.Name, Member: m.Member, Issuer: m.Issuer,
+		Expires: time.Unix(m.Expires, 0).UTC(),
+	}, err
+}
+
+// Revoke cancels an unused invitation.
+func Revoke(id string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Revoke{Revoke: text(id)}})
+}
+
+// Redeem joins the device that holds key. The Op is useless to any other device,
+// and repeating it succeeds with the same result. Pass that to [Redeemed].
+func Redeem(l invite.Link, key ed25519.PrivateKey, memberName string) []byte {
+	device := ids.DeviceOf(key)
+	m := &rosterpb.Redeem{
+		Strand: l.Strand[:], Key: l.PublicKey(), Device: device[:], Name: text(memberName), Consent: SignConsent(key, l.Strand),
+	}
+	m.Signature = ed25519.Sign(l.Key, redeemMessage(m))
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Redeem{Redeem: m}})
+}
+
+// Redeemed decodes the result of a [Redeem].
+func Redeemed(result []byte) (member string, err error) {
+	if len(result) != memberIDLength {
+		return "", fmt.Errorf("decode redemption: %d bytes are no member id", len(result))
+	}
+	return string(result), nil
+}
+
+// IsRedeem reports whether op is a [Redeem] that is signed by the key that it names.
+// Anyone can make a key: only [Apply] knows whether the strand issued it.
+func IsRedeem(op []byte) bool {
+	m, err := decode(op)
+	return err == nil && signed(m.GetRedeem())
+}
+
+func signed(m *rosterpb.Redeem) bool {
+	return len(m.GetKey()) == ed25519.PublicKeySize && len(m.Strand) == len(ids.Strand{}) && len(m.Device) == len(ids.Device{}) &&
+		ed25519.Verify(m.Key, redeemMessage(m), m.Signature)
+}
+
+func redeemMessage(m *rosterpb.Redeem) []byte {
+	return slices.Concat([]byte("strandline redeem\x00"), m.Strand, m.Device, []byte(m.Name))
+}
+
+// Grant replaces the capabilities of who's member, unless c is only storage.
+// It gives storage to who's device if c holds that, and otherwise takes it from a device that who names.
+func Grant(who string, c caps.Set) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Grant{Grant: &rosterpb.Grant{Who: text(who), Can: text(c.String())}}})
+}
+
+// Self stands for the acting member in [Unseat] and [Remove].
+const Self = ""
+
+// Unseat takes storage from who, as the first step of a removal. It is refused whenever the removal would be.
+func Unseat(who string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Unseat{Unseat: text(who)}})
+}
+
+// Remove removes a member or a device. While one of the devices has storage or is still seated, it fails with
+// failure.Overloaded: send [Unseat], and repeat Remove until it commits.
+func Remove(who string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Remove{Remove: text(who)}})
+}
+
+// AddRelay adds a relay, or replaces the address of the one with the same key.
+func AddRelay(address string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_AddRelay{AddRelay: text(address)}})
+}
+
+// RemoveRelay removes a relay, given its address with or without the pass, or only its HOST:PORT.
+func RemoveRelay(address string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_RemoveRelay{RemoveRelay: text(address)}})
+}
+
+// TakeSeat announces the acting storage device's Raft id.
+func TakeSeat(seat uint64) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_TakeSeat{TakeSeat: seat}})
+}
+
+func encode(op *rosterpb.Op) []byte {
+	op.Version = version
+	b, _ := proto.Marshal(op) // fails only on invalid UTF-8, which text has replaced
+	return b
+}
+
+func text(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }

@@ -1,0 +1,55 @@
+package roster
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+func (c *change) addRelay(address string) error {
+	if err := need(c.holds, caps.Admin, "changing the strand's relays"); err != nil {
+		return err
+	}
+	if err := c.listRelay(address); err != nil {
+		return err
+	}
+	return c.saveSettings(c.db)
+}
+
+func (r *Roster) listRelay(address string) error {
+	a, err := relay.ParseAddress(address)
+	if err != nil {
+		return failure.New(failure.Invalid, "%v", err)
+	}
+	r.dropRelays(func(listed relay.Address) bool { return listed.Key == a.Key })
+	if r.Relays = append(r.Relays, a.String()); len(r.Relays) > maxRelays {
+		return failure.New(failure.TooLarge, "a strand may have %d relays", maxRelays)
+	}
+	return nil
+}
+
+func (c *change) removeRelay(address string) error {
+	if err := need(c.holds, caps.Admin, "changing the strand's relays"); err != nil {
+		return err
+	}
+	address, before := strings.TrimSpace(address), len(c.Relays)
+	c.dropRelays(func(a relay.Address) bool { return address == a.HostPort || strings.Contains(address, a.Key.String()) })
+	switch len(c.Relays) {
+	case before:
+		return failure.New(failure.NotFound, "the strand has no such relay")
+	case 0:
+		return failure.New(failure.Invalid, "members find each other through the strand's last relay: add another first")
+	default:
+		return c.saveSettings(c.db)
+	}
+}
+
+func (r *Roster) dropRelays(match func(relay.Address) bool) {
+	r.Relays = slices.DeleteFunc(r.Relays, func(listed string) bool {
+		a, err := relay.ParseAddress(listed)
+		return err == nil && match(a)
+	})
+}

@@ -1,0 +1,188 @@
+// Package roster keeps a strand's members, devices, capabilities, invitations and relays.
+//
+// They live in system tables of the strand's own database, so they change atomically with its position.
+// A change is an Op: untrusted bytes that the leader checks and applies at their place in the order, with [Apply].
+// Everyone else reads the result with [Load].
+package roster
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// Roster is the system tables at one position. It never changes once loaded.
+type Roster struct {
+	Name        string
+	DefaultCaps caps.Set
+	Relays      []string
+	// Members and Devices include those that were removed.
+	Members map[string]Member
+	Devices map[ids.Device]Device
+	// Invitations are neither used nor cancelled. Some may have expired.
+	Invitations []Invitation
+	// DiscoveryKeys are what storage members publish under, newest first. A removal adds one.
+	// An older key stays for as long as a device that joined under it does, so no sleep is too long.
+	DiscoveryKeys [][32]byte
+
+	eras []int64 // of DiscoveryKeys
+}
+
+// Member is a person or a host. Its id is never reused.
+type Member struct {
+	ID, Name string
+	// Caps never holds storage, which belongs to devices.
+	Caps    caps.Set
+	Removed bool
+}
+
+// Device is a member's key.
+type Device struct {
+	ID      ids.Device
+	Member  string
+	Storage bool
+	// Seat is a storage device's Raft id, or 0 until it has taken one.
+	Seat    uint64
+	Removed bool
+	Host    bool
+	// AddedBy is the member who invited it.
+	AddedBy string
+	// Consent is the device's own proof that it joined. See [CheckConsent].
+	Consent []byte
+	// Since is the position at which it joined or, if Removed, at which it was removed.
+	Since uint64
+
+	era int64 // of the discovery key when it joined
+}
+
+// Kind says what an invitation admits.
+type Kind string
+
+// The kinds of invitation.
+const (
+	NewMember Kind = "member"
+	NewDevice Kind = "device"
+	NewHost   Kind = "host"
+)
+
+// Invitation is the strand's record of a link.
+type Invitation struct {
+	ID   string
+	Kind Kind
+	Caps caps.Set
+	// Name is the new member's name, if it is fixed. Member is who gains a device, if one does.
+	Name, Member string
+	Issuer       string
+	IssuerDevice ids.Device
+	Expires      time.Time
+	// Secret is for rendezvous with the link's holder.
+	Secret [32]byte
+
+	position uint64 // at which it was issued
+}
+
+// Authority returns the member that d acts for and what d may do, storage included.
+func (r *Roster) Authority(d ids.Device) (member string, c caps.Set, err error) {
+	device, ok := r.Devices[d]
+	switch {
+	case !ok:
+		return "", caps.Set{}, failure.New(failure.Forbidden, "this device is not a member of the strand")
+	case device.Removed:
+		return "", caps.Set{}, failure.New(failure.Removed, "this device was removed from the strand")
+	}
+	c = r.Members[device.Member].Caps
+	if device.Storage {
+		c = c.With(caps.Storage)
+	}
+	return device.Member, c, nil
+}
+
+// DevicesOf returns a member's devices that have not been removed, in a fixed order.
+func (r *Roster) DevicesOf(member string) []Device {
+	return r.Active(func(d Device) bool { return d.Member == member })
+}
+
+// Active returns the devices that have not been removed and that match, in a fixed order.
+func (r *Roster) Active(match func(Device) bool) []Device {
+	devices := slices.DeleteFunc(slices.Collect(maps.Values(r.Devices)), func(d Device) bool { return d.Removed || !match(d) })
+	slices.SortFunc(devices, func(a, b Device) int { return a.ID.Compare(b.ID) })
+	return devices
+}
+
+// DiscoveryKeysOf returns the keys that d should look under: the newest that it knows,
+// and the one it joined under, which is published however many removals it has slept through.
+func (r *Roster) DiscoveryKeysOf(d ids.Device) [][32]byte {
+	keys := r.DiscoveryKeys[:1:1]
+	if i := slices.Index(r.eras, r.Devices[d].era); i > 0 {
+		keys = append(keys, r.DiscoveryKeys[i])
+	}
+	return keys
+}
+
+// Target is a member, or one of its devices.
+type Target struct {
+	Member string
+	// Device is zero if the whole member is meant.
+	Device ids.Device
+}
+
+// String is an id that [Roster.Find] takes.
+func (t Target) String() string {
+	if t.Device.IsZero() {
+		return t.Member
+	}
+	return t.Device.String()
+}
+
+const minPrefix = 4
+
+// Find resolves a member's name, the id of a member or device, or a prefix of one.
+// Only a whole id finds one that was removed. Whole ids come first, so a member can't take a name that hides one.
+func (r *Roster) Find(who string) (Target, error) {
+	who = strings.TrimSpace(who)
+	if _, ok := r.Members[who]; ok {
+		return Target{Member: who}, nil
+	}
+	if id, err := ids.ParseDevice(who); err == nil && r.Devices[id].Member != "" {
+		return Target{r.Devices[id].Member, id}, nil
+	}
+	abbreviates := func(id string) bool { return len(who) >= minPrefix && strings.HasPrefix(id, who) }
+	var found []Target
+	for _, m := range r.Members {
+		if !m.Removed && (strings.EqualFold(m.Name, who) || abbreviates(m.ID)) {
+			found = append(found, Target{Member: m.ID})
+		}
+	}
+	for _, d := range r.Active(func(d Device) bool { return abbreviates(d.ID.String()) }) {
+		found = append(found, Target{d.Member, d.ID})
+	}
+	switch len(found) {
+	case 0:
+		return Target{}, failure.New(failure.NotFound, "the strand has no member or device %.64q", who)
+	case 1:
+		return found[0], nil
+	default:
+		return Target{}, failure.New(failure.Invalid, "%q could mean %d members or devices: give a whole id", who, len(found))
+	}
+}
+
+// SignConsent returns a device's own proof that it joined a strand.
+// It keeps anyone from listing a device that never agreed to be listed.
+func SignConsent(key ed25519.PrivateKey, strand ids.Strand) []byte {
+	return ed25519.Sign(key, consentMessage(strand))
+}
+
+// CheckConsent verifies the result of [SignConsent].
+func CheckConsent(d ids.Device, strand ids.Strand, consent []byte) bool {
+	return d.Verify(consentMessage(strand), consent)
+}
+
+func consentMessage(strand ids.Strand) []byte {
+	return append([]byte("strandline consent\x00"), strand[:]...)
+}

@@ -1,0 +1,71 @@
+package roster
+
+import (
+	"math"
+	"slices"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+)
+
+func (c *change) takeSeat(seat uint64) error {
+	if err := need(c.holds, caps.Storage, "voting"); err != nil {
+		return err
+	}
+	taken := c.Active(func(d Device) bool { return d.Seat == seat && d.ID != c.Actor })
+	if seat == 0 || seat > math.MaxInt64 || len(taken) > 0 {
+		return failure.New(failure.Invalid, "seat %d is not available", seat)
+	}
+	return c.db.Exec(`UPDATE strand_private_devices SET seat = ? WHERE id = ?`, seat, c.Actor.String())
+}
+
+// dropStorage takes storage from t's devices, provided that another device is there to keep the strand.
+func (c *change) dropStorage(t Target) error {
+	leaving := c.Active(func(d Device) bool { return d.Storage && t.has(d) })
+	staying := c.Active(func(d Device) bool { return d.Storage && !t.has(d) })
+	switch {
+	case len(leaving) == 0:
+		return nil
+	case len(staying) == 0:
+		return failure.New(failure.Forbidden, "that would leave the strand with no storage device: grant storage to another first")
+	case !slices.ContainsFunc(staying, func(d Device) bool { return d.Seat != 0 }):
+		return failure.New(failure.Overloaded, "no other storage device has copied the strand yet: try again once one has")
+	}
+	for _, d := range leaving {
+		if err := setStorage(c.db, d.ID, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setStorage gives a device storage and a seat, or takes both away if seat is 0.
+func setStorage(s engine.System, d ids.Device, seat uint64) error {
+	if err := s.Exec(`UPDATE strand_devices SET storage = ? WHERE id = ?`, seat != 0, d.String()); err != nil {
+		return err
+	}
+	return s.Exec(`UPDATE strand_private_devices SET seat = ? WHERE id = ?`, seat, d.String())
+}
+
+// Recover leaves survivor, which must be an admin's device, as the only storage device.
+func Recover(s engine.System, survivor ids.Device, seat uint64) error {
+	r, err := Load(s)
+	if err != nil {
+		return err
+	}
+	_, holds, err := r.Authority(survivor)
+	if err != nil {
+		return err
+	}
+	if err := need(holds, caps.Admin, "recovering a strand"); err != nil {
+		return err
+	}
+	for _, d := range r.Active(func(d Device) bool { return d.Storage }) {
+		if err := setStorage(s, d.ID, 0); err != nil {
+			return err
+		}
+	}
+	return setStorage(s, survivor, seat)
+}

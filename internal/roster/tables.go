@@ -1,0 +1,157 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
+)
+
+// version is that of the tables and of Ops.
+const version = 1
+
+// Rows of the public tables are never deleted, so that a schema can refer to them. Times are Unix seconds.
+var schema = []string{
+	`CREATE TABLE strand_members(id TEXT PRIMARY KEY, name TEXT NOT NULL, can TEXT NOT NULL,
+  invited_by TEXT, joined_at INT NOT NULL, removed_at INT) STRICT, WITHOUT ROWID`,
+	`CREATE TABLE strand_devices(id TEXT PRIMARY KEY, member TEXT NOT NULL, storage INT NOT NULL, host INT NOT NULL,
+  added_by TEXT, joined_at INT NOT NULL, removed_at INT) STRICT, WITHOUT ROWID`,
+	`CREATE TABLE strand_invitations(id TEXT PRIMARY KEY, kind TEXT NOT NULL, can TEXT NOT NULL, name TEXT, member TEXT,
+  issuer TEXT NOT NULL, issuer_device TEXT NOT NULL, issued_at INT NOT NULL, expires_at INT NOT NULL,
+  state TEXT NOT NULL, device TEXT) STRICT, WITHOUT ROWID`,
+	`CREATE TABLE strand_private_devices(id TEXT PRIMARY KEY, seat INT NOT NULL, consent BLOB,
+  since INT NOT NULL, era INT NOT NULL) STRICT, WITHOUT ROWID`,
+	`CREATE TABLE strand_private_invitations(id TEXT PRIMARY KEY, secret BLOB NOT NULL, position INT NOT NULL) STRICT, WITHOUT ROWID`,
+	`CREATE TABLE strand_private_settings(id INTEGER PRIMARY KEY, settings BLOB NOT NULL) STRICT`,
+}
+
+// The states of an invitation. Only an open one has a row in strand_private_invitations.
+const (
+	stateOpen      = "open"
+	stateUsed      = "used"
+	stateCancelled = "cancelled"
+	stateExpired   = "expired"
+)
+
+// Load reads the system tables.
+func Load(s engine.System) (*Roster, error) {
+	r := &Roster{Members: map[string]Member{}, Devices: map[ids.Device]Device{}}
+	for _, table := range []struct {
+		query string
+		add   func(*row)
+	}{
+		{`SELECT settings FROM strand_private_settings`, r.addSettings},
+		{`SELECT id, name, can, removed_at IS NOT NULL FROM strand_members`, r.addMember},
+		{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era
+		  FROM strand_devices JOIN strand_private_devices USING (id)`, r.addDevice},
+		{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position
+		  FROM strand_private_invitations CROSS JOIN strand_invitations USING (id) ORDER BY position, id`, r.addInvitation},
+	} {
+		rows, err := s.Query(table.query)
+		if err != nil {
+			return nil, fmt.Errorf("load roster: %w", err)
+		}
+		for _, values := range rows {
+			row := row{values: values}
+			if table.add(&row); row.err != nil {
+				return nil, fmt.Errorf("load roster: %w", row.err)
+			}
+		}
+	}
+	if len(r.DiscoveryKeys) == 0 {
+		return nil, errors.New("load roster: the strand has no settings")
+	}
+	return r, nil
+}
+
+func (r *Roster) addSettings(w *row) {
+	var s rosterpb.Settings
+	w.fail(proto.Unmarshal(next[[]byte](w), &s))
+	if s.Version != version {
+		w.fail(fmt.Errorf("the strand's tables are version %d, and this program reads version %d", s.Version, version))
+	}
+	r.Name, r.Relays = s.Name, s.Relays
+	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
+	for _, k := range s.DiscoveryKeys {
+		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
+	}
+}
+
+func (r *Roster) addMember(w *row) {
+	m := Member{ID: next[string](w), Name: next[string](w), Caps: w.caps(), Removed: w.flag()}
+	r.Members[m.ID] = m
+}
+
+func (r *Roster) addDevice(w *row) {
+	d := Device{
+		ID: w.device(), Member: next[string](w), Storage: w.flag(), Seat: uint64(next[int64](w)), Removed: w.flag(),
+		Host: w.flag(), AddedBy: next[string](w), Consent: next[[]byte](w), Since: uint64(next[int64](w)), era: next[int64](w),
+	}
+	r.Devices[d.ID] = d
+}
+
+func (r *Roster) addInvitation(w *row) {
+	r.Invitations = append(r.Invitations, Invitation{
+		ID: next[string](w), Kind: Kind(next[string](w)), Caps: w.caps(), Name: next[string](w), Member: next[string](w),
+		Issuer: next[string](w), IssuerDevice: w.device(), Expires: time.Unix(next[int64](w), 0).UTC(),
+		Secret: w.key(next[[]byte](w)), position: uint64(next[int64](w)),
+	})
+}
+
+func (r *Roster) saveSettings(s engine.System) error {
+	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
+	for i := range r.DiscoveryKeys {
+		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
+	}
+	b, err := proto.Marshal(m)
+	if err != nil {
+		return fmt.Errorf("save settings: %w", err)
+	}
+	return s.Exec(`REPLACE INTO strand_private_settings VALUES (1, ?)`, b)
+}
+
+// row reads the columns of a result in turn, and keeps the first error.
+type row struct {
+	values []any
+	err    error
+}
+
+// next returns the next column, or the zero T for NULL. The tables are STRICT, so it has no other type.
+func next[T any](w *row) T {
+	value, _ := w.values[0].(T)
+	w.values = w.values[1:]
+	return value
+}
+
+func (w *row) fail(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *row) flag() bool { return next[int64](w) != 0 }
+
+func (w *row) caps() caps.Set {
+	c, err := caps.Parse(next[string](w))
+	w.fail(err)
+	return c
+}
+
+func (w *row) device() ids.Device {
+	d, err := ids.ParseDevice(next[string](w))
+	w.fail(err)
+	return d
+}
+
+func (w *row) key(b []byte) (key [32]byte) {
+	if copy(key[:], b) != len(key) {
+		w.fail(errors.New("a key is too short"))
+	}
+	return key
+}
