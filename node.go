@@ -3,6 +3,7 @@ package strandline
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -26,6 +27,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Metrics receives the node's collectors, if set.
 	Metrics prometheus.Registerer
+	// Now replaces the wall clock, for tests.
+	Now func() time.Time
 }
 
 // HostQuota bounds what a host stores for others. A zero field takes its default.

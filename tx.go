@@ -26,6 +26,9 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) { re
 // Describe prepares a statement against the transaction's schema.
 func (t *Tx) Describe(text string) (Description, error) { return Description{}, errUnwired }
 
+// Err is the failure that ended the transaction early, if one did: OR ROLLBACK, a limit, or a cancelled statement.
+func (t *Tx) Err() error { return nil }
+
 // Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once:
 // Commit has already waited for the state that the next attempt needs.
 // A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic].
