@@ -1,0 +1,70 @@
+package pages
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// blockSize bounds what one zstd frame may expand to, so that memory is spent only on data that really decodes.
+const blockSize = 256 << 10
+
+// One codec serves the whole process, however many nodes and strands it runs.
+var (
+	zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockSize),
+			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithSingleSegment(true)))
+	})
+	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
+		return must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*blockSize), zstd.WithDecoderConcurrency(0),
+			zstd.WithDecodeAllCapLimit(true)))
+	})
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Compress appends src to dst as a series of length-prefixed zstd frames.
+func Compress(dst, src []byte) []byte {
+	for block := range slices.Chunk(src, blockSize) {
+		at := len(dst)
+		dst = zstdEncoder().EncodeAll(block, append(dst, 0, 0, 0, 0))
+		binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at-4))
+	}
+	return dst
+}
+
+// Decompress reverses [Compress], appending to dst. It fails if src expands to more than limit bytes.
+func Decompress(dst, src []byte, limit int) ([]byte, error) {
+	for end := len(dst) + limit; len(src) > 0; {
+		if len(src) < 4 || uint64(binary.LittleEndian.Uint32(src)) > uint64(len(src)-4) {
+			return nil, errors.New("truncated zstd frame")
+		}
+		frame := src[4:][:binary.LittleEndian.Uint32(src)]
+		src = src[4+len(frame):]
+
+		var header zstd.Header
+		if err := header.Decode(frame); err != nil {
+			return nil, fmt.Errorf("zstd header: %w", err)
+		}
+		if !header.HasFCS || header.FrameContentSize > uint64(min(blockSize, end-len(dst))) {
+			return nil, errors.New("zstd frame is too large")
+		}
+		size := int(header.FrameContentSize)
+		dst = slices.Grow(dst, size)
+		block, err := zstdDecoder().DecodeAll(frame, dst[len(dst):][:0:size])
+		if err != nil {
+			return nil, fmt.Errorf("zstd frame: %w", err)
+		}
+		dst = append(dst, block...)
+	}
+	return dst, nil
+}

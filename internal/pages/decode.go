@@ -1,0 +1,139 @@
+package pages
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+// maxBody bounds a delta once decompressed: no page's spelling comes near twice its size.
+const maxBody = MaxChanged * 2 * Size
+
+// Decode rebuilds the changes that a delta describes, and returns sum updated from the pages that it really read
+// and produced. Damaged input gives [ErrBadDelta] or a wrong checksum. Other errors come from base.
+func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum, err error) {
+	r, err := openDelta(delta)
+	if err != nil {
+		return Changes{}, 0, err
+	}
+	count, numbers := r.pageList(base.Count())
+	if r.err != nil {
+		return Changes{}, 0, r.err
+	}
+	old := make(oldPages, 0, len(numbers))
+	defer old.truncate(0)
+	for _, n := range numbers {
+		if _, err := old.load(base, n); err != nil {
+			return Changes{}, 0, err
+		}
+	}
+	c = Changes{Count: count, Pages: make(map[uint32]*Page, len(numbers))}
+	for i, n := range numbers {
+		page := r.page(old, i)
+		if r.err != nil {
+			return Changes{}, 0, r.err
+		}
+		c.Pages[n] = page
+		sum = sum.replace(n, old[i], page)
+	}
+	if len(r.rest) > 0 {
+		return Changes{}, 0, fmt.Errorf("%w: bytes follow the last page", ErrBadDelta)
+	}
+	removed, err := sumFrom(base, count)
+	if err != nil {
+		return Changes{}, 0, err
+	}
+	return c, sum - removed, nil
+}
+
+// deltaReader consumes a delta. After its first error it returns zeros.
+type deltaReader struct {
+	rest []byte
+	err  error
+}
+
+func openDelta(delta []byte) (deltaReader, error) {
+	switch {
+	case len(delta) == 0:
+		return deltaReader{}, fmt.Errorf("%w: it is empty", ErrBadDelta)
+	case delta[0] == formatPlain:
+		return deltaReader{rest: delta[1:]}, nil
+	case delta[0] != formatCompressed:
+		return deltaReader{}, fmt.Errorf("%w: unknown format %d", ErrBadDelta, delta[0])
+	}
+	body, err := Decompress(nil, delta[1:], maxBody)
+	if err != nil {
+		return deltaReader{}, fmt.Errorf("%w: %w", ErrBadDelta, err)
+	}
+	return deltaReader{rest: body}, nil
+}
+
+func (r *deltaReader) fail(problem string) {
+	if r.err == nil {
+		r.rest, r.err = nil, fmt.Errorf("%w: %s", ErrBadDelta, problem)
+	}
+}
+
+// number reads a varint that may not exceed limit.
+func (r *deltaReader) number(limit int64) int64 {
+	v, size := binary.Uvarint(r.rest)
+	if size <= 0 || limit < 0 || v > uint64(limit) {
+		r.fail("a number is truncated or out of range")
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return int64(v)
+}
+
+// pageList reads the size of the result and the changed pages. They must include every page added to baseCount.
+func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32) {
+	count = uint32(r.number(math.MaxUint32))
+	numbers = make([]uint32, r.number(int64(min(MaxChanged, len(r.rest)))))
+	next, expected := int64(0), baseCount
+	for i := range numbers {
+		next += r.number(int64(count) - 1 - next)
+		if numbers[i] = uint32(next); numbers[i] == expected {
+			expected++
+		}
+		next++
+	}
+	if expected < count {
+		r.fail("an added page is not listed")
+	}
+	return count, numbers
+}
+
+// page reads the spelling of page i.
+func (r *deltaReader) page(old oldPages, i int) *Page {
+	page := new(Page)
+	displacement := 0
+	for at := 0; at < Size && r.err == nil; {
+		literal := int(r.number(int64(Size - at)))
+		if literal > len(r.rest) {
+			r.fail("a literal is truncated")
+			break
+		}
+		at += copy(page[at:], r.rest[:literal])
+		if r.rest = r.rest[literal:]; at == Size {
+			break
+		}
+		op := int(r.number(int64((Size-at)<<copyBits | copyZeros)))
+		run := page[at:][:op>>copyBits]
+		switch op & (1<<copyBits - 1) {
+		case copyInPlace:
+			copy(run, old[i][at:])
+		case copyMoved:
+			zigzag := r.number(4 * MaxChanged * Size)
+			displacement += int(zigzag>>1 ^ -(zigzag & 1))
+			address := i*Size + at + displacement
+			if address < 0 || address/Size >= len(old) || copy(run, old.from(address)) < len(run) {
+				r.fail("a copy is out of range")
+			}
+		case copyZeros:
+		default:
+			r.fail("unknown kind of copy")
+		}
+		at += len(run)
+	}
+	return page
+}

@@ -1,0 +1,78 @@
+package pages
+
+import (
+	"errors"
+	"slices"
+	"sync"
+)
+
+// A delta lists the changed pages, then spells each as literals and copies. The old versions of the listed pages
+// form one address space, so a copy can follow cells that a b-tree moved between pages.
+// docs/formats/delta.md gives the bytes.
+const (
+	formatPlain      = 1
+	formatCompressed = 2
+
+	copyInPlace = 0 // from the same offset of the page's old version
+	copyMoved   = 1 // from anywhere in the address space
+	copyZeros   = 2
+	copyBits    = 2
+)
+
+// MaxChanged is the most pages that one delta may change or add.
+const MaxChanged = 1 << 17
+
+var (
+	// ErrBadDelta means that a delta is damaged, or was made for another base.
+	ErrBadDelta = errors.New("bad page delta")
+	// ErrTooManyChanges means that more than [MaxChanged] pages changed.
+	ErrTooManyChanges = errors.New("too many changed pages for one delta")
+)
+
+// zero is the old version of every new page.
+var (
+	zero     Page
+	zeroHash = Hash(&zero)
+)
+
+var pagePool = sync.Pool{New: func() any { return new(Page) }}
+
+// oldPages is a delta's address space: page i of its list starts at address i*Size.
+type oldPages []*Page
+
+// load appends page n of base.
+func (o *oldPages) load(base Source, n uint32) (*Page, error) {
+	page := &zero
+	if n < base.Count() {
+		page = pagePool.Get().(*Page)
+		if err := base.Read(n, page); err != nil {
+			return nil, err
+		}
+	}
+	*o = append(*o, page)
+	return page, nil
+}
+
+// truncate recycles all but the first n pages.
+func (o *oldPages) truncate(n int) {
+	for _, page := range (*o)[n:] {
+		if page != &zero {
+			pagePool.Put(page)
+		}
+	}
+	*o = slices.Delete(*o, n, len(*o))
+}
+
+// from returns the bytes from an address to the end of its page.
+func (o oldPages) from(address int) []byte { return o[uint(address)/Size][uint(address)%Size:] }
+
+// replace updates sum for page n, whose old version came from load.
+func (sum Checksum) replace(n uint32, old, page *Page) Checksum {
+	if old != &zero {
+		sum -= Term(n, Hash(old))
+	}
+	if page == &zero {
+		return sum + Term(n, zeroHash)
+	}
+	return sum + Term(n, Hash(page))
+}

@@ -1,0 +1,182 @@
+package pages
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	minCopy = 4
+	// longCopy is a copy so good that no other source is tried.
+	longCopy = 48
+	// The index holds the window bytes at every stride-th offset of a rewritten page.
+	window, stride = 8, 4
+	maxIndexBits   = 22
+	// A page counts as rewritten once copies from within itself leave more than this many bytes to send.
+	rewrittenAbove = 192
+	// pointersEnd bounds the array of two-byte cell pointers at the front of a b-tree page.
+	// An insert shifts it, so nearby offsets are tried there.
+	pointersEnd = Size / 4
+)
+
+var pointerShifts = [...]int{-2, -4, -6, -8, 2}
+
+// matcher spells pages as literals and copies from old pages. Most pages were edited in place, and are matched against
+// their own old version alone. Only the few that were rewritten pay for a hash index.
+type matcher struct {
+	old   oldPages
+	index []uint32 // hash of a window → its address
+	shift uint     // turns a 64-bit hash into a position in index
+	edits []byte   // the spellings of edited pages, end to end
+	ends  []int    // where each page's spelling ends in edits; rewritten pages have none
+}
+
+// spell appends the spelling of each page. fresh[i] replaces m.old[i].
+func (m *matcher) spell(dst []byte, fresh []*Page) []byte {
+	m.edits, m.ends = m.edits[:0], m.ends[:0]
+	var rewritten []int
+	for i, page := range fresh {
+		if edits, ok := m.spellPage(m.edits, i, page, false); ok {
+			m.edits = edits
+		} else {
+			rewritten = append(rewritten, i)
+		}
+		m.ends = append(m.ends, len(m.edits))
+	}
+	if len(rewritten) > 0 {
+		m.buildIndex(rewritten)
+	}
+	start := 0
+	for i, end := range m.ends {
+		if end > start {
+			dst = append(dst, m.edits[start:end]...)
+		} else {
+			dst, _ = m.spellPage(dst, i, fresh[i], true)
+		}
+		start = end
+	}
+	return dst
+}
+
+func (m *matcher) buildIndex(rewritten []int) {
+	rewritten = slices.DeleteFunc(rewritten, func(i int) bool { return m.old[i] == &zero })
+	size := min(bits.Len(uint(len(rewritten)*Size/stride))+1, maxIndexBits)
+	m.shift = uint(64 - size)
+	m.index = slices.Grow(m.index[:0], 1<<size)[:1<<size]
+	clear(m.index)
+	for _, i := range rewritten {
+		old := m.old[i]
+		for at := 0; at+window <= Size; at += stride {
+			m.index[m.position(old[at:])] = uint32(i*Size + at)
+		}
+	}
+}
+
+func (m *matcher) position(b []byte) uint64 {
+	return binary.LittleEndian.Uint64(b) * 0x9e3779b97f4a7c15 >> (m.shift & 63)
+}
+
+// match is a run of a new page that a copy can produce.
+type match struct {
+	length  int
+	address int // or fromZeros
+}
+
+const fromZeros = -1
+
+// spellPage appends the spelling of page i. Without the index, it gives up on a page that was rewritten.
+func (m *matcher) spellPage(dst []byte, i int, page *Page, indexed bool) (_ []byte, ok bool) {
+	limit := len(dst) + rewrittenAbove
+	done, displacement := 0, 0
+	for at := 0; at+minCopy <= Size; {
+		if !indexed && len(dst)+at-done > limit {
+			return nil, false
+		}
+		best := m.bestMatch(i, page, at, indexed)
+		if best.length < minCopy {
+			// Hurry through data that matches nothing. Odd steps still meet every offset of the index.
+			at += (at-done)>>6 | 1
+			continue
+		}
+		for at > done && best.address > 0 && best.address%Size > 0 && page[at-1] == m.old.from(best.address - 1)[0] {
+			at, best.address, best.length = at-1, best.address-1, best.length+1
+		}
+		dst = appendLiteral(dst, page[done:at])
+		switch here := i*Size + at; best.address {
+		case here:
+			dst = binary.AppendUvarint(dst, uint64(best.length<<copyBits|copyInPlace))
+		case fromZeros:
+			dst = binary.AppendUvarint(dst, uint64(best.length<<copyBits|copyZeros))
+		default:
+			dst = binary.AppendUvarint(dst, uint64(best.length<<copyBits|copyMoved))
+			dst = binary.AppendVarint(dst, int64(best.address-here-displacement))
+			displacement = best.address - here
+		}
+		at += best.length
+		done = at
+	}
+	if done < Size {
+		dst = appendLiteral(dst, page[done:])
+	}
+	return dst, true
+}
+
+func appendLiteral(dst, literal []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(literal))), literal...)
+}
+
+// bestMatch returns the longest copy that it can find for page[at:], which holds at least minCopy bytes.
+func (m *matcher) bestMatch(i int, page *Page, at int, indexed bool) (best match) {
+	want, old := page[at:], m.old[i]
+	first := binary.LittleEndian.Uint32(want)
+	if binary.LittleEndian.Uint32(old[at:]) == first {
+		if best = (match{commonPrefix(want, old[at:]), i*Size + at}); best.length >= longCopy {
+			return best
+		}
+	}
+	if first == 0 {
+		best.prefer(commonPrefix(want, zero[:]), fromZeros)
+	}
+	if at < pointersEnd {
+		for _, shift := range &pointerShifts {
+			if from := at + shift; from >= 0 && binary.LittleEndian.Uint32(old[from:]) == first {
+				best.prefer(commonPrefix(want, old[from:]), i*Size+from)
+			}
+		}
+	}
+	if indexed && len(want) >= window {
+		address := int(m.index[m.position(want)])
+		if source := m.old.from(address); binary.LittleEndian.Uint64(source) == binary.LittleEndian.Uint64(want) {
+			best.prefer(commonPrefix(want, source), address)
+		}
+	}
+	return best
+}
+
+// prefer takes another source if it is longer by more than its address costs.
+func (best *match) prefer(length, address int) {
+	if length > best.length+1 {
+		*best = match{length, address}
+	}
+}
+
+// commonPrefix returns how many leading bytes a and b share.
+func commonPrefix(a, b []byte) (n int) {
+	const block = 256 // long runs go through the runtime's vector comparison
+	end := min(len(a), len(b))
+	for ; n+8 <= end; n += 8 {
+		if n == 64 {
+			for n+block+8 <= end && string(a[n:n+block]) == string(b[n:n+block]) {
+				n += block
+			}
+		}
+		if x := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); x != 0 {
+			return n + bits.TrailingZeros64(x)/8
+		}
+	}
+	for n < end && a[n] == b[n] {
+		n++
+	}
+	return n
+}
