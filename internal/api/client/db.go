@@ -147,11 +147,7 @@ var inTransaction = hrana.Cond{Kind: hrana.Not, Of: []hrana.Cond{{Kind: hrana.Is
 // chain appends steps that each run only if the one before succeeded.
 func chain(steps []hrana.Step, statements ...Stmt) []hrana.Step {
 	for _, s := range statements {
-		step := hrana.Step{Stmt: s}
-		if len(steps) > 0 {
-			step.If = hrana.Cond{Kind: hrana.StepOK, Step: len(steps) - 1}
-		}
-		steps = append(steps, step)
+		steps = append(steps, hrana.Step{If: hrana.After(len(steps) - 1), Stmt: s})
 	}
 	return steps
 }

@@ -6,9 +6,10 @@ package hrana
 
 // The HTTP headers that Strandline adds to the protocol.
 const (
-	PositionHeader = "Strandline-Position"
-	StaleHeader    = "Strandline-Stale"
-	KeyHeader      = "Idempotency-Key"
+	PositionHeader       = "Strandline-Position"
+	StaleHeader          = "Strandline-Stale"
+	LacksOwnWritesHeader = "Strandline-Lacks-Own-Writes"
+	KeyHeader            = "Idempotency-Key"
 )
 
 // Pipeline is the body of a request to /pipeline. An empty Baton opens a stream.
@@ -86,6 +87,31 @@ type Cond struct {
 	Of   []Cond // Not has exactly one
 }
 
+// After returns the condition that step succeeded, or no condition if step is before the first.
+func After(step int) Cond {
+	if step < 0 {
+		return Cond{}
+	}
+	return Cond{Kind: StepOK, Step: step}
+}
+
+// IsAfter reports whether c, inside a transaction, holds exactly when step succeeded.
+func (c *Cond) IsAfter(step int) bool {
+	if c.Kind != And {
+		return c.Kind == StepOK && c.Step == step
+	}
+	after := false
+	for i := range c.Of {
+		switch part := &c.Of[i]; {
+		case part.IsAfter(step):
+			after = true
+		case part.Kind != Not || part.Of[0].Kind != IsAutocommit:
+			return false
+		}
+	}
+	return after
+}
+
 // Holds evaluates c after the steps in done. A step that is not among them neither succeeded nor failed.
 func (c *Cond) Holds(done []Outcome, autocommit bool) bool {
 	switch c.Kind {
@@ -139,6 +165,23 @@ type Result struct {
 	RowsAffected    int64
 	LastInsertID    int64
 	HasLastInsertID bool
+}
+
+// Size estimates the memory that the rows take.
+func (r *Result) Size() (bytes int) {
+	const perValue = 32
+	for _, row := range r.Rows {
+		bytes += perValue * len(row)
+		for _, v := range row {
+			switch v := v.(type) {
+			case string:
+				bytes += len(v)
+			case []byte:
+				bytes += len(v)
+			}
+		}
+	}
+	return bytes
 }
 
 // Column is a column of a result. DeclType is empty for an expression.

@@ -119,6 +119,13 @@ type Join struct {
 	strandline.JoinOptions
 }
 
+// Invite asks for an invitation.
+type Invite struct {
+	strandline.InviteOptions
+	// Lifetime is InviteOptions.Expires as people write it, such as "24h".
+	Lifetime string `json:"expires,omitempty"`
+}
+
 // Grant replaces capabilities.
 type Grant struct {
 	Can string `json:"can"`

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// batch runs steps one by one, but for each chain among them, which it sends to the leader whole.
+func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome {
+	outcomes := make([]hrana.Outcome, len(steps))
+	for i := 0; i < len(steps); i++ {
+		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
+			continue
+		}
+		if c, ok := s.chainAt(steps, i); ok {
+			s.runChain(ctx, c, steps, outcomes)
+			i = c.commit
+		} else if result, err := s.execute(ctx, &steps[i].Stmt); err != nil {
+			outcomes[i].Err = hrana.ErrorFrom(err)
+		} else {
+			outcomes[i].Result = result
+		}
+	}
+	return outcomes
+}
+
+// A chain is a whole transaction within a batch: BEGIN, statements and COMMIT, each of which runs exactly when the one
+// before succeeded. It is all or nothing, and the client sees none of it early, so it can be one-shot.
+type chain struct {
+	begin, commit int // steps
+	statements    []strandline.Statement
+	steps         []int // of each statement
+	writes        bool
+}
+
+// chainAt recognizes a chain that starts at steps[begin] and is worth running as one.
+func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
+	if !s.autocommit() || s.replyBytes > maxReplyBytes {
+		return c, false
+	}
+	first, err := s.resolve(&steps[begin].Stmt)
+	mode := engine.Classify(first.SQL)
+	if err != nil || !mode.IsBegin() {
+		return c, false
+	}
+	c = chain{begin: begin, statements: make([]strandline.Statement, 0, 4), steps: make([]int, 0, 4)}
+	for i := begin + 1; i < len(steps) && steps[i].If.IsAfter(i-1); i++ {
+		statement, err := s.resolve(&steps[i].Stmt)
+		switch kind := engine.Classify(statement.SQL); {
+		case err != nil || kind.IsBegin() || kind == engine.Rollback:
+			return c, false
+		case kind == engine.Commit && c.writes:
+			c.commit = i
+			return c, mode != engine.BeginReadOnly
+		case kind == engine.Commit: // remote reads take one round trip together, and one each apart
+			c.commit = i
+			return c, s.level == jsonapi.Remote && mode != engine.BeginImmediate && len(c.statements) > 0
+		case kind == engine.Other || kind == engine.Savepoint: // the other kinds do nothing inside a transaction
+			c.statements, c.steps = append(c.statements, statement), append(c.steps, i)
+			c.writes = c.writes || kind == engine.Other && engine.Writes(statement.SQL)
+		}
+	}
+	return c, false
+}
+
+// runChain fills in the outcomes of c's steps. A failure undoes the results before it, but a client would take a
+// missing result for a skipped step and never look at the error, so those steps get results with no columns.
+func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
+	reply, err := s.runAlone(ctx, c.statements, c.writes)
+	last := c.commit
+	if f := failure.From(err); f != nil && f.Statement > 0 && f.Statement <= len(c.steps) {
+		last, s.aborted = c.steps[f.Statement-1], true
+	}
+	for i := c.begin; i <= last; i++ {
+		outcomes[i].Result = noResult
+	}
+	if err != nil {
+		outcomes[last] = hrana.Outcome{Err: hrana.ErrorFrom(err)}
+		return
+	}
+	for i, step := range c.steps {
+		outcomes[step].Result = s.present(reply.Results[i], &steps[step].Stmt)
+	}
+}
+
+// sequence runs a script until a statement fails. That is a batch in which each step follows the one before.
+func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
+	script, err := s.resolve(q)
+	if err != nil {
+		return err
+	}
+	texts, err := engine.Split(script.SQL)
+	if err != nil {
+		return err
+	}
+	steps := make([]hrana.Step, len(texts))
+	for i, text := range texts {
+		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
+	}
+	outcomes := s.batch(ctx, steps)
+	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
+		return outcomes[i].Err.Failure()
+	}
+	return nil
+}

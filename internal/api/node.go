@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func (s *Server) nodeStatus(ctx context.Context, _ call) (any, error) { return s.node.Status(ctx) }
+
+func (s *Server) doctor(ctx context.Context, _ call) (any, error) {
+	return jsonapi.Findings{Findings: list(s.node.Doctor(ctx))}, nil
+}
+
+func (s *Server) listStrands(ctx context.Context, _ call) (any, error) {
+	status, err := s.node.Status(ctx)
+	return jsonapi.Strands{Strands: list(status.Strands)}, err
+}
+
+func (s *Server) create(ctx context.Context, _ call, q jsonapi.Create) (any, error) {
+	if q.From != "" && !filepath.IsAbs(q.From) {
+		return nil, errRelativePath
+	}
+	strand, err := s.node.Create(ctx, q.Name, q.CreateOptions)
+	if err != nil {
+		return nil, err
+	}
+	return strand.Status(ctx)
+}
+
+var errRelativePath = failure.New(failure.Invalid, "give an absolute path: the file is on the node's machine, and the node has its own working folder")
+
+func (s *Server) join(ctx context.Context, c call, q jsonapi.Join) (any, error) {
+	join := func(ctx context.Context) (strandline.Status, error) {
+		strand, err := s.node.Join(ctx, q.Link, q.JoinOptions)
+		if err != nil {
+			return strandline.Status{}, err
+		}
+		return strand.Status(ctx)
+	}
+	if !wantsEvents(c.Request) {
+		ctx, cancel := s.untilStopping(ctx)
+		defer cancel()
+		return join(ctx)
+	}
+	return eventSource(func(ctx context.Context, e *events) error {
+		q.Progress = func(p strandline.Progress) { e.send(jsonapi.EventProgress, p) }
+		status, err := join(ctx)
+		if err == nil {
+			e.send(jsonapi.EventJoined, status)
+		}
+		return err
+	}), nil
+}
+
+func (s *Server) forget(_ context.Context, c call) (any, error) {
+	return done, s.node.Forget(c.strand.ID())
+}
+
+func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.Status(ctx) }
+
+func recoverStrand(ctx context.Context, c call) (any, error) { return c.strand.Recover(ctx) }
+
+func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
+	if !filepath.IsAbs(q.Path) {
+		return nil, errRelativePath
+	}
+	opts, err := readOptions(q.Read)
+	if err != nil {
+		return nil, err
+	}
+	return c.strand.Export(ctx, q.Path, opts...)
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// hranaPath is /LEVEL/NAME/VERSION/ENDPOINT.
+type hranaPath struct {
+	level                   jsonapi.Level
+	name, version, endpoint string
+}
+
+var levels = map[string]jsonapi.Level{"strands": jsonapi.Fresh, "stale": jsonapi.Stale, "remote": jsonapi.Remote}
+
+// parseHranaPath reports whether path is meant for Hrana, even if it is incomplete.
+// It allows the doubled slash that some clients make from a URL's trailing one, where a ServeMux would redirect.
+func parseHranaPath(path string) (p hranaPath, ok bool) {
+	next := func() (segment string) {
+		segment, path, _ = strings.Cut(strings.TrimLeft(path, "/"), "/")
+		return segment
+	}
+	root := next()
+	p = hranaPath{level: levels[root], name: next(), version: next(), endpoint: path}
+	return p, p.level != "" || isHranaVersion(root)
+}
+
+func isHranaVersion(s string) bool { return s == "v2" || s == "v3" }
+
+// check explains the mistakes that a client's URL can hold.
+func (p hranaPath) check() error {
+	switch {
+	case p.level == "":
+		return failure.New(failure.NotFound, "the URL names no strand; its path should be /strands/NAME/")
+	case isHranaVersion(p.version):
+		return nil
+	case isHranaVersion(p.name):
+		return failure.New(failure.NotFound,
+			"the URL lacks its trailing slash, so the client dropped the strand's name; end it with NAME/, as in /strands/NAME/")
+	default:
+		return failure.New(failure.NotFound, "this is a URL for libSQL clients, which post JSON over HTTP to v2/pipeline or v3/pipeline beneath it")
+	}
+}
+
+// buffers hold a request's body and then its reply's.
+var buffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, 4<<10)) }}
+
+const maxPooledBuffer = 256 << 10
+
+func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath) error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	strand, err := s.node.Strand(p.name)
+	switch {
+	case err != nil:
+		return err
+	case r.Method == http.MethodGet && p.endpoint == "":
+		return nil // success says that the version is supported
+	case r.Method != http.MethodPost || p.endpoint != "pipeline" && p.endpoint != "cursor":
+		return failure.New(failure.NotFound, "Hrana takes a POST to pipeline or cursor")
+	}
+
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer func() {
+		if buffer.Reset(); buffer.Cap() <= maxPooledBuffer {
+			buffers.Put(buffer)
+		}
+	}()
+	pipeline, err := readPipeline(w, r, p.endpoint, buffer)
+	if err != nil {
+		return malformed(err)
+	}
+	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
+	if err != nil {
+		return err
+	}
+	reply := s.runPipeline(r.Context(), stream, r.Header.Get(hrana.KeyHeader), pipeline.Requests, w.Header())
+
+	buffer.Reset()
+	if p.endpoint == "cursor" {
+		writeBody(w, hrana.AppendCursor(buffer.AvailableBuffer(), reply.Baton, reply.Responses[0]))
+	} else {
+		writeBody(w, hrana.AppendReply(buffer.AvailableBuffer(), reply))
+	}
+	return nil
+}
+
+// readPipeline reads a request's body. A cursor is a pipeline of one batch, with a reply in another form.
+func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string, buffer *bytes.Buffer) (hrana.Pipeline, error) {
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
+		return hrana.Pipeline{}, err
+	}
+	if endpoint == "pipeline" {
+		return hrana.ParsePipeline(buffer.Bytes())
+	}
+	cursor, err := hrana.ParseCursor(buffer.Bytes())
+	return hrana.Pipeline{Baton: cursor.Baton, Requests: []hrana.Request{{Op: hrana.Batch, Steps: cursor.Steps}}}, err
+}
+
+func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, requests []hrana.Request, header http.Header) hrana.Reply {
+	stream.turn = turn{key: key}
+	responses := make([]hrana.Response, len(requests))
+	for i := range requests {
+		responses[i] = stream.handle(ctx, &requests[i])
+	}
+	if stamp, ok := stream.stamp(); ok {
+		setStamp(header, stamp)
+	}
+	if ctx.Err() != nil { // the client will never get the next baton
+		stream.close()
+	}
+	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}
+}
+
+func writeBody(w http.ResponseWriter, body []byte) {
+	w.Header()["Content-Type"] = jsonType
+	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	_, _ = w.Write(body) // it fails only if the client has gone
+}
+
+func writeHranaError(w http.ResponseWriter, status int, err error) {
+	e := hrana.ErrorFrom(err)
+	if errors.Is(err, errStreamExpired) {
+		e.Code = hrana.StreamExpired // drivers look for this code, and open a new stream
+	}
+	writeJSON(w, status, e)
+}

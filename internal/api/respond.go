@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+var statuses = map[failure.Code]int{
+	failure.SQL:            http.StatusBadRequest,
+	failure.Invalid:        http.StatusBadRequest,
+	failure.InviteInvalid:  http.StatusBadRequest,
+	failure.Forbidden:      http.StatusForbidden,
+	failure.Removed:        http.StatusForbidden,
+	failure.NotFound:       http.StatusNotFound,
+	failure.Conflict:       http.StatusConflict,
+	failure.InviteUsed:     http.StatusGone,
+	failure.InviteExpired:  http.StatusGone,
+	failure.TooLarge:       http.StatusRequestEntityTooLarge,
+	failure.Rejected:       http.StatusUnprocessableEntity,
+	failure.NoQuorum:       http.StatusServiceUnavailable,
+	failure.CatchingUp:     http.StatusServiceUnavailable,
+	failure.Overloaded:     http.StatusServiceUnavailable,
+	failure.UnknownOutcome: http.StatusGatewayTimeout,
+	failure.DiskFull:       http.StatusInsufficientStorage,
+}
+
+func statusOf(err error) int {
+	return cmp.Or(statuses[failure.From(err).Code], http.StatusInternalServerError)
+}
+
+// malformed explains a failure to read or parse a request's body.
+func malformed(err error) error {
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return failure.New(failure.TooLarge, "the request is over %d MiB; split it", maxBodyBytes>>20)
+	}
+	return failure.New(failure.Invalid, "malformed request: %v", err)
+}
+
+// Header values that every reply shares. net/http only reads them.
+var (
+	jsonType  = []string{"application/json"}
+	boolTexts = map[bool][]string{false: {"false"}, true: {"true"}}
+)
+
+func setStamp(h http.Header, stamp strandline.Stamp) {
+	h[hrana.PositionHeader] = []string{strconv.FormatUint(stamp.Position, 10)}
+	h[hrana.StaleHeader] = boolTexts[stamp.Stale]
+	if stamp.LacksOwnWrites {
+		h[hrana.LacksOwnWritesHeader] = boolTexts[true]
+	}
+}
+
+func writeJSON(w http.ResponseWriter, status int, v any) {
+	w.Header()["Content-Type"] = jsonType
+	w.WriteHeader(status)
+	e := json.NewEncoder(w)
+	e.SetEscapeHTML(false)
+	_ = e.Encode(v) // it fails only if the client has gone
+}
+
+// withLevel appends to opts whatever selects a read level.
+func withLevel(opts []strandline.Option, level jsonapi.Level) []strandline.Option {
+	switch level {
+	case jsonapi.Stale:
+		return append(opts, strandline.Stale())
+	case jsonapi.Remote:
+		return append(opts, strandline.Remote())
+	default:
+		return opts
+	}
+}

@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func (s *Server) routeJSON() {
+	const strand = " /v1/strands/{strand}"
+	for pattern, h := range map[string]handler{
+		"GET /v1/status":   s.nodeStatus,
+		"GET /v1/doctor":   s.doctor,
+		"GET /v1/strands":  s.listStrands,
+		"POST /v1/strands": with(s.create),
+		"POST /v1/join":    with(s.join),
+
+		"GET" + strand:               strandStatus,
+		"DELETE" + strand:            s.forget,
+		"POST" + strand + "/sql":     with(runSQL),
+		"GET" + strand + "/watch":    watchQuery,
+		"POST" + strand + "/watch":   with(watch),
+		"POST" + strand + "/export":  with(export),
+		"POST" + strand + "/recover": recoverStrand,
+
+		"GET" + strand + "/outbox":              outbox,
+		"POST" + strand + "/outbox":             with(queue),
+		"GET" + strand + "/outbox/{id}/outcome": s.await,
+		"POST" + strand + "/outbox/{id}/cancel": cancelWrite,
+		"DELETE" + strand + "/outbox/{id}":      dismiss,
+
+		"GET" + strand + "/members":             members,
+		"PUT" + strand + "/members/{who}":       with(grant),
+		"DELETE" + strand + "/members/{who}":    remove,
+		"POST" + strand + "/leave":              leave,
+		"GET" + strand + "/invitations":         invitations,
+		"POST" + strand + "/invitations":        with(invite),
+		"DELETE" + strand + "/invitations/{id}": revoke,
+
+		"GET" + strand + "/relays":    relays,
+		"POST" + strand + "/relays":   with(addRelay),
+		"DELETE" + strand + "/relays": with(removeRelay),
+		"GET" + strand + "/hosts":     hosts,
+		"POST" + strand + "/hosts":    with(addHost),
+		"DELETE" + strand + "/hosts":  with(removeHost),
+
+		"/": unknownRoute,
+	} {
+		s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, h) })
+	}
+}
+
+// call is one request to the JSON API.
+type call struct {
+	*http.Request
+	w      http.ResponseWriter
+	strand *strandline.Strand // if the route names one
+}
+
+// A handler returns its reply: a value to send as JSON, or an eventSource.
+type handler func(context.Context, call) (reply any, err error)
+
+// An eventSource sends a reply as server-sent events.
+type eventSource func(context.Context, *events) error
+
+// done is the reply that has nothing to add.
+var done = struct{}{}
+
+func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
+	var (
+		reply any
+		err   error
+	)
+	c := call{Request: r, w: w}
+	if name := r.PathValue("strand"); name != "" {
+		c.strand, err = s.node.Strand(name)
+	}
+	if err == nil {
+		reply, err = h(r.Context(), c)
+	}
+	if err != nil {
+		writeFailure(w, err)
+	} else if source, ok := reply.(eventSource); ok {
+		s.serveEvents(w, r, source)
+	} else {
+		writeJSON(w, http.StatusOK, reply)
+	}
+}
+
+func writeFailure(w http.ResponseWriter, err error) {
+	writeJSON(w, statusOf(err), jsonapi.FailureFrom(err))
+}
+
+// with gives a handler its request's body. An empty body is the zero Body, and a misspelt field is an error.
+func with[Body any](h func(context.Context, call, Body) (any, error)) handler {
+	return func(ctx context.Context, c call) (any, error) {
+		var body Body
+		d := json.NewDecoder(http.MaxBytesReader(c.w, c.Body, maxBodyBytes))
+		d.DisallowUnknownFields()
+		if err := d.Decode(&body); err != nil && !errors.Is(err, io.EOF) {
+			return nil, malformed(err)
+		}
+		if _, err := d.Token(); !errors.Is(err, io.EOF) {
+			return nil, malformed(errors.New("text after the end of the message"))
+		}
+		return h(ctx, c, body)
+	}
+}
+
+// readOptions checks a level that a client named, and returns what selects it.
+func readOptions(level jsonapi.Level) ([]strandline.Option, error) {
+	switch level {
+	case "", jsonapi.Fresh, jsonapi.Stale, jsonapi.Remote:
+		return withLevel(nil, level), nil
+	default:
+		return nil, failure.New(failure.Invalid, `"read" is fresh, stale or remote, not %.40q`, level)
+	}
+}
+
+func committed(position strandline.Position, err error) (any, error) {
+	return jsonapi.Committed{Position: position}, err
+}
+
+// list makes an empty list [] in JSON, and not null.
+func list[T any](items []T) []T {
+	if items == nil {
+		return []T{}
+	}
+	return items
+}
+
+func unknownRoute(_ context.Context, c call) (any, error) {
+	return nil, failure.New(failure.NotFound, "the API has no route %s %.200s; see docs/http.md", c.Method, c.URL.Path)
+}

@@ -1,0 +1,158 @@
+// Package api serves a node over HTTP: libSQL's Hrana protocol for SQL, a JSON API for everything that the
+// command line does, metrics and profiles. It uses the node only through the root package. docs/http.md is its manual.
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+)
+
+const (
+	maxConnections = 16_384
+	maxHeaderBytes = 64 << 10
+	// maxBodyBytes leaves room for the largest transaction with its blobs in base64.
+	maxBodyBytes  = 64 << 20
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 5 * time.Minute
+)
+
+// Config says where to serve.
+type Config struct {
+	// Dir is the node's data folder, where the token and the address are written.
+	Dir string
+	// Listen is a HOST:PORT. The default is any free port on loopback, which is also the default host.
+	Listen  string
+	Metrics prometheus.Gatherer
+	Logger  *slog.Logger
+}
+
+// Server is a running API.
+type Server struct {
+	node        *strandline.Node
+	guard       guard
+	routes      *http.ServeMux
+	streams     *streams
+	http        *http.Server
+	logger      *slog.Logger
+	url         string
+	addressFile string
+
+	// stopping ends the requests that would otherwise never end.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// Serve starts serving node, and returns once clients can find and reach it.
+func Serve(node *strandline.Node, c Config) (*Server, error) {
+	token, err := loadToken(filepath.Join(c.Dir, jsonapi.TokenFile))
+	if err != nil {
+		return nil, err
+	}
+	host, port, err := net.SplitHostPort(cmp.Or(c.Listen, ":0"))
+	if err != nil {
+		return nil, fmt.Errorf("the API's address must be HOST:PORT: %w", err)
+	}
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	if err != nil {
+		return nil, fmt.Errorf("serve the API: %w", err)
+	}
+	s := &Server{
+		node:        node,
+		guard:       guard{token: token, host: host},
+		routes:      http.NewServeMux(),
+		streams:     newStreams(maxStreams, streamTimeout),
+		logger:      cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		url:         urlOf(listener.Addr()),
+		addressFile: filepath.Join(c.Dir, jsonapi.AddressFile),
+	}
+	if err := writePrivate(s.addressFile, s.url); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	s.start(listener, c.Metrics)
+	return s, nil
+}
+
+func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.routeJSON()
+	s.routeDiagnostics(metrics)
+	s.http = &http.Server{
+		Handler:           http.HandlerFunc(s.serve),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+			s.logger.Error("the API stopped", "error", err)
+		}
+	}()
+}
+
+// URL is where a program on this machine reaches the API. It has no path.
+func (s *Server) URL() string { return s.url }
+
+// Token is the bearer token that every request needs.
+func (s *Server) Token() string { return s.guard.token }
+
+// Shutdown lets requests finish until ctx ends, then cuts them off and rolls back open transactions.
+// It leaves the node open.
+func (s *Server) Shutdown(ctx context.Context) error {
+	_ = os.Remove(s.addressFile) // a file left behind only costs clients a refused connection
+	s.stop()
+	defer s.streams.close()
+	if s.http.Shutdown(ctx) != nil {
+		return s.http.Close()
+	}
+	return nil
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	target, isHrana := parseHranaPath(r.URL.Path)
+	switch status, refusal := s.guard.check(w, r); {
+	case refusal != nil && isHrana:
+		writeHranaError(w, status, refusal)
+	case refusal != nil:
+		writeJSON(w, status, jsonapi.FailureFrom(refusal))
+	case isHrana:
+		if err := s.serveHrana(w, r, target); err != nil {
+			writeHranaError(w, statusOf(err), err)
+		}
+	default:
+		s.routes.ServeHTTP(w, r)
+	}
+}
+
+func (s *Server) routeDiagnostics(metrics prometheus.Gatherer) {
+	if metrics == nil {
+		metrics = prometheus.NewRegistry()
+	}
+	s.routes.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	s.routes.HandleFunc("GET /debug/pprof/", pprof.Index)
+	s.routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	s.routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+func urlOf(addr net.Addr) string {
+	if tcp, ok := addr.(*net.TCPAddr); ok && tcp.IP.IsUnspecified() {
+		addr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: tcp.Port}
+	}
+	return "http://" + addr.String()
+}

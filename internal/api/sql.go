@@ -1,0 +1,144 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
+	if !t.Expires.IsZero() {
+		return nil, failure.New(failure.Invalid, `only a queued write takes "expires"`)
+	}
+	statements, opts, err := prepare(c, t)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.strand.Run(ctx, statements, opts...)
+	if err != nil {
+		return nil, err
+	}
+	result := jsonapi.Result{Stamp: reply.Stamp, Table: jsonapi.Table{Columns: []string{}, Rows: []jsonapi.Values{}}}
+	if n := len(reply.Results); n > 0 {
+		result.Table = presentTable(reply.Results[n-1])
+	}
+	if t.Statements != nil {
+		result.Results = each(reply.Results, presentTable)
+	}
+	setStamp(c.w.Header(), reply.Stamp)
+	return result, nil
+}
+
+func queue(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
+	statements, opts, err := prepare(c, t)
+	if err != nil {
+		return nil, err
+	}
+	if !t.Expires.IsZero() {
+		opts = append(opts, strandline.Expires(t.Expires))
+	}
+	id, err := c.strand.Queue(ctx, statements, opts...)
+	return jsonapi.Queued{ID: id}, err
+}
+
+// prepare returns the statements that t lists or whose script it holds, and its options.
+func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandline.Option, error) {
+	opts, err := readOptions(t.Read)
+	if err != nil {
+		return nil, nil, err
+	}
+	if key := cmp.Or(t.Key, c.Header.Get(hrana.KeyHeader)); key != "" {
+		opts = append(opts, strandline.Key(key))
+	}
+	hasArgs := len(t.Args) > 0 || len(t.Named) > 0
+	switch {
+	case t.Statements != nil && (t.SQL != "" || hasArgs):
+		return nil, nil, failure.New(failure.Invalid, `give either "sql" with its arguments, or "statements"`)
+	case t.Statements != nil:
+		return each(t.Statements, statementFrom), opts, nil
+	case hasArgs:
+		return []strandline.Statement{{SQL: t.SQL, Args: t.Args, Named: t.Named}}, opts, nil
+	default:
+		statements, err := strandline.Script(t.SQL)
+		return statements, opts, err
+	}
+}
+
+func watchQuery(ctx context.Context, c call) (any, error) {
+	return watch(ctx, c, jsonapi.Statement{SQL: c.URL.Query().Get("sql")})
+}
+
+func watch(_ context.Context, c call, query jsonapi.Statement) (any, error) {
+	return eventSource(func(ctx context.Context, e *events) error {
+		return relay(e, jsonapi.EventResult, c.strand.Watch(ctx, statementFrom(query)), func(r *strandline.Result) jsonapi.Result {
+			return jsonapi.Result{Stamp: r.Stamp, Table: presentTable(r)}
+		})
+	}), nil
+}
+
+func outbox(_ context.Context, c call) (any, error) {
+	if !wantsEvents(c.Request) {
+		writes, err := c.strand.Outbox()
+		return presentOutbox(writes), err
+	}
+	return eventSource(func(ctx context.Context, e *events) error {
+		return relay(e, jsonapi.EventOutbox, c.strand.WatchOutbox(ctx), presentOutbox)
+	}), nil
+}
+
+func (s *Server) await(ctx context.Context, c call) (any, error) {
+	ctx, cancel := s.untilStopping(ctx)
+	defer cancel()
+	write, err := c.strand.Await(ctx, c.PathValue("id"))
+	if err != nil && ctx.Err() != nil {
+		return nil, errStopping
+	}
+	return presentWrite(write), err
+}
+
+func cancelWrite(ctx context.Context, c call) (any, error) {
+	return done, c.strand.Cancel(ctx, c.PathValue("id"))
+}
+
+func dismiss(_ context.Context, c call) (any, error) {
+	return done, c.strand.Dismiss(c.PathValue("id"))
+}
+
+func statementFrom(s jsonapi.Statement) strandline.Statement {
+	return strandline.Statement{SQL: s.SQL, Args: s.Args, Named: s.Named}
+}
+
+func presentTable(r *strandline.Result) jsonapi.Table {
+	table := jsonapi.Table{
+		Columns:      each(r.Columns, func(c strandline.Column) string { return c.Name }),
+		Rows:         each(r.Rows, func(row []any) jsonapi.Values { return row }),
+		RowsAffected: r.RowsAffected(),
+	}
+	if id, ok := r.LastInsertID(); ok {
+		table.LastInsertID = &id
+	}
+	return table
+}
+
+func presentOutbox(writes []strandline.Write) jsonapi.Outbox {
+	return jsonapi.Outbox{Writes: each(writes, presentWrite)}
+}
+
+func presentWrite(w strandline.Write) jsonapi.Write {
+	return jsonapi.Write{Write: w, Statements: each(w.Statements, func(s strandline.Statement) jsonapi.Statement {
+		return jsonapi.Statement{SQL: s.SQL, Args: s.Args, Named: s.Named}
+	})}
+}
+
+// each converts every item. The result is never nil, which JSON would show as null.
+func each[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for i, item := range items {
+		converted[i] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,234 @@
+package api
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+const (
+	maxStoredTexts = 1024
+	maxStoredBytes = 1 << 20
+	// maxReplyBytes bounds the rows gathered for one reply. The statement that crosses it is the last to run.
+	maxReplyBytes = 128 << 20
+)
+
+// stream is a Hrana stream, which its client takes for a SQLite connection.
+type stream struct {
+	strand *strandline.Strand
+	level  jsonapi.Level
+	closed bool
+
+	tx         *strandline.Tx
+	optimistic bool // tx is validated at its commit even if it only read
+	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
+	// transaction would still be open, so what follows must not commit on its own.
+	aborted        bool
+	foreignKeysOff bool
+
+	stored      map[int32]string
+	storedBytes int
+
+	turn
+}
+
+// turn is what a stream knows only during one HTTP request.
+type turn struct {
+	key        string // the Idempotency-Key
+	oneShots   int
+	began      bool // tx started in this request, so repeating the request would repeat tx
+	wrote      bool // tx has run a write in this request
+	replyBytes int
+	last       strandline.Stamp
+	stamped    bool
+}
+
+func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
+
+func (s *stream) isBlank() bool { return s.autocommit() && !s.foreignKeysOff && len(s.stored) == 0 }
+
+func (s *stream) close() {
+	s.rollback()
+	s.closed = true
+}
+
+// note records where an answer came from. A reply has the position of its last answer, and is stale if any was.
+func (t *turn) note(stamp strandline.Stamp) {
+	stamp.Stale = stamp.Stale || t.last.Stale
+	stamp.LacksOwnWrites = stamp.LacksOwnWrites || t.last.LacksOwnWrites
+	t.last, t.stamped = stamp, true
+}
+
+// stamp labels the reply, unless the request never reached the database.
+func (s *stream) stamp() (strandline.Stamp, bool) {
+	if s.tx != nil {
+		s.note(s.tx.Stamp())
+	}
+	return s.last, s.stamped
+}
+
+// nextKey gives each one-shot write of a request its own key. No header holds a newline, so these collide with none.
+func (t *turn) nextKey() string {
+	if t.oneShots++; t.oneShots == 1 {
+		return t.key
+	}
+	return t.key + "\n" + strconv.Itoa(t.oneShots)
+}
+
+func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
+	var err error
+	response := hrana.Response{Op: q.Op}
+	switch {
+	case s.closed:
+		err = failure.New(failure.Invalid, "the stream is closed")
+	case q.Op == hrana.Execute:
+		response.Result, err = s.execute(ctx, &q.Stmt)
+	case q.Op == hrana.Batch:
+		response.Steps = s.batch(ctx, q.Steps)
+	case q.Op == hrana.Sequence:
+		err = s.sequence(ctx, &q.Stmt)
+	case q.Op == hrana.Describe:
+		response.Description, err = s.describe(ctx, &q.Stmt)
+	case q.Op == hrana.StoreSQL:
+		err = s.store(q.Stmt.ID, q.Stmt.SQL)
+	case q.Op == hrana.CloseSQL:
+		s.storedBytes -= len(s.stored[q.Stmt.ID])
+		delete(s.stored, q.Stmt.ID)
+	case q.Op == hrana.GetAutocommit:
+		response.Autocommit = s.autocommit()
+	case q.Op == hrana.Close:
+		s.close()
+	}
+	if err != nil {
+		return hrana.Response{Err: hrana.ErrorFrom(err)}
+	}
+	return response
+}
+
+func (s *stream) store(id int32, text string) error {
+	if _, taken := s.stored[id]; taken {
+		return failure.New(failure.Invalid, "sql_id %d is already in use", id)
+	}
+	if len(s.stored) >= maxStoredTexts || s.storedBytes+len(text) > maxStoredBytes {
+		return failure.New(failure.TooLarge, "a stream stores at most %d SQL texts and %d KiB; close some", maxStoredTexts, maxStoredBytes>>10)
+	}
+	if s.stored == nil {
+		s.stored = map[int32]string{}
+	}
+	s.stored[id] = text
+	s.storedBytes += len(text)
+	return nil
+}
+
+// resolve returns the statement that q gives or names.
+func (s *stream) resolve(q *hrana.Stmt) (strandline.Statement, error) {
+	statement := strandline.Statement{SQL: q.SQL, Args: q.Args, Named: q.Named}
+	if q.HasID {
+		var ok bool
+		if statement.SQL, ok = s.stored[q.ID]; !ok {
+			return statement, failure.New(failure.Invalid, "no SQL text is stored under sql_id %d", q.ID)
+		}
+	}
+	return statement, nil
+}
+
+func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, error) {
+	statement, err := s.resolve(q)
+	if err != nil {
+		return nil, err
+	}
+	if kind := engine.Classify(statement.SQL); kind != engine.Other && (kind != engine.Savepoint || s.autocommit()) {
+		if err := s.control(ctx, kind); err != nil {
+			return nil, err
+		}
+		return noResult, nil
+	}
+	var result *strandline.Result
+	switch {
+	case s.aborted:
+		err = errAborted
+	case s.replyBytes > maxReplyBytes:
+		err = errReplyTooLarge
+	case s.tx != nil:
+		s.wrote = s.wrote || engine.Writes(statement.SQL)
+		result, err = s.tx.Run(ctx, statement)
+	default:
+		var reply strandline.Reply
+		if reply, err = s.runAlone(ctx, []strandline.Statement{statement}, engine.Writes(statement.SQL)); err == nil {
+			result = reply.Results[0]
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.present(result, q), nil
+}
+
+var (
+	// noResult is shared by all the statements that have nothing to say. It is never changed.
+	noResult = &hrana.Result{}
+
+	errAborted       = failure.New(failure.SQL, "an earlier statement failed, which undid the transaction; send ROLLBACK")
+	errReplyTooLarge = failure.New(failure.TooLarge, "the reply is already over %d MiB; send fewer queries in one request", maxReplyBytes>>20)
+)
+
+// runAlone runs statements as a transaction of their own: one-shot if they write, and a read at the stream's level if not.
+func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement, writes bool) (reply strandline.Reply, err error) {
+	if writes {
+		opts := s.writeOptions()
+		if s.key != "" {
+			opts = append(opts, strandline.Key(s.nextKey()))
+		}
+		reply, err = s.strand.Batch(ctx, statements, opts...)
+	} else {
+		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)
+	}
+	if err == nil {
+		s.note(reply.Stamp)
+	}
+	return reply, err
+}
+
+func (s *stream) writeOptions() []strandline.Option {
+	if s.foreignKeysOff {
+		return []strandline.Option{strandline.ForeignKeysOff()}
+	}
+	return nil
+}
+
+// present converts a result. Inside a transaction, that also makes the commit depend on its counts.
+func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
+	result := &hrana.Result{Columns: presentColumns(r.Columns), RowsAffected: r.RowsAffected()}
+	result.LastInsertID, result.HasLastInsertID = r.LastInsertID()
+	if !q.NoRows {
+		result.Rows = r.Rows
+	}
+	s.replyBytes += result.Size()
+	return result
+}
+
+func presentColumns(columns []strandline.Column) []hrana.Column {
+	return each(columns, func(c strandline.Column) hrana.Column { return hrana.Column{Name: c.Name, DeclType: c.Type} })
+}
+
+func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*hrana.Description, error) {
+	statement, err := s.resolve(q)
+	if err != nil {
+		return nil, err
+	}
+	var d strandline.Description
+	switch kind := engine.Classify(statement.SQL); {
+	case kind != engine.Other: // the stream carries these out itself
+		d.ReadOnly = kind != engine.BeginImmediate
+	case s.tx != nil:
+		d, err = s.tx.Describe(statement.SQL)
+	default:
+		d, err = s.strand.Describe(ctx, statement.SQL)
+	}
+	return &hrana.Description{Params: d.Params, Columns: presentColumns(d.Columns), Explain: d.Explain, ReadOnly: d.ReadOnly}, err
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// control carries out a statement that acts on the connection and not on the database.
+func (s *stream) control(ctx context.Context, kind engine.Kind) error {
+	switch {
+	case kind.IsBegin():
+		return s.begin(ctx, kind)
+	case kind == engine.Commit:
+		return s.commit(ctx)
+	case kind == engine.Rollback:
+		// A failed COMMIT ends the transaction here, though not always in SQLite. So clients follow one with
+		// a ROLLBACK, which must not replace the error that matters with one of its own.
+		s.rollback()
+	case kind == engine.Savepoint:
+		return failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
+	case (kind == engine.ForeignKeysOff || kind == engine.ForeignKeysOn) && s.autocommit(): // as in SQLite
+		s.foreignKeysOff = kind == engine.ForeignKeysOff
+	}
+	return nil
+}
+
+func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
+	if !s.autocommit() {
+		return failure.New(failure.SQL, "cannot start a transaction within a transaction")
+	}
+	var opts []strandline.Option
+	switch kind {
+	case engine.BeginImmediate:
+		opts = append(s.writeOptions(), strandline.Optimistic())
+	case engine.BeginReadOnly:
+		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
+	default:
+		opts = withLevel(s.writeOptions(), s.level)
+	}
+	tx, err := s.strand.Begin(ctx, opts...)
+	if err == nil {
+		s.tx, s.optimistic, s.began, s.wrote = tx, kind == engine.BeginImmediate, true, false
+	}
+	return err
+}
+
+func (s *stream) commit(ctx context.Context) error {
+	defer s.rollback()
+	switch {
+	case s.aborted:
+		return failure.New(failure.SQL, "cannot commit - an earlier statement failed, which undid the transaction")
+	case s.tx == nil:
+		return failure.New(failure.SQL, "cannot commit - no transaction is active")
+	case s.key != "" && s.began && s.wrote:
+		return failure.New(failure.Invalid, "an Idempotency-Key can't protect a transaction that runs step by step, so it was not committed; "+
+			"send it as one batch in which each step's condition is that the one before is ok")
+	}
+	stamp := s.tx.Stamp()
+	position, err := s.tx.Commit(ctx)
+	if err == nil && (s.optimistic || position != stamp.Position) { // the leader has validated what it read
+		stamp = strandline.Stamp{Position: position}
+	}
+	s.note(stamp)
+	s.tx = nil
+	return err
+}
+
+func (s *stream) rollback() {
+	if s.tx != nil {
+		s.note(s.tx.Stamp())
+		s.tx.Rollback()
+	}
+	s.tx, s.aborted = nil, false
+}
