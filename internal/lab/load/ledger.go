@@ -1,0 +1,107 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+)
+
+// pageRows keeps each of the audit's queries within any database's limit on results.
+const pageRows = 20000
+
+// Ledger is what one replica holds.
+type Ledger struct {
+	// Balances is indexed by account.
+	Balances []int64
+	Entries  []Entry
+	// Ordered says that the entries are in commit order, as SQLite's row ids give it.
+	Ordered bool
+}
+
+// Entry is a row of the ledger.
+type Entry struct {
+	Payment
+	RowID int64
+}
+
+// ReadLedger reads a SQLite replica. Nothing may commit meanwhile.
+func ReadLedger(ctx context.Context, db DB) (Ledger, error) {
+	l := Ledger{Ordered: true}
+	for last := int64(0); ; last = l.Entries[len(l.Entries)-1].RowID {
+		rows, err := db.Query(ctx, Statement{
+			SQL:  "SELECT id, payer, payee, amount, rowid FROM ledger WHERE rowid > ? ORDER BY rowid LIMIT ?",
+			Args: []any{last, int64(pageRows)},
+		})
+		if err != nil {
+			return l, fmt.Errorf("read the ledger: %w", err)
+		}
+		if err := l.addEntries(rows); err != nil {
+			return l, err
+		}
+		if len(rows) < pageRows {
+			err := l.readBalances(ctx, db)
+			return l, err
+		}
+	}
+}
+
+// ReadUnorderedLedger reads a replica that has no row ids.
+func ReadUnorderedLedger(ctx context.Context, db DB) (l Ledger, err error) {
+	rows, err := db.Query(ctx, Statement{SQL: "SELECT id, payer, payee, amount, 0 FROM ledger"})
+	if err != nil {
+		return l, fmt.Errorf("read the ledger: %w", err)
+	}
+	if err = l.addEntries(rows); err == nil {
+		err = l.readBalances(ctx, db)
+	}
+	return l, err
+}
+
+func (l *Ledger) addEntries(rows [][]any) error {
+	for _, row := range rows {
+		text, _ := row[0].(string)
+		id, ok := parseID(text)
+		numbers, whole := integers(row[1:])
+		if !ok || !whole {
+			return fmt.Errorf("the ledger holds a malformed row: %v", row)
+		}
+		l.Entries = append(l.Entries, Entry{Payment{id, int(numbers[0]), int(numbers[1]), numbers[2]}, numbers[3]})
+	}
+	return nil
+}
+
+func (l *Ledger) readBalances(ctx context.Context, db DB) error {
+	rows, err := db.Query(ctx, Statement{SQL: "SELECT balance FROM account ORDER BY id"})
+	if err != nil {
+		return fmt.Errorf("read the balances: %w", err)
+	}
+	for _, row := range rows {
+		balance, ok := row[0].(int64)
+		if !ok {
+			return fmt.Errorf("a balance is %v", row[0])
+		}
+		l.Balances = append(l.Balances, balance)
+	}
+	return nil
+}
+
+func parseID(text string) (id ID, ok bool) {
+	if len(text) != 32 {
+		return id, false
+	}
+	high, errHigh := strconv.ParseUint(text[:16], 16, 64)
+	low, errLow := strconv.ParseUint(text[16:], 16, 64)
+	return ID{high, low}, errHigh == nil && errLow == nil
+}
+
+func integers(values []any) ([]int64, bool) {
+	numbers := make([]int64, len(values))
+	for i, value := range values {
+		n, ok := value.(int64)
+		if !ok {
+			return nil, false
+		}
+		numbers[i] = n
+	}
+	return numbers, true
+}

@@ -1,0 +1,81 @@
+// Package testbed runs a devnet inside a netlab, with every process on a host of its own.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/netlab"
+)
+
+// peerPort is where every process listens for peers. Each has an address to itself.
+const peerPort = 4001
+
+// Options describes a testbed. Place is ignored.
+type Options struct {
+	devnet.Options
+	Seed    uint64
+	Profile netlab.Profile
+	// NAT chooses each node's NAT. The default is a cone. Relays have none.
+	NAT func(name string) netlab.NAT
+}
+
+// Bed is a running network. Each node's API is reachable from the caller without delay, whatever its link does.
+type Bed struct {
+	*devnet.Network
+	Lab *netlab.Lab
+
+	options Options
+	hosts   sync.Map // process name → *netlab.Host
+}
+
+// Start returns once the network is ready, as devnet.Start does.
+func Start(ctx context.Context, o Options) (*Bed, error) {
+	lab, err := netlab.New(o.Seed)
+	if err != nil {
+		return nil, err
+	}
+	b := &Bed{Lab: lab, options: o}
+	o.Place = b.place
+	if b.Network, err = devnet.Start(ctx, o.Options); err != nil {
+		return nil, errors.Join(err, lab.Close())
+	}
+	return b, nil
+}
+
+func (b *Bed) place(name string, role devnet.Role) (at devnet.Placement, err error) {
+	nat := netlab.Cone
+	if role == devnet.Relay {
+		nat = netlab.None
+	} else if b.options.NAT != nil {
+		nat = b.options.NAT(name)
+	}
+	host, err := b.Lab.AddHost(name, nat, b.options.Profile.Link(string(role)))
+	if err != nil {
+		return at, err
+	}
+	b.hosts.Store(name, host)
+	at.Prefix = host.Wrap()
+	if role == devnet.Relay {
+		at.Listen = netip.AddrPortFrom(host.Public(), peerPort).String()
+		return at, nil
+	}
+	if role == devnet.Device {
+		at.Env = []string{"GOMAXPROCS=4"} // a phone's share, and dozens of them would otherwise spin on every core
+	}
+	at.Listen = netip.AddrPortFrom(netip.IPv4Unspecified(), peerPort).String()
+	at.API, err = host.Expose("127.0.0.1:0")
+	return at, err
+}
+
+// Host returns the host of one of the bed's processes.
+func (b *Bed) Host(p *devnet.Process) *netlab.Host {
+	host, _ := b.hosts.Load(p.Name)
+	return host.(*netlab.Host)
+}
+
+// Close stops the processes, and then removes their network.
+func (b *Bed) Close() error { return errors.Join(b.Network.Close(), b.Lab.Close()) }
