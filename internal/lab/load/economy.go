@@ -18,7 +18,7 @@ const (
 	FeeAccount = 0
 
 	tightLimit  = 2 * maxAmount
-	sharedLimit = 25 * maxAmount
+	sharedLimit = 50 * maxAmount
 	ampleLimit  = 1 << 40
 )
 
