@@ -19,7 +19,7 @@ const (
 	Guarded Shape = "guarded" // asks whether the balance suffices
 	Payer   Shape = "payer"   // reads the payer's balance and decides in its own code
 	Both    Shape = "both"    // reads both balances and writes absolute values
-	RowID   Shape = "rowid"   // reads back the ledger's automatic row id
+	RowID   Shape = "rowid"   // is guarded, and reads back the ledger's automatic row id
 )
 
 // Set selects a shape by name, so that a *Shape can be a command-line flag.
@@ -149,18 +149,13 @@ func balanceOf(account int) Statement {
 // attempt runs one try of an interactive payment, and returns what Record.Saw holds.
 func (t Teller) attempt(tx Tx, p Payment) (saw int64, err error) {
 	needed := p.Amount + t.fee - t.limits[p.Payer] // the least balance that covers the payment
-	statements := t.Statements(p)
-	enough := true
-	switch t.shape {
-	case Guarded:
-		saw, err = tx.Read(Statement{SQL: "SELECT CAST(balance >= ? AS INTEGER) FROM account WHERE id = ?", Args: []any{needed, int64(p.Payer)}})
-		enough = saw == 1
-	case Payer, Both:
+	var enough bool
+	if t.shape == Payer || t.shape == Both {
 		saw, err = tx.Read(balanceOf(p.Payer))
 		enough = saw >= needed
-	case RowID:
-		saw, err = tx.Insert(statements[0])
-		statements = statements[1:]
+	} else {
+		saw, err = tx.Read(Statement{SQL: "SELECT CAST(balance >= ? AS INTEGER) FROM account WHERE id = ?", Args: []any{needed, int64(p.Payer)}})
+		enough = saw == 1
 	}
 	if err != nil {
 		return 0, err
@@ -168,12 +163,18 @@ func (t Teller) attempt(tx Tx, p Payment) (saw int64, err error) {
 	if !enough {
 		return saw, errNoCredit
 	}
-	if t.shape == Both {
-		theirs, err := tx.Read(balanceOf(p.Payee))
-		if err != nil {
-			return 0, err
-		}
+	statements := t.Statements(p)
+	switch t.shape {
+	case Both:
+		var theirs int64
+		theirs, err = tx.Read(balanceOf(p.Payee))
 		statements = t.writes(p, "UPDATE account SET balance = ? WHERE id = ?", saw-p.Amount-t.fee, theirs+p.Amount)
+	case RowID:
+		saw, err = tx.Insert(statements[0])
+		statements = statements[1:]
+	}
+	if err != nil {
+		return 0, err
 	}
 	return saw, tx.Finish(statements)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -116,3 +117,6 @@ func build(ctx context.Context) (string, error) {
 	}
 	return locate(filepath.Join(bin, "strandline"))
 }
+
+// Random returns one of the run's independent streams of seeded numbers.
+func (e Env) Random(stream int) *rand.Rand { return rand.New(rand.NewPCG(e.Seed, uint64(stream))) }

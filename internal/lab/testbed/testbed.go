@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/netlab"
 )
@@ -21,6 +22,8 @@ type Options struct {
 	Profile netlab.Profile
 	// NAT chooses each node's NAT. The default is a cone. Relays have none.
 	NAT func(name string) netlab.NAT
+	// Bare runs on the caller's loopback instead, which needs no root. There is then no Lab and no Host.
+	Bare bool
 }
 
 // Bed is a running network. Each node's API is reachable from the caller without delay, whatever its link does.
@@ -30,10 +33,15 @@ type Bed struct {
 
 	options Options
 	hosts   sync.Map // process name → *netlab.Host
+	embedded []*strandline.Node
 }
 
 // Start returns once the network is ready, as devnet.Start does.
 func Start(ctx context.Context, o Options) (*Bed, error) {
+	if o.Bare {
+		network, err := devnet.Start(ctx, o.Options)
+		return &Bed{Network: network, options: o}, err
+	}
 	lab, err := netlab.New(o.Seed)
 	if err != nil {
 		return nil, err
@@ -78,4 +86,13 @@ func (b *Bed) Host(p *devnet.Process) *netlab.Host {
 }
 
 // Close stops the processes, and then removes their network.
-func (b *Bed) Close() error { return errors.Join(b.Network.Close(), b.Lab.Close()) }
+func (b *Bed) Close() error {
+	for _, node := range b.embedded {
+		_ = node.Close()
+	}
+	err := b.Network.Close()
+	if b.Lab != nil {
+		err = errors.Join(err, b.Lab.Close())
+	}
+	return err
+}

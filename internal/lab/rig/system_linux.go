@@ -1,0 +1,60 @@
+package rig
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Pin confines this process, and those that it starts, to the first n of its cores. It returns how many it got.
+func Pin(n int) (int, error) {
+	var allowed, chosen unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return 0, err
+	}
+	n = min(n, allowed.Count())
+	for core := 0; chosen.Count() < n; core++ {
+		if allowed.IsSet(core) {
+			chosen.Set(core)
+		}
+	}
+	for range 2 { // the second pass catches a thread that was born during the first
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return 0, err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(id, &chosen) // it may have ended
+		}
+	}
+	runtime.GOMAXPROCS(n)
+	return n, nil
+}
+
+// UsageOf reads a process's usage. It is zero if the process has gone.
+func UsageOf(pid int) Usage {
+	const tick = 10 * time.Millisecond // USER_HZ is 100 on every architecture
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	field := func(number int) int64 { // as proc(5) numbers them
+		if number-3 >= len(fields) {
+			return 0
+		}
+		n, _ := strconv.ParseInt(fields[number-3], 10, 64)
+		return n
+	}
+	return Usage{CPU: time.Duration(field(14)+field(15)) * tick, Memory: field(24) * int64(os.Getpagesize())}
+}
+
+// LoadAverage is the machine's, over the last minute.
+func LoadAverage() (load float64) {
+	text, _ := os.ReadFile("/proc/loadavg")
+	_, _ = fmt.Sscan(string(text), &load)
+	return load
+}

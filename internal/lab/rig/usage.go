@@ -1,0 +1,25 @@
+package rig
+
+import "time"
+
+// Usage is what a process has spent so far, and what it holds.
+type Usage struct {
+	CPU time.Duration
+	// Memory is its resident size in bytes.
+	Memory int64
+}
+
+// Cost is what a process took over a span of time.
+type Cost struct {
+	Cores    float64 `json:"cores"`
+	MemoryMB int64   `json:"memory_mb"`
+}
+
+// Meter starts to measure a process. Call the result at the end of the span.
+func Meter(pid int) func() Cost {
+	start, before := time.Now(), UsageOf(pid)
+	return func() Cost {
+		after := UsageOf(pid)
+		return Cost{float64(max(after.CPU-before.CPU, 0)*100/time.Since(start)) / 100, after.Memory / 1e6}
+	}
+}

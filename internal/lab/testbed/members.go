@@ -1,0 +1,65 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/netlab"
+)
+
+const joinsAtOnce = 20
+
+// Client returns a new connection to a node's API.
+func Client(p *devnet.Process) *client.Client { return client.New(p.URL, p.Token) }
+
+// DBs reaches the strand over HTTP on each of the nodes.
+func (b *Bed) DBs(nodes ...*devnet.Process) []load.DB {
+	dbs := make([]load.DB, len(nodes))
+	for i, p := range nodes {
+		dbs[i] = load.HTTP{DB: Client(p).DB(b.Strand(), client.Fresh)}
+	}
+	return dbs
+}
+
+// Embed starts devices inside this process, each a new member of the strand, and reaches them through the Go API.
+// They share one NAT, so unless the bed is bare the process must have been through netlab.Isolate. Call it once.
+func (b *Bed) Embed(ctx context.Context, count int, nat netlab.NAT) ([]load.DB, error) {
+	if b.Lab != nil {
+		if _, err := b.Lab.AddSelf("embedded", nat, b.options.Profile.Device); err != nil {
+			return nil, err
+		}
+	}
+	admin := Client(b.Admin()).Strand(b.Strand())
+	dbs := make([]load.DB, count)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(joinsAtOnce)
+	for i := range dbs {
+		name := fmt.Sprintf("embedded-%d", i+1)
+		node, err := strandline.Open(strandline.Config{Dir: filepath.Join(b.options.Dir, name), RelayedOnly: b.options.Relayed})
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		b.embedded = append(b.embedded, node)
+		group.Go(func() error {
+			invitation, err := admin.Invite(ctx, strandline.InviteOptions{Name: name})
+			if err != nil {
+				return fmt.Errorf("invite %s: %w", name, err)
+			}
+			strand, err := node.Join(ctx, invitation.Link, strandline.JoinOptions{})
+			if err != nil {
+				return fmt.Errorf("join as %s: %w", name, err)
+			}
+			dbs[i] = load.Embedded{Strand: strand}
+			return nil
+		})
+	}
+	return dbs, group.Wait()
+}
