@@ -15,7 +15,9 @@ import (
 
 func commands() []*cobra.Command {
 	return []*cobra.Command{
-		// One line for each file of this package.
+		upCommand(),
+		hammerCommand(),
+		peakCommand(),
 	}
 }
 

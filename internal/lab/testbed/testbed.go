@@ -31,8 +31,8 @@ type Bed struct {
 	*devnet.Network
 	Lab *netlab.Lab
 
-	options Options
-	hosts   sync.Map // process name → *netlab.Host
+	options  Options
+	hosts    sync.Map // process name → *netlab.Host
 	embedded []*strandline.Node
 }
 
