@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// folder is a directory whose changes are durable when its methods return.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f folder) sub(name string) folder { return folder{f.fs, f.path(name)} }
+
+func (f folder) has(name string) bool {
+	_, err := f.fs.Stat(f.path(name))
+	return err == nil
+}
+
+// make creates the folder and its missing parents, for their owner alone.
+func (f folder) make() error {
+	parent := folder{f.fs, f.fs.PathDir(f.dir)}
+	if _, err := f.fs.Stat(f.dir); !errors.Is(err, fs.ErrNotExist) || parent.dir == f.dir {
+		return err
+	}
+	if err := parent.make(); err != nil {
+		return err
+	}
+	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+func (f folder) sync() error {
+	dir, err := f.fs.OpenDir(f.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f folder) list() ([]string, error) {
+	names, err := f.fs.List(f.dir)
+	slices.Sort(names)
+	return names, err
+}
+
+// read returns a small file's contents, or nil if there is no such file.
+func (f folder) read(name string) ([]byte, error) {
+	file, err := f.fs.Open(f.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, 1<<16))
+	return data, errors.Join(err, file.Close())
+}
+
+// write replaces a file with a new one that only its owner can read. It is not atomic.
+func (f folder) write(name string, data []byte) error {
+	file, err := f.fs.Create(f.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = makePrivate(file); err == nil {
+		_, err = file.WriteAt(data, 0)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+func (f folder) rename(from, to string) error {
+	if err := f.fs.Rename(f.path(from), f.path(to)); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+// remove deletes a file or a whole subfolder, if it exists.
+func (f folder) remove(name string) error {
+	if err := f.fs.RemoveAll(f.path(name)); err != nil {
+		return err
+	}
+	return f.sync()
+}

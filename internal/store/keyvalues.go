@@ -1,0 +1,165 @@
+package store
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// keyValues is the life of the Pebble database: opened, read-only for as long as the disk is full, and closed.
+type keyValues struct {
+	*health
+	fs      *patientFS
+	seal    seal
+	syncs   syncGroup
+	damaged atomic.Bool
+
+	mu       sync.Mutex
+	unused   sync.Cond // users fell to 0
+	db       *pebble.DB
+	users    int
+	readOnly bool
+	closed   bool
+}
+
+func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
+	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}}
+	kv.fs = &patientFS{FS: f.fs, health: kv.health}
+	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
+	if err := checkFormat(f); err != nil {
+		return nil, err
+	}
+	err := ErrDamaged
+	if !f.has(damageFlag) {
+		err = kv.open()
+	}
+	if errors.Is(err, ErrDamaged) {
+		kv.log.Error("the key-value space is damaged; setting it aside", "error", err, "kept", f.path(damagedFolder))
+		if err = kv.rebuild(o.Salvage); err == nil {
+			err = kv.open()
+		}
+	}
+	return kv, err
+}
+
+// open opens Pebble for writing if there is room, and else for reading.
+func (kv *keyValues) open() error {
+	existed := kv.folder.has(pebbleFolder)
+	if !existed || !kv.lowOnSpace() {
+		if err := kv.note(kv.openAs(false)); !existed || !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
+	kv.log.Warn("the disk is full; writes will wait for space")
+	return kv.openAs(true)
+}
+
+// openAs sets kv.db, which nobody is using.
+func (kv *keyValues) openAs(readOnly bool) error {
+	db, err := kv.openPebble(readOnly)
+	if err != nil {
+		return err
+	}
+	if kv.seal.id == 0 {
+		err = kv.checkSeal(db)
+	}
+	if kv.fs.running.Store(true); err == nil && !readOnly {
+		err = kv.seal.arm(db)
+	}
+	if err != nil {
+		return errors.Join(err, db.Close())
+	}
+	kv.db, kv.readOnly = db, readOnly
+	return nil
+}
+
+func (kv *keyValues) checkSeal(db *pebble.DB) error {
+	sealed := kv.folder.has(sealFile)
+	commits, broken, err := kv.seal.check(db)
+	if broken != "" && sealed {
+		kv.log.Warn("the data folder has a new identity, and will not vote until it has caught up", "reason", broken)
+	}
+	kv.syncs.committed.Store(commits)
+	kv.syncs.durable = commits
+	return err
+}
+
+// DiskID is stable through restarts, crashes and power cuts. It changes when the folder was copied, restored,
+// emptied or found damaged.
+func (kv *keyValues) DiskID() uint64 { return kv.seal.id }
+
+// reading runs use with the database, which stays open until it returns. Calls may nest.
+func (kv *keyValues) reading(use func(*pebble.DB) error) error {
+	kv.mu.Lock()
+	if kv.closed {
+		kv.mu.Unlock()
+		return ErrClosed
+	}
+	kv.users++
+	db := kv.db
+	kv.mu.Unlock()
+	defer func() {
+		kv.mu.Lock()
+		defer kv.mu.Unlock()
+		if kv.users--; kv.users == 0 {
+			kv.unused.Broadcast()
+		}
+	}()
+	return use(db)
+}
+
+// writing is like reading, but first waits until the database is writable.
+func (kv *keyValues) writing(use func(*pebble.DB) error) error {
+	defer kv.watch()()
+	if err := kv.retry(kv.upgrade(), kv.upgrade); err != nil {
+		return err
+	}
+	if err := kv.fs.err(); err != nil {
+		return err
+	}
+	return errors.Join(kv.reading(use), kv.fs.err())
+}
+
+// upgrade reopens a read-only database for writing if there is room now.
+func (kv *keyValues) upgrade() error {
+	kv.mu.Lock()
+	defer kv.mu.Unlock()
+	if !kv.readOnly || kv.closed {
+		return nil
+	}
+	if kv.lowOnSpace() {
+		return ErrFull
+	}
+	// A quota doesn't show in the free space.
+	if err := errors.Join(kv.folder.write("probe", make([]byte, 1<<16)), kv.folder.remove("probe")); err != nil {
+		return err
+	}
+	for kv.users > 0 {
+		kv.unused.Wait()
+	}
+	if !kv.readOnly || kv.closed {
+		return nil
+	}
+	err := errors.Join(kv.db.Close(), kv.openAs(false))
+	if kv.readOnly && kv.openAs(true) != nil {
+		kv.db, kv.closed = nil, true
+	}
+	return err
+}
+
+func (kv *keyValues) close() error {
+	kv.mu.Lock()
+	defer kv.mu.Unlock()
+	kv.closed = true
+	for kv.users > 0 {
+		kv.unused.Wait()
+	}
+	if kv.db == nil {
+		return nil
+	}
+	return errors.Join(kv.db.Close(), kv.seal.close())
+}

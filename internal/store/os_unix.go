@@ -1,0 +1,32 @@
+//go:build unix
+
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+func identify(fs vfs.FS, path string) (fileIdentity, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return fileIdentity{}, err
+	}
+	var stat unix.Stat_t
+	if file.Fd() != vfs.InvalidFd {
+		err = unix.Fstat(int(file.Fd()), &stat)
+	}
+	// The device number is left out: it can change at a reboot.
+	return fileIdentity{stat.Ino, stat.Ctim.Nano(), stat.Ctim != stat.Mtim}, errors.Join(err, file.Close())
+}
+
+func makePrivate(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return unix.Fchmod(int(file.Fd()), 0o600)
+}
+
+func isOutOfSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

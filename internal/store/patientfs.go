@@ -1,0 +1,138 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// patientFS is the file system as Pebble sees it. Pebble can't survive a failed write to its write-ahead log,
+// so here a write that fails waits and is tried again. Reads go on meanwhile.
+type patientFS struct {
+	vfs.FS
+	health *health
+	// running is false while Pebble opens, when it can still report errors.
+	running atomic.Bool
+	// abandoned holds the error of a log write that gave up. The log then ends there, as at a power cut.
+	// Pebble is told that later writes succeed, and the store's callers are told the truth.
+	abandoned atomic.Pointer[error]
+}
+
+func isWAL(name string) bool { return strings.HasSuffix(name, ".log") }
+
+// insist runs a write, repeating it if Pebble is running.
+func (p *patientFS) insist(name string, write func() error) error {
+	if isWAL(name) && p.err() != nil {
+		return nil
+	}
+	err := write()
+	if err == nil || !p.running.Load() {
+		return err
+	}
+	if err = p.health.retry(err, write); err != nil && isWAL(name) {
+		p.abandoned.CompareAndSwap(nil, &err)
+		return nil
+	}
+	return err
+}
+
+func (p *patientFS) err() error {
+	if err := p.abandoned.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (p *patientFS) Unwrap() vfs.FS { return p.FS }
+
+func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return p.create(name, func() (vfs.File, error) { return p.FS.Create(name, category) })
+}
+
+func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return p.create(name, func() (vfs.File, error) {
+		if _, err := p.Stat(old); err != nil {
+			return p.FS.Create(name, category)
+		}
+		return p.FS.ReuseForWrite(old, name, category)
+	})
+}
+
+func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	err := p.insist(name, func() (err error) {
+		file, err = open()
+		return err
+	})
+	if err == nil && file == nil { // a log after the one that was abandoned
+		file, err = vfs.NewMem().Create("unused", vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if strings.HasSuffix(name, ".sst") {
+		return tableFile{file, p, name}, nil
+	}
+	return &logFile{tableFile: tableFile{file, p, name}}, nil
+}
+
+// tableFile waits out failed writes. If its sync fails, Pebble writes the table again.
+type tableFile struct {
+	vfs.File
+	fs   *patientFS
+	name string
+}
+
+func (f tableFile) Write(b []byte) (int, error) {
+	rest := b
+	err := f.fs.insist(f.name, func() error {
+		n, err := f.File.Write(rest)
+		rest = rest[n:]
+		return err
+	})
+	if err != nil {
+		return len(b) - len(rest), err
+	}
+	return len(b), nil
+}
+
+// Preallocate does nothing. Pebble would reserve megabytes for the log of every idle node.
+func (tableFile) Preallocate(_, _ int64) error { return nil }
+
+// logFile also waits out failed syncs. The kernel may drop what it failed to sync and report success next time,
+// so the unsynced bytes are kept and written again.
+type logFile struct {
+	tableFile
+	synced   int64
+	unsynced []byte
+}
+
+func (f *logFile) Write(b []byte) (int, error) {
+	f.unsynced = append(f.unsynced, b...)
+	return f.tableFile.Write(b)
+}
+
+func (f *logFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f *logFile) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f *logFile) sync(sync func() error) error {
+	again := false
+	err := f.fs.insist(f.name, func() error {
+		if again {
+			if _, err := f.WriteAt(f.unsynced, f.synced); err != nil {
+				return err
+			}
+		}
+		again = true
+		return sync()
+	})
+	if err != nil {
+		return err
+	}
+	f.synced += int64(len(f.unsynced))
+	if f.unsynced = f.unsynced[:0]; cap(f.unsynced) > 64<<10 {
+		f.unsynced = nil
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	pebbleFolder = "kv"
+	// damagedFolder holds the last key-value space that was set aside.
+	damagedFolder = "kv.damaged"
+	// damageFlag is a file that carries damage found while running to the next start.
+	damageFlag = "kv.is-damaged"
+	// verifyBelow is the size up to which the whole key-value space is read when it opens.
+	verifyBelow = 64 << 20
+)
+
+func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 kv.fs,
+		ReadOnly:           readOnly,
+		Logger:             pebbleLogger{kv.log},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// Memtables start at 256 KiB and count against the cache, so a quiet node pays for little of this.
+		MemTableSize:                4 << 20,
+		MemTableStopWritesThreshold: 4,
+		CacheSize:                   12 << 20,
+		L0StopWritesThreshold:       64,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { kv.flagDamage(info.Details) },
+			BackgroundError: func(err error) {
+				kv.log.Warn("a flush or compaction failed and will be repeated", "error", kv.note(err))
+			},
+		},
+	}
+	o.Experimental.FileCacheShards = 1
+	// The usual scheduler wakes ten times a second in case the limit on compactions changed. Ours is constant.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return o
+}
+
+// openPebble opens the key-value space. Its error is [ErrDamaged] if trying again could never help.
+func (kv *keyValues) openPebble(readOnly bool) (db *pebble.DB, err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			cause, ok := r.(error)
+			if !ok {
+				cause = fmt.Errorf("%v", r)
+			}
+			db, err = nil, classify(cause)
+		}
+	}()
+	kv.fs.running.Store(false)
+	if db, err = pebble.Open(kv.folder.path(pebbleFolder), kv.pebbleOptions(readOnly)); err != nil {
+		return nil, classify(err)
+	}
+	if err := verify(db); err != nil {
+		return nil, errors.Join(classify(err), db.Close())
+	}
+	return db, nil
+}
+
+// classify tells damage from trouble with the machine, such as permissions or a lack of space or descriptors.
+// Pebble marks only some of its own complaints as corruption.
+func classify(err error) error {
+	if _, system := errors.AsType[syscall.Errno](err); system && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// verify reads a small key-value space through, so that damage is found before anyone relies on it.
+func verify(db *pebble.DB) error {
+	if db.Metrics().Total().TablesSize > verifyBelow {
+		return nil
+	}
+	return scan(db, nil, nil, func(_, _ []byte) bool { return true })
+}
+
+func (kv *keyValues) flagDamage(cause error) {
+	if kv.damaged.CompareAndSwap(false, true) {
+		kv.log.Error("the key-value space is damaged; restart the node and it will recover from its peers",
+			"error", errors.Join(cause, kv.folder.write(damageFlag, nil)))
+	}
+}
+
+// rebuild replaces a damaged key-value space. The flag makes the next start finish the job after a crash.
+func (kv *keyValues) rebuild(keep func(key []byte) bool) error {
+	if err := kv.setAside(); err != nil {
+		return err
+	}
+	return kv.folder.remove(damageFlag)
+}
+
+func (kv *keyValues) setAside() error {
+	if err := kv.folder.write(damageFlag, nil); err != nil {
+		return err
+	}
+	// Whatever is salvaged, the old disk id must not come back.
+	if err := kv.folder.remove(sealFile); err != nil {
+		return err
+	}
+	if !kv.folder.has(pebbleFolder) {
+		return nil
+	}
+	if err := kv.folder.remove(damagedFolder); err != nil {
+		return err
+	}
+	return kv.folder.rename(pebbleFolder, damagedFolder)
+}
+
+// pebbleLogger routes Pebble's messages to slog.
+type pebbleLogger struct{ log *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.log.Warn(fmt.Sprintf(format, args...)) }
+
+// Fatalf returns if the cause is a write that the disk refused. Under [patientFS] that happens only to the manifest
+// while opening or closing, and Pebble then passes the error on. Anything else is a broken invariant.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	for _, arg := range args {
+		if err, ok := arg.(error); ok && !errors.Is(classify(err), ErrDamaged) {
+			l.log.Error(fmt.Sprintf(format, args...))
+			return
+		}
+	}
+	panic(fmt.Errorf(format, args...))
+}

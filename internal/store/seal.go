@@ -1,0 +1,152 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// A restored backup passes every checksum, so two small files watch for one.
+//
+// The seal is written once. No copy can have its inode and change time, which the key-value space remembers.
+// A restore that skips unchanged files leaves the seal alone, so the pulse changes after every sync. If the restore
+// skips it too, it is ahead of the key-value space. If not, it is a new file, or its times no longer agree:
+// only a tool that sets the modification time makes that differ from the change time.
+const (
+	sealFile  = "seal"
+	pulseFile = "pulse"
+
+	sealPrefix  = "strandline data folder, format "
+	sealVersion = "1\n"
+)
+
+var (
+	sealKey  = []byte("!seal")  // the disk id, then the fingerprint
+	pulseKey = []byte("!pulse") // the number of batches ever committed, as of the last sync
+)
+
+// fileIdentity is what a file system knows of a file and a copy can't reproduce. It is zero where that is nothing.
+type fileIdentity struct {
+	Inode   uint64
+	Changed int64
+	// Backdated says that the modification time is not the change time.
+	Backdated bool
+}
+
+type seal struct {
+	folder folder
+	device ids.Device
+	id     uint64
+	intact bool     // id is on disk
+	pulse  vfs.File // nil until the key-value space is writable
+}
+
+// checkFormat refuses a folder from a later version, which might otherwise be set aside as damaged.
+func checkFormat(f folder) error {
+	text, err := f.read(sealFile)
+	version, ok := bytes.CutPrefix(text, []byte(sealPrefix))
+	if ok && bytes.ContainsRune(version, '\n') && !bytes.HasPrefix(version, []byte(sealVersion)) {
+		return errors.New("a newer version of Strandline made this folder; upgrade to use it")
+	}
+	return err
+}
+
+// check sets the disk id, and returns the count of commits. If the id is new, it says why.
+func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
+	record, err1 := get(db, sealKey)
+	count, err2 := get(db, pulseKey)
+	pulse, err3 := s.folder.read(pulseFile)
+	fingerprint, err4 := s.fingerprint()
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
+		return 0, "", err
+	}
+	commits = decodePulse(count)
+	switch {
+	case len(record) < 8:
+		broken = "it is new or was emptied"
+	case !bytes.Equal(record[8:], fingerprint):
+		broken = "it was copied or restored, or its files' owner or mode changed"
+	case decodePulse(pulse) > commits:
+		broken = "it has lost writes that were synced"
+	default:
+		s.id, s.intact = binary.LittleEndian.Uint64(record), true
+		return commits, "", nil
+	}
+	s.id = ids.Nonce()
+	return commits, broken, nil
+}
+
+// fingerprint sums up everything about the two files that must not change.
+func (s *seal) fingerprint() ([]byte, error) {
+	if !s.folder.has(sealFile) || !s.folder.has(pulseFile) {
+		return []byte("missing"), nil
+	}
+	text, err1 := s.folder.read(sealFile)
+	sealed, err2 := identify(s.folder.fs, s.folder.path(sealFile))
+	pulse, err3 := identify(s.folder.fs, s.folder.path(pulseFile))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t",
+		s.device[:], text, sealed.Inode, sealed.Changed, pulse.Inode, pulse.Backdated))
+	return sum[:], errors.Join(err1, err2, err3)
+}
+
+// arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
+func (s *seal) arm(db *pebble.DB) (err error) {
+	if !s.intact {
+		if err := s.renew(db); err != nil {
+			return fmt.Errorf("seal the folder: %w", err)
+		}
+	}
+	s.pulse, err = s.folder.fs.OpenReadWrite(s.folder.path(pulseFile), vfs.WriteCategoryUnspecified)
+	return err
+}
+
+// renew replaces the seal first, so that a crash part-way leaves it broken rather than the evidence erased.
+func (s *seal) renew(db *pebble.DB) error {
+	if err := s.folder.write(sealFile, []byte(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
+		return err
+	}
+	if err := s.folder.write(pulseFile, encodePulse(0)); err != nil {
+		return err
+	}
+	fingerprint, err := s.fingerprint()
+	if err != nil {
+		return err
+	}
+	err = db.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), fingerprint...), pebble.Sync)
+	s.intact = err == nil
+	return err
+}
+
+// beat notes that a count of commits is durable. The pulse itself is never synced, since lagging is harmless.
+func (s *seal) beat(commits uint64) {
+	_, _ = s.pulse.WriteAt(encodePulse(commits), 0)
+}
+
+func (s *seal) close() error {
+	if s.pulse == nil {
+		return nil
+	}
+	return s.pulse.Close()
+}
+
+func encodePulse(commits uint64) []byte {
+	b := binary.LittleEndian.AppendUint64(nil, commits)
+	return binary.LittleEndian.AppendUint64(b, xxh3.Hash(b))
+}
+
+// decodePulse returns 0 for anything torn.
+func decodePulse(b []byte) uint64 {
+	if len(b) != 16 || binary.LittleEndian.Uint64(b[8:]) != xxh3.Hash(b[:8]) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(b)
+}

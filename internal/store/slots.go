@@ -1,0 +1,158 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/pages"
+)
+
+const (
+	pagesFolder = "pages"
+	// rootSlots are the first slots of a page file. Nothing else lives there, so slot 0 can stand for "none".
+	rootSlots = 2
+	// longestRun is the most slots that are written by one system call.
+	longestRun = 64
+)
+
+var errLost = fmt.Errorf("%w: its place in the file was lost", ErrDamaged)
+
+// pointer names a slot and what it must contain.
+type pointer struct {
+	slot uint32
+	hash uint64
+}
+
+// slotFile is a strand's file: an array of page-sized slots. It is opened when it is used.
+type slotFile struct {
+	folder folder
+	name   string
+
+	mu     sync.RWMutex // held for reading while file is in use
+	file   vfs.File
+	closed bool
+
+	// These belong to the strand's one writer.
+	busy   bitmap // slots that can't be written; nil until it has been worked out
+	cursor uint32 // every slot below it is busy
+}
+
+// use runs an operation on the open file.
+func (f *slotFile) use(operation func(vfs.File) error) error {
+	f.mu.RLock()
+	for f.file == nil {
+		f.mu.RUnlock()
+		if err := f.open(); err != nil {
+			return err
+		}
+		f.mu.RLock()
+	}
+	defer f.mu.RUnlock()
+	return operation(f.file)
+}
+
+func (f *slotFile) open() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return ErrClosed
+	}
+	if f.file != nil {
+		return nil
+	}
+	file, err := f.folder.fs.OpenReadWrite(f.folder.path(f.name), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		f.file = file
+	}
+	return err
+}
+
+// release closes the descriptor, and for good if final.
+func (f *slotFile) release(final bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.closed = f.closed || final
+	file := f.file
+	if f.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+func offset(slot uint32) int64 { return int64(slot) * pages.Size }
+
+// readSlot reads a slot without checking its contents.
+func (f *slotFile) readSlot(slot uint32, dst *pages.Page) error {
+	err := f.use(func(file vfs.File) error {
+		_, err := file.ReadAt(dst[:], offset(slot))
+		return err
+	})
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: slot %d: %w", ErrDamaged, slot, err)
+	}
+	return err
+}
+
+// read returns what a pointer points to, or [ErrDamaged].
+func (f *slotFile) read(at pointer, dst *pages.Page) error {
+	if at.slot == 0 {
+		return errLost
+	}
+	if err := f.readSlot(at.slot, dst); err != nil {
+		return err
+	}
+	if pages.Hash(dst) != at.hash {
+		return fmt.Errorf("%w: slot %d fails its checksum", ErrDamaged, at.slot)
+	}
+	return nil
+}
+
+func (f *slotFile) write(slot uint32, data []byte) error {
+	return f.use(func(file vfs.File) error {
+		_, err := file.WriteAt(data, offset(slot))
+		return err
+	})
+}
+
+func (f *slotFile) sync() error { return f.use(vfs.File.SyncData) }
+
+// allocate takes the lowest free slot, which keeps the file short.
+func (f *slotFile) allocate() uint32 {
+	f.cursor = f.busy.nextAbsent(max(f.cursor, rootSlots))
+	f.busy.add(f.cursor)
+	return f.cursor
+}
+
+// slotWriter puts pages in free slots, and joins neighbours into one write. Its first error sticks.
+type slotWriter struct {
+	file  *slotFile
+	first uint32
+	run   []byte
+	err   error
+}
+
+func (w *slotWriter) put(page *pages.Page) pointer {
+	slot := w.file.allocate()
+	if length := uint32(len(w.run) / pages.Size); slot != w.first+length || length == longestRun {
+		_ = w.drain()
+	}
+	if len(w.run) == 0 {
+		w.first = slot
+	}
+	w.run = append(w.run, page[:]...)
+	return pointer{slot, pages.Hash(page)}
+}
+
+// drain writes what put has held back.
+func (w *slotWriter) drain() error {
+	if len(w.run) > 0 && w.err == nil {
+		w.err = w.file.write(w.first, w.run)
+	}
+	w.run = w.run[:0]
+	return w.err
+}
