@@ -25,6 +25,9 @@ const (
 	Device  Role = "device"
 )
 
+// maxOfRole stops a mistyped count from swamping the machine.
+const maxOfRole = 500
+
 // Options describes a network.
 type Options struct {
 	// Dir holds a data folder and a log for each process, and network.json. A network that ran there before carries on.
@@ -70,6 +73,9 @@ func Start(ctx context.Context, o Options) (*Network, error) {
 	if err := o.complete(); err != nil {
 		return nil, err
 	}
+	if err := claim(o.Dir); err != nil {
+		return nil, err
+	}
 	ports, err := openPortBook(o.Dir)
 	if err != nil {
 		return nil, err
@@ -81,12 +87,24 @@ func Start(ctx context.Context, o Options) (*Network, error) {
 	return n, nil
 }
 
-func (o *Options) complete() (err error) {
-	if o.Dir == "" {
+// Check reports what is wrong with the options.
+func (o *Options) Check() error {
+	switch {
+	case o.Dir == "":
 		return errors.New("a network needs a folder")
-	}
-	if o.Relays < 1 || o.Storage < 1 || o.Devices < 0 {
+	case o.Relays < 1 || o.Storage < 1:
 		return errors.New("a network needs at least one relay and one storage node")
+	case o.Devices < 0:
+		return errors.New("the number of devices can't be negative")
+	case max(o.Relays, o.Storage, o.Devices) > maxOfRole:
+		return fmt.Errorf("a network can have at most %d processes of each kind", maxOfRole)
+	}
+	return nil
+}
+
+func (o *Options) complete() (err error) {
+	if err := o.Check(); err != nil {
+		return err
 	}
 	o.Strand = cmp.Or(o.Strand, "dev")
 	o.Can = cmp.Or(o.Can, "write,schema")

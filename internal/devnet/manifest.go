@@ -3,7 +3,9 @@ package devnet
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 )
@@ -47,6 +49,19 @@ func (n *Network) Manifest() Manifest {
 // WriteManifest brings network.json up to date. Start has written it once.
 func (n *Network) WriteManifest() error {
 	return writeJSON(filepath.Join(n.options.Dir, ManifestName), n.Manifest())
+}
+
+// claim removes the manifest that a crashed network left in dir, unless one of its nodes still runs.
+func claim(dir string) error {
+	var old Manifest
+	if text, err := os.ReadFile(filepath.Join(dir, ManifestName)); err == nil && json.Unmarshal(text, &old) == nil {
+		for _, entry := range old.Nodes {
+			if u, err := url.Parse(entry.URL); err == nil && u.Hostname() == "127.0.0.1" && !free(u.Host) {
+				return fmt.Errorf("%s is still running in %s; stop that network, or choose another folder", entry.Name, dir)
+			}
+		}
+	}
+	return removeManifest(dir)
 }
 
 func removeManifest(dir string) error {

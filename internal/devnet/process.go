@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -34,7 +35,8 @@ type Process struct {
 	Device  string
 	Member  string
 
-	env []string
+	env    []string
+	client *client.Client
 
 	mu      sync.Mutex
 	current *run
@@ -67,14 +69,25 @@ func (p *Process) launch(ctx context.Context) error {
 		p.Address = hello.Address
 		return nil
 	}
-	p.Device = hello.Device
-	return p.connect()
+	local, err := client.Open(p.Data)
+	if err != nil {
+		return err
+	}
+	p.Device, p.Token = hello.Device, local.Token()
+	p.client = client.New(p.BaseURL, p.Token)
+	return nil
 }
+
+// Client returns the client of a node's API. It stays good through restarts.
+func (p *Process) Client() *client.Client { return p.client }
 
 // Restart kills the process if it is running, starts it again, and returns once it is serving.
 func (p *Process) Restart(ctx context.Context) error {
 	if err := p.Kill(); err != nil {
 		return err
+	}
+	if p.client != nil {
+		p.client.Close() // its idle connections were to the last life
 	}
 	_, err := p.start(ctx)
 	return err

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// maxInput is well above any transaction's limit. It only stops an endless pipe.
+const maxInput = 256 << 20
+
+// clean trims what copying and pasting leaves around a link, address or id: spaces, line ends and invisible marks.
+func clean(text string) string {
+	return strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+}
+
+// readText reads UTF-8, or the UTF-16 that a byte order mark announces.
+func readText(ctx context.Context, r io.Reader) (string, error) {
+	data, err := interruptibly(ctx, func() ([]byte, error) {
+		return io.ReadAll(io.LimitReader(transform.NewReader(r, textunicode.BOMOverride(transform.Nop)), maxInput+1))
+	})
+	if err != nil {
+		return "", err
+	}
+	if len(data) > maxInput {
+		return "", failure.New(failure.TooLarge, "the input is longer than %d MiB", maxInput>>20)
+	}
+	return string(data), checkText(data)
+}
+
+// checkText refuses what would otherwise be stored with its characters silently replaced, or cut short.
+func checkText(data []byte) error {
+	number := 0
+	for line := range bytes.Lines(data) {
+		number++
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return withHint(failure.New(failure.Invalid, "line %d is not UTF-8 text", number),
+				"Save it as UTF-8. Write other bytes as a blob, as in x'e9'.")
+		}
+	}
+	return nil
+}
+
+// interruptibly abandons a read that can't itself be cancelled, when the program is about to end.
+func interruptibly[T any](ctx context.Context, read func() (T, error)) (none T, _ error) {
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// confirm asks a person at a terminal before something that can't be undone. A script is not asked.
+func (a *app) confirm(ctx context.Context, agreed bool, warning string) error {
+	if agreed || a.json || !screen.IsTerminal(a.stdin) {
+		return nil
+	}
+	fmt.Fprintf(a.stderr, "%s\nGo on? [y/N] ", warning)
+	reply, _ := interruptibly(ctx, func() (string, error) { return bufio.NewReader(a.stdin).ReadString('\n') })
+	if reply = strings.ToLower(clean(reply)); reply != "y" && reply != "yes" {
+		return failure.New(codeInterrupted, "cancelled; nothing was changed")
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// showResult prints a transaction's rows, if it has any to give, and then its place in the strand's order.
+func (a *app) showResult(r client.Result, committed bool) error {
+	r.Columns, r.Rows = list(r.Columns), list(r.Rows)
+	return a.answer(r, func() error {
+		where := describeStamp(r.Stamp)
+		if committed {
+			where = "committed at " + where
+		}
+		return showRows(a.stdout, r.Columns, r.Rows, r.RowsAffected, where)
+	})
+}
+
+// showRows prints a table, and under it a count and where the rows stand.
+func showRows[Row ~[]any](w io.Writer, columns []string, rows []Row, changed int64, where string) error {
+	if len(columns) == 0 {
+		return say(w, "(%s%s)", when(changed > 0, screen.Count(changed, "row")+" changed, "), where)
+	}
+	table := screen.Table{Header: columns, Right: make([]bool, len(columns))}
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for i, value := range row {
+			var numeric bool
+			cells[i], numeric = spell(value)
+			table.Right[i] = table.Right[i] || numeric
+		}
+		table.Add(cells...)
+	}
+	if err := table.Write(w); err != nil {
+		return err
+	}
+	return say(w, "(%s, %s)", screen.Count(len(rows), "row"), where)
+}
+
+func spell(value any) (text string, numeric bool) {
+	switch v := value.(type) {
+	case nil:
+		return "NULL", false
+	case string:
+		return v, false
+	case []byte:
+		return fmt.Sprintf("x'%x'", v), false
+	case float64:
+		return string(hrana.AppendFloat(nil, v)), true
+	default:
+		return fmt.Sprint(v), true
+	}
+}
+
+func describeStamp(s strandline.Stamp) string {
+	return fmt.Sprint("position ", s.Position) + when(s.Stale, ", stale") + when(s.LacksOwnWrites, ", without your latest writes")
+}
+
+// locate says on which line of a script the statement that failed begins.
+func locate(err error, script string, statements []string) error {
+	number := failure.From(err).Statement
+	if len(statements) < 2 || number < 1 || number > len(statements) {
+		return err
+	}
+	start, end := 0, 0
+	for _, statement := range statements[:number] {
+		statement = strings.TrimSpace(statement)
+		offset := strings.Index(script[end:], statement)
+		if offset < 0 {
+			return err
+		}
+		start, end = end+offset, end+offset+len(statement)
+	}
+	return fmt.Errorf("line %d: %w", 1+strings.Count(script[:start], "\n"), err)
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+)
+
+// logOptions are the flags that relay and node share.
+type logOptions struct {
+	level  slog.Level
+	format string
+}
+
+func (o *logOptions) register(cmd *cobra.Command) {
+	cmd.Flags().TextVar(&o.level, "log-level", slog.LevelInfo, "log at `LEVEL` and above: debug, info, warn or error")
+	o.format = "text"
+	cmd.Flags().Func("log-format", "log to standard error in `FORMAT`: text or json (default text)", func(format string) error {
+		if format != "text" && format != "json" {
+			return errors.New("choose text or json")
+		}
+		o.format = format
+		return nil
+	})
+}
+
+// serverSetup readies the process for a long life, and returns its log and its metrics.
+func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
+	tuneCollector()
+	options := &slog.HandlerOptions{Level: o.level}
+	log := slog.New(slog.NewTextHandler(a.stderr, options))
+	if o.format == "json" {
+		log = slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	slog.SetDefault(log) // libraries that use package log then keep to the format too
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return log, metrics
+}
+
+// ballast is never touched, so it takes no real memory, but the collector counts it as live.
+var ballast []byte
+
+// tuneCollector lets 32 MB more garbage gather between collections. A node's live heap is small and its turnover high,
+// so by default it would collect many times a second. Raising GOGC would do that too, but multiply a big server's heap.
+func tuneCollector() {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		ballast = make([]byte, 32<<20)
+	}
+}
+
+// explainListen adds the way out of a failure to open a port.
+func explainListen(err error) error {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return withHint(err, "Another program has that port. Stop it, or choose another port.")
+	}
+	return err
+}

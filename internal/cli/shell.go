@@ -1,0 +1,230 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/peterh/liner"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// historyFile is in the data folder, since what was typed is as private as the data.
+const historyFile = "sql.history"
+
+// shell is an interactive session with one strand.
+type shell struct {
+	*app
+	node    *client.Client
+	name    string
+	options sqlOptions
+	// tx is set from BEGIN until COMMIT or ROLLBACK, even if the node has ended the transaction before then.
+	// Otherwise the rest of a failed transaction would commit statement by statement.
+	tx *client.Tx
+}
+
+func (a *app) runShell(ctx context.Context, node *client.Client, name string, o sqlOptions) error {
+	status, err := node.Strand(name).Status(ctx)
+	if err != nil {
+		return err
+	}
+	dir, err := a.dataDir()
+	if err != nil {
+		return err
+	}
+	s := &shell{app: a, node: node, name: status.Strand, options: o}
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // from here on, an interrupt stops one statement
+	ctx = context.WithoutCancel(ctx)
+
+	editor := liner.NewLiner()
+	defer editor.Close()
+	editor.SetCtrlCAborts(true)
+	editor.SetMultiLineMode(true)
+	editor.SetTabCompletionStyle(liner.TabPrints)
+	editor.SetWordCompleter(func(line string, at int) (string, []string, string) { return s.complete(ctx, line, at) })
+	defer s.keepHistory(editor, filepath.Join(dir, historyFile))()
+	defer s.abandon(ctx)
+
+	a.note("%s at position %d. End statements with a semicolon. Type .help for help, and Ctrl-D to leave.", s.name, status.Position)
+	for {
+		text, err := s.read(editor)
+		if err == nil {
+			err = s.execute(ctx, text)
+		}
+		if errors.Is(err, errQuit) {
+			return nil
+		} else if err != nil {
+			a.complain(describe(err, s.name))
+		}
+	}
+}
+
+var errQuit = errors.New("quit")
+
+// keepHistory loads the history, and returns a function that saves it.
+func (s *shell) keepHistory(editor *liner.State, path string) (save func()) {
+	if history, err := os.ReadFile(path); err == nil {
+		_, _ = editor.ReadHistory(bytes.NewReader(history)) // what it could read is better than nothing
+	}
+	return func() {
+		var history bytes.Buffer
+		_, _ = editor.WriteHistory(&history) // a buffer never fails
+		if err := os.WriteFile(path, history.Bytes(), 0o600); err != nil {
+			s.note("The history was not saved: %v", err)
+		}
+	}
+}
+
+// read gathers lines until they make a dot command or whole statements. Ctrl-C starts afresh.
+func (s *shell) read(editor *liner.State) (string, error) {
+	var lines []string
+	for {
+		line, err := editor.Prompt(s.prompt(len(lines) > 0))
+		if errors.Is(err, liner.ErrPromptAborted) {
+			lines = nil
+			continue
+		} else if err != nil {
+			fmt.Fprintln(s.stdout)
+			if !errors.Is(err, io.EOF) {
+				s.note("The terminal can't be read: %v", err)
+			}
+			return "", errQuit
+		}
+		lines = append(lines, line)
+		text := strings.Join(lines, "\n")
+		switch {
+		case isDotCommand(text) || s.whole(text):
+			remember(editor, lines)
+			return text, nil
+		case engine.Classify(text) == engine.Empty && !strings.Contains(text, "/*"):
+			lines = nil
+		}
+	}
+}
+
+// whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
+func (s *shell) whole(text string) bool {
+	first, last := ends(text)
+	if s.options.queue && first.IsBegin() && last != engine.Commit && last != engine.Rollback {
+		return false
+	}
+	return first != engine.Empty && engine.Complete(text)
+}
+
+// ends classifies the first and the last statement of a text.
+func ends(text string) (first, last engine.Kind) {
+	statements, _ := engine.Split(text) // running it reports what is wrong
+	if len(statements) == 0 {
+		return engine.Classify(text), engine.Classify(text)
+	}
+	return engine.Classify(statements[0]), engine.Classify(statements[len(statements)-1])
+}
+
+// remember makes a statement one entry of the history, unless a comment would then swallow the lines after it.
+func remember(editor *liner.State, lines []string) {
+	if whole := strings.Join(lines, " "); !strings.Contains(whole, "--") {
+		lines = []string{whole}
+	}
+	for _, line := range lines {
+		editor.AppendHistory(line)
+	}
+}
+
+func (s *shell) prompt(continuing bool) string {
+	mode := when(s.options.stale, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
+	prompt := screen.Safe(s.name) + mode + when(s.tx != nil, "*")
+	if continuing {
+		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
+	}
+	return prompt + "> "
+}
+
+// execute runs what was typed, until the first error or an interrupt.
+func (s *shell) execute(ctx context.Context, text string) error {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
+	if isDotCommand(text) {
+		return s.dotCommand(ctx, text)
+	}
+	if first, last := ends(text); s.options.queue && first.IsBegin() {
+		if last == engine.Rollback {
+			return say(s.stdout, "(rolled back)")
+		}
+		return s.transact(ctx, s.node.Strand(s.name), s.name, text, s.options)
+	}
+	statements, err := engine.Split(text)
+	for i := 0; err == nil && i < len(statements); i++ {
+		err = s.statement(ctx, statements[i])
+	}
+	return err
+}
+
+func (s *shell) statement(ctx context.Context, sql string) error {
+	kind := engine.Classify(sql)
+	switch {
+	case s.tx != nil:
+		return s.inTransaction(ctx, kind, sql)
+	case kind.IsBegin() && s.options.queue:
+		return failure.New(failure.Invalid, "to queue a transaction, start a new line with its BEGIN")
+	case kind == engine.BeginImmediate:
+		s.tx = s.node.DB(s.name, s.options.level()).BeginImmediate()
+		return nil
+	case kind.IsBegin():
+		s.tx = s.node.DB(s.name, s.options.level()).Begin()
+		return nil
+	case kind == engine.Commit || kind == engine.Rollback:
+		return failure.New(failure.Invalid, "no transaction is open; outside one, each statement commits by itself")
+	case kind == engine.ForeignKeysOff:
+		return withHint(failure.New(failure.Invalid, "foreign keys can be off for one transaction only"), "Put the pragma right after BEGIN.")
+	}
+	o := s.options
+	if o.queue && !engine.Writes(sql) {
+		o = sqlOptions{stale: true} // whoever queues writes is probably offline
+	}
+	return s.transact(ctx, s.node.Strand(s.name), s.name, sql, o)
+}
+
+func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string) error {
+	tx := s.tx
+	switch kind {
+	case engine.Rollback:
+		s.tx = nil
+		_ = tx.Rollback(ctx) // if the node didn't hear, it drops the transaction by itself
+		return say(s.stdout, "(rolled back)")
+	case engine.Commit:
+		s.tx = nil
+		reply, err := tx.Commit(ctx)
+		if err != nil {
+			return uncertain(err)
+		}
+		return say(s.stdout, "(committed at %s)", describeStamp(reply.Stamp))
+	}
+	reply, err := tx.Exec(ctx, sql)
+	if err != nil {
+		return err
+	}
+	result := reply.Results[0]
+	var columns []string
+	for _, column := range result.Columns {
+		columns = append(columns, column.Name)
+	}
+	return showRows(s.stdout, columns, result.Rows, result.RowsAffected, "not yet committed")
+}
+
+// abandon rolls back the transaction that was left open.
+func (s *shell) abandon(ctx context.Context) {
+	if s.tx != nil {
+		_ = s.inTransaction(ctx, engine.Rollback, "") // only printing can fail
+	}
+}

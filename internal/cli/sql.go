@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// sqlOptions says how to run a transaction.
+type sqlOptions struct {
+	stale, remote, queue bool
+	key                  string
+	expires              lifetime
+}
+
+func (o sqlOptions) level() client.Level {
+	switch {
+	case o.stale:
+		return client.Stale
+	case o.remote:
+		return client.Remote
+	default:
+		return client.Fresh
+	}
+}
+
+func (a *app) sqlCommand() *cobra.Command {
+	var o sqlOptions
+	cmd := &cobra.Command{
+		Use:   "sql NAME [SQL]",
+		Short: "Run SQL as one transaction, or open a shell",
+		Long: `Runs the SQL as one transaction, and prints the result of its last statement.
+With no SQL it runs standard input, or opens a shell if that is a terminal.
+
+A read is fresh unless you say otherwise: it reflects every commit acknowledged before it.`,
+		Example: `  strandline sql club "SELECT * FROM notes"
+  strandline sql club < migration.sql
+  strandline sql club --queue "INSERT INTO notes(body) VALUES ('written on a train')"`,
+		Args: arguments(1, 2), ValidArgsFunction: a.completing(strandNames),
+		PreRunE: func(*cobra.Command, []string) error {
+			if o.expires != 0 && !o.queue {
+				return usagef("--expires needs --queue")
+			}
+			return nil
+		},
+		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
+			if len(args) == 1 && screen.IsTerminal(a.stdin) && !a.json && o.key == "" {
+				return a.runShell(ctx, node, args[0], o)
+			}
+			script, err := a.script(ctx, args[1:])
+			if err != nil {
+				return err
+			}
+			return a.transact(ctx, node.Strand(args[0]), args[0], script, o)
+		}),
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&o.stale, "stale", false, "read this device's copy at once; works offline")
+	flags.BoolVar(&o.remote, "remote", false, "read on a storage device; works while catching up")
+	flags.BoolVar(&o.queue, "queue", false, "put the write in the outbox, to commit when it can; works offline")
+	flags.StringVar(&o.key, "key", "", "make a write safe to repeat: the same `KEY` gives the first outcome again")
+	flags.Var(&o.expires, "expires", "with --queue, reject the write unless it commits within this long")
+	cmd.MarkFlagsMutuallyExclusive("stale", "remote", "queue")
+	return cmd
+}
+
+// script returns the SQL on the command line, or else standard input.
+func (a *app) script(ctx context.Context, args []string) (string, error) {
+	if len(args) == 0 || args[0] == "-" {
+		return readText(ctx, a.stdin)
+	}
+	return args[0], checkText([]byte(args[0]))
+}
+
+// transact runs or queues a script as one transaction, and prints the outcome.
+func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
+	t := client.Transaction{SQL: script, Key: o.key}
+	if o.queue {
+		if o.expires != 0 {
+			t.Expires = time.Now().Add(time.Duration(o.expires))
+		}
+		id, err := s.Queue(ctx, t)
+		if err != nil {
+			return uncertain(err)
+		}
+		return a.tell(object{"id": id}, "Queued as %s. `strandline outbox %s` shows its outcome.", id, name)
+	}
+	t.Read = o.level()
+	result, err := s.Run(ctx, t)
+	statements, _ := engine.Split(script) // the node has reported whatever is wrong with it
+	wrote := slices.ContainsFunc(statements, engine.Writes)
+	switch {
+	case err != nil && wrote:
+		return locate(uncertain(err), script, statements)
+	case err != nil:
+		return locate(err, script, statements)
+	}
+	return a.showResult(result, wrote)
+}
+
+func (a *app) watchCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "watch NAME SQL", Short: "Print a query's result again whenever it changes",
+		Long:    "Prints a query's result, and again whenever it changes, until interrupted. With --json, each is one line.",
+		Example: `  strandline watch club "SELECT * FROM notes ORDER BY id DESC LIMIT 10"`,
+		Args:    arguments(2, 2), ValidArgsFunction: a.completing(strandNames),
+		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			for result, err := range s.Watch(ctx, args[1]) {
+				if err != nil {
+					a.answered = false // an error is one more line
+					return err
+				}
+				if err := a.showResult(result, false); err != nil {
+					return err
+				}
+				if !a.json {
+					fmt.Fprintln(a.stdout)
+				}
+			}
+			return nil
+		}),
+	}
+}
+
+func (a *app) exportCommand() *cobra.Command {
+	var o sqlOptions
+	cmd := &cobra.Command{
+		Use: "export NAME FILE", Short: "Write a snapshot as an ordinary SQLite file",
+		Long: "Has the node write a snapshot of the strand to a new file, which any SQLite program can open.",
+		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
+		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			stamp, err := s.Export(ctx, args[1], o.level())
+			if errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.Removed) {
+				return withHint(err, "Add --stale to export this device's copy as it is.")
+			} else if err != nil {
+				return err
+			}
+			return a.tell(stamp, "Wrote %s, at %s.", args[1], describeStamp(stamp))
+		}),
+	}
+	cmd.Flags().BoolVar(&o.stale, "stale", false, "export this device's copy as it is; works offline")
+	return cmd
+}
