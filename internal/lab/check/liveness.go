@@ -72,7 +72,8 @@ func (c *checker) checkAnswers() {
 			from, removed := removedFrom[op.Device]
 			fits = removed && from < op.End
 		case failure.Conflict:
-			fits = len(op.Saw) > 0
+			// A restart ends the transactions that were open.
+			fits = len(op.Saw) > 0 || c.suffered(op.Node, op.Start, op.End, Down)
 		case failure.Internal, failure.NotFound:
 			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost)
 		case failure.SQL, failure.Forbidden, failure.Invalid, failure.TooLarge:
@@ -80,5 +81,10 @@ func (c *checker) checkAnswers() {
 		default:
 		}
 		c.expect(fits, Answered, "no fault explains this failure", op)
+		if op.Kind == Read && op.Level == Stale && op.Code != failure.Removed {
+			works := op.succeeded() || op.Code == NoReply || op.Code == NotSent || op.Code == TimedOut ||
+				c.suffered(op.Node, op.Start, op.End, Down, DiskLost, Copying)
+			c.expect(works, StaleWorks, "a node with a whole replica refused a stale read", op)
+		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 )
 
-// expirySlack allows for expiry times that are kept in whole seconds, and for the voters' clock being an estimate.
-const expirySlack = 2 * time.Second
+// ExpirySlack allows for expiry times that are kept in whole seconds, and for the voters' clock being an estimate.
+const ExpirySlack = 2 * time.Second
 
 // checkRemovals uses the removal's position where a reply has one, and real time where it has none.
 func (c *checker) checkRemovals() {
@@ -106,7 +106,7 @@ func (s invitation) accept(invite, op *Op) (after invitation, possible bool) {
 	case s.holder != "":
 		return s, s.holder == op.Device
 	default:
-		return invitation{holder: op.Device}, !s.revoked && op.Start < invite.End+invite.Lifetime+expirySlack
+		return invitation{holder: op.Device}, !s.revoked && op.Start < invite.End+invite.Lifetime+ExpirySlack
 	}
 }
 
@@ -122,9 +122,9 @@ func (s invitation) mayRefuse(invite, op *Op) bool {
 	case op.Code == failure.InviteUsed:
 		return s.holder != ""
 	case op.Code == failure.InviteExpired:
-		return op.End > invite.Start+invite.Lifetime-expirySlack
+		return op.End > invite.Start+invite.Lifetime-ExpirySlack
 	default:
-		return s != invitation{} || op.End > invite.Start+invite.Lifetime-expirySlack
+		return s != invitation{} || op.End > invite.Start+invite.Lifetime-ExpirySlack
 	}
 }
 

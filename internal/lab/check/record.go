@@ -128,6 +128,8 @@ const (
 	// DiskLost: the node's folder was replaced by a copy, emptied or damaged, so it counts as a new replica, and its
 	// outbox may have lost writes. End is when it had recovered.
 	DiskLost Effect = "disk_lost"
+	// Copying: the node had joined, and was fetching its first copy.
+	Copying Effect = "copying"
 	// DiskFull: the node had no space.
 	DiskFull Effect = "disk_full"
 	// NoMajority: from Start to End the node certainly ran, had a whole replica, and could reach no majority.

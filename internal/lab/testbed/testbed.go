@@ -15,7 +15,7 @@ import (
 // peerPort is where every process listens for peers. Each has an address to itself.
 const peerPort = 4001
 
-// Options describes a testbed. Place is ignored.
+// Options describes a testbed. Of what Place returns, only Flags count.
 type Options struct {
 	devnet.Options
 	Seed    uint64
@@ -55,6 +55,11 @@ func Start(ctx context.Context, o Options) (*Bed, error) {
 }
 
 func (b *Bed) place(name string, role devnet.Role) (at devnet.Placement, err error) {
+	if b.options.Place != nil {
+		if at, err = b.options.Place(name, role); err != nil {
+			return at, err
+		}
+	}
 	nat := netlab.Cone
 	if role == devnet.Relay {
 		nat = netlab.None

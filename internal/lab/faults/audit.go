@@ -1,0 +1,102 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+const rowsPerRequest = 20_000
+
+func (s *session) createTables(ctx context.Context, n *node) error {
+	_, err := n.client.DB(s.strand, client.Fresh).Batch(ctx, "", forHrana(check.Schema())...)
+	if err != nil {
+		return fmt.Errorf("create the ledger: %w", err)
+	}
+	// From here on even a stale read must find the tables.
+	return each(s.nodes(), func(n *node) error { return failureOf(s.read(n, check.Fresh)) })
+}
+
+// converge stops the load, waits for every member to work again, audits them, and returns the whole record.
+func (s *session) converge(ctx context.Context) *check.Record {
+	nodes := s.nodes()
+	all := func(do func(*node)) { _ = each(nodes, func(n *node) error { do(n); return nil }) }
+	all(func(n *node) { n.stopLoad() })
+	s.logf("the load has stopped; auditing %d nodes", len(nodes))
+
+	var working sync.Map
+	all(func(n *node) {
+		u := s.newUser(n)
+		commits := s.await(ctx, check.Converges, n.name+" to commit", func(context.Context) error { return failureOf(u.oneShot()) })
+		working.Store(n, commits && s.awaitVerdicts(ctx, n))
+	})
+
+	var audit check.Audit
+	for _, n := range nodes {
+		if works, _ := working.Load(n); works == true {
+			s.await(ctx, check.Converges, n.name+" to be read", func(ctx context.Context) error { return s.audit(ctx, n, &audit) })
+		}
+	}
+	return s.Finish(audit)
+}
+
+func (s *session) awaitVerdicts(ctx context.Context, n *node) bool {
+	return s.await(ctx, check.Settled, n.name+"'s outbox to drain", func(ctx context.Context) error { return s.collectVerdicts(ctx, n) })
+}
+
+// audit adds one replica. The first one also gives the ledger and the roster.
+func (s *session) audit(ctx context.Context, n *node, a *check.Audit) error {
+	head := s.read(n, check.Fresh)
+	if err := failureOf(head); err != nil {
+		return err
+	}
+	ledger, err := s.ledger(ctx, n)
+	if err != nil {
+		return err
+	}
+	if len(a.Replicas) == 0 {
+		members, err := n.strand.Members(ctx, client.Fresh)
+		if err != nil {
+			return err
+		}
+		a.Ledger = ledger
+		for _, m := range members {
+			for _, d := range m.Devices {
+				a.Devices = append(a.Devices, d.ID)
+			}
+		}
+	}
+	a.Replicas = append(a.Replicas, check.Replica{Node: n.name, State: head.State, Ledger: check.Digest(ledger)})
+	return nil
+}
+
+// ledger reads the rows that a node itself holds.
+func (s *session) ledger(ctx context.Context, n *node) (ledger []check.Row, err error) {
+	for last := int64(0); ; last = ledger[len(ledger)-1].Seq {
+		reply, err := n.client.DB(s.strand, client.Stale).Exec(ctx, check.SelectRows, last, rowsPerRequest)
+		if err != nil || len(reply.Rows()) == 0 {
+			return ledger, err
+		}
+		for _, values := range reply.Rows() {
+			row, err := check.NewRow(values)
+			if err != nil {
+				return nil, err
+			}
+			ledger = append(ledger, row)
+		}
+	}
+}
+
+// each runs do for all items at once.
+func each[T any](items []T, do func(T) error) error {
+	var group errgroup.Group
+	for _, item := range items {
+		group.Go(func() error { return do(item) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,269 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/testbed"
+)
+
+const strandName = "faults"
+
+// cluster is a session whose nodes are our own processes, so that things can be done to them.
+type cluster struct {
+	*session
+	options Options
+	network *devnet.Network
+	bed     *testbed.Bed // nil without root
+	volumes sync.Map     // data folder → *volume
+
+	// starting serialises new processes, and guards what place is to copy into the next one's folder.
+	starting sync.Mutex
+	copyFrom string
+
+	rosterMu sync.Mutex
+	machines []*machine
+}
+
+// machine is a process and its disk. A relay's node has only a name.
+type machine struct {
+	*node
+	process *devnet.Process
+	// claimed is held by the fault that is working on it.
+	claimed sync.Mutex
+	// down is set while we keep it from running.
+	down atomic.Bool
+	// transient marks a guest or clone, which one fault starts and ends, and the others leave alone.
+	transient bool
+}
+
+func startCluster(ctx context.Context, o Options, profile netlab.Profile) (_ *cluster, err error) {
+	c := &cluster{options: o}
+	layout := devnet.Options{
+		Dir: o.Dir, Program: o.Program, Relays: o.Relays, Storage: o.Storage, Devices: o.Devices,
+		Relayed: o.Relayed, Strand: strandName, Can: "admin", Place: c.place,
+	}
+	if o.Unprivileged {
+		c.network, err = devnet.Start(ctx, layout)
+	} else {
+		nats := rand.New(rand.NewPCG(o.Seed, 0))
+		nat := func(string) netlab.NAT { return oneOf(nats, netlab.None, netlab.Cone, netlab.Cone, netlab.Symmetric) }
+		if c.bed, err = testbed.Start(ctx, testbed.Options{Options: layout, Seed: o.Seed, Profile: profile, NAT: nat}); err == nil {
+			c.network = c.bed.Network
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.closeVolumes())
+	}
+	c.session = newSession(strandName, o.Seed)
+	for _, p := range c.network.Processes() {
+		if m := c.adopt(p, false); p.Role != devnet.Relay {
+			c.admit(m.node)
+		}
+	}
+	if err := c.createTables(ctx, c.admin().node); err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	return c, nil
+}
+
+func (c *cluster) place(name string, role devnet.Role) (at devnet.Placement, err error) {
+	if role == devnet.Relay {
+		return at, nil
+	}
+	dir := filepath.Join(c.options.Dir, name)
+	at.Flags = []string{"--clock-offset-file", clockFile(dir)}
+	if !c.options.Unprivileged {
+		v, err := newVolume(dir)
+		if err != nil {
+			return at, err
+		}
+		c.volumes.Store(dir, v)
+	}
+	if c.copyFrom != "" {
+		err = copyFolder(dir, c.copyFrom)
+	}
+	return at, err
+}
+
+func clockFile(dir string) string { return dir + ".clock" }
+
+func (c *cluster) volume(m *machine) *volume {
+	v, _ := c.volumes.Load(m.process.Data)
+	return v.(*volume)
+}
+
+func (c *cluster) adopt(p *devnet.Process, transient bool) *machine {
+	m := &machine{node: &node{name: p.Name}, process: p, transient: transient}
+	if p.Role != devnet.Relay {
+		m.node = c.connect(p.Name, p.Device, p.BaseURL, p.Token)
+	}
+	c.watch(m)
+	c.rosterMu.Lock()
+	defer c.rosterMu.Unlock()
+	c.machines = append(c.machines, m)
+	return m
+}
+
+// add starts a node that is a member of nothing, or else a copy of the given folder.
+func (c *cluster) add(ctx context.Context, role devnet.Role, copyFrom string) (*machine, error) {
+	c.starting.Lock()
+	defer c.starting.Unlock()
+	c.copyFrom = copyFrom
+	p, err := c.network.Add(ctx, role)
+	if err != nil {
+		return nil, fmt.Errorf("start a new node: %w", err)
+	}
+	return c.adopt(p, true), nil
+}
+
+// retire ends a machine for good, and frees its disk.
+func (c *cluster) retire(m *machine) error {
+	m.stopLoad()
+	c.dismiss(m.node)
+	c.rosterMu.Lock()
+	c.machines = slices.DeleteFunc(c.machines, func(other *machine) bool { return other == m })
+	c.rosterMu.Unlock()
+	m.down.Store(true)
+	err := m.process.Kill()
+	m.client.Close()
+	if v, ok := c.volumes.LoadAndDelete(m.process.Data); ok {
+		err = errors.Join(err, v.(*volume).close())
+	}
+	return errors.Join(err, os.RemoveAll(m.process.Data), os.RemoveAll(backupOf(m)))
+}
+
+// watch reports the process's present life if it ends unasked.
+func (c *cluster) watch(m *machine) {
+	exited := m.process.Exited()
+	go func() {
+		if <-exited; !m.down.Load() && exited == m.process.Exited() {
+			c.breach(check.Answered, "%s crashed; see %s", m.name, m.process.Log)
+		}
+	}()
+}
+
+// takeDown ends a process by stop, calls meanwhile, and starts it again.
+func (c *cluster) takeDown(ctx context.Context, m *machine, stop func(*devnet.Process) error, meanwhile func() error) error {
+	defer c.suffer("down", m.node, check.Down)()
+	m.down.Store(true)
+	if err := stop(m.process); err != nil {
+		c.breach(check.Answered, "%s: %v", m.name, err)
+	}
+	if err := meanwhile(); err != nil {
+		return err
+	}
+	starting, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	if err := m.process.Restart(starting); err != nil {
+		if ctx.Err() == nil {
+			c.breach(check.Converges, "%s doesn't start again: %v", m.name, err)
+		}
+		return nil
+	}
+	m.down.Store(false)
+	c.watch(m)
+	return nil
+}
+
+// lasting returns the lasting machines that have one of the roles.
+func (c *cluster) lasting(roles ...devnet.Role) (found []*machine) {
+	c.rosterMu.Lock()
+	defer c.rosterMu.Unlock()
+	for _, m := range c.machines {
+		if !m.transient && slices.Contains(roles, m.process.Role) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// admin returns the device that changes the membership. It is never removed, but shares in all other faults.
+func (c *cluster) admin() *machine { return c.lasting(devnet.Device)[0] }
+
+// leader returns the voter that says that it leads, or nil if none says so promptly.
+func (c *cluster) leader(ctx context.Context) *machine {
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
+	defer cancel()
+	var leader atomic.Pointer[machine]
+	_ = each(c.lasting(devnet.Storage), func(m *machine) error {
+		status, err := m.strand.Status(ctx)
+		if err == nil && status.Leader == m.device {
+			leader.Store(m)
+		}
+		return err
+	})
+	return leader.Load()
+}
+
+// awaitWhole waits until a node has a current replica, and every storage node votes.
+func (c *cluster) awaitWhole(ctx context.Context, m *machine) bool {
+	return c.await(ctx, check.Converges, m.name+" to be whole", func(ctx context.Context) error {
+		if err := failureOf(c.read(m.node, check.Fresh)); err != nil || m.process.Role != devnet.Storage {
+			return err
+		}
+		status, err := m.strand.Status(ctx)
+		if err != nil {
+			return err
+		}
+		voters := c.lasting(devnet.Storage)
+		absent := slices.ContainsFunc(voters, func(v *machine) bool { return !slices.Contains(status.Storage, v.device) })
+		if status.State != strandline.Ready || absent || len(status.Storage) != len(voters) {
+			return fmt.Errorf("it is %s, with the voters %v", status.State, status.Storage)
+		}
+		return nil
+	})
+}
+
+// keepStacks saves what every node is doing, to explain a hang.
+func (c *cluster) keepStacks() {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	_ = each(c.lasting(devnet.Storage, devnet.Device), func(m *machine) error {
+		status, _ := m.strand.Status(ctx) // a node that can't answer leaves its part empty
+		stacks, _ := m.client.Profile(ctx, "goroutine?debug=1")
+		return os.WriteFile(m.process.Data+".stacks.log", fmt.Appendf(nil, "%+v\n\n%s", status, stacks), 0o600)
+	})
+}
+
+func (c *cluster) close() error {
+	c.volumes.Range(func(_, v any) bool {
+		_ = v.(*volume).thaw() // a process that waits on a frozen disk can't end
+		return true
+	})
+	c.rosterMu.Lock()
+	for _, m := range c.machines {
+		m.down.Store(true)
+	}
+	c.rosterMu.Unlock()
+	if c.bed == nil {
+		return c.network.Close()
+	}
+	return errors.Join(c.bed.Close(), c.closeVolumes())
+}
+
+func (c *cluster) closeVolumes() (err error) {
+	c.volumes.Range(func(_, v any) bool {
+		err = errors.Join(err, v.(*volume).close())
+		return true
+	})
+	return err
+}
+
+func (c *cluster) setTransient(m *machine, transient bool) {
+	c.rosterMu.Lock()
+	defer c.rosterMu.Unlock()
+	m.transient = transient
+}

@@ -1,0 +1,299 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+const (
+	usersPerNode = 8
+	// Each node's rate swings tenfold, with its own period, so that the busiest one keeps changing.
+	swing     = 0.82
+	maxAmount = 300
+)
+
+// user is one application thread on one node. It makes one request at a time.
+type user struct {
+	*session
+	node   *node
+	random *rand.Rand
+	zipf   *rand.Zipf
+}
+
+type action func(*user) check.Op
+
+// Users who wait for a majority are all stuck when there is none, so the requests that need none have a user of their own.
+var (
+	onlineActions = []action{
+		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
+		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
+	}
+	offlineActions = []action{(*user).staleRead, (*user).staleRead, (*user).queue}
+)
+
+func (s *session) newUser(n *node) *user {
+	random := s.random()
+	return &user{session: s, node: n, random: random, zipf: rand.NewZipf(random, 1.01, 2, check.Accounts-1)}
+}
+
+// load offers a node about rate requests a second, until n.stopLoad.
+func (s *session) load(n *node, rate float64) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var users sync.WaitGroup
+	period := between(s.random(), 5*time.Second, 40*time.Second)
+	for i := range usersPerNode {
+		u, actions := s.newUser(n), onlineActions
+		if i == 0 {
+			actions = offlineActions
+		}
+		users.Go(func() { u.work(ctx, actions, rate/usersPerNode, period) })
+	}
+	users.Go(func() {
+		for ; ctx.Err() == nil; sleep(ctx, pollInterval) {
+			_ = s.collectVerdicts(ctx, n) // the node may be down; convergence insists later
+		}
+	})
+	n.stopLoad = func() {
+		cancel()
+		users.Wait()
+	}
+}
+
+func (u *user) work(ctx context.Context, actions []action, rate float64, period time.Duration) {
+	for ctx.Err() == nil {
+		now := rate * (1 + swing*math.Sin(2*math.Pi*float64(u.now())/float64(period)))
+		next := u.now() + time.Duration(u.random.ExpFloat64()/now*float64(time.Second))
+		if op := oneOf(u.random, actions...)(u); !served(op) {
+			next = max(next, u.now()+pollInterval/2)
+		}
+		sleep(ctx, next-u.now())
+	}
+}
+
+// served reports whether the strand did its job for a request, which includes saying no.
+func served(op check.Op) bool {
+	return op.Code == "" || op.Code == failure.Rejected || op.Code == failure.Conflict
+}
+
+func (u *user) transfer() check.Transfer {
+	t := check.Transfer{ID: check.TransferID(u.transfers.Add(1)), Payer: int(u.zipf.Uint64()), Amount: 1 + u.random.Int64N(maxAmount)}
+	for t.Payee = t.Payer; t.Payee == t.Payer; {
+		t.Payee = int(u.zipf.Uint64())
+	}
+	return t
+}
+
+func (u *user) db(level client.Level) *client.DB { return u.node.client.DB(u.strand, level) }
+
+func (u *user) oneShot() check.Op { return u.pay(u.transfer(), "") }
+
+func (u *user) pay(t check.Transfer, key string) check.Op {
+	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+		reply, err := u.db(client.Fresh).Batch(ctx, key, forHrana(t.Relative())...)
+		op.Position = reply.Position
+		return err
+	})
+}
+
+// keyed repeats a payment under one key until it is answered, and often after that too.
+func (u *user) keyed() (op check.Op) {
+	t := u.transfer()
+	for range 6 {
+		if op = u.pay(t, strconv.FormatInt(t.ID, 10)); !served(op) {
+			time.Sleep(2 * pollInterval)
+		} else if u.random.IntN(2) == 0 {
+			break
+		}
+	}
+	return op
+}
+
+func (u *user) queue() check.Op {
+	t := u.transfer()
+	return u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
+		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(t.Relative())})
+		return err
+	})
+}
+
+// guarded asks whether the payer has enough, and whether a third account does. Nothing but validation protects the
+// second answer, so it exposes write skew.
+func (u *user) guarded() check.Op {
+	t, third := u.transfer(), u.random.IntN(check.Accounts)
+	ask := []client.Stmt{client.SQL(check.SelectCovered, t.Amount, t.Payer), client.SQL(check.SelectCovered, t.Amount, third)}
+	return u.interact(t, ask, func(answers []int64) ([]check.Balance, []check.Statement) {
+		saw := []check.Balance{covers(t.Payer, t.Amount, answers[0] != 0), covers(third, t.Amount, answers[1] != 0)}
+		if answers[0] == 0 {
+			return saw, nil
+		}
+		return saw, t.Relative()
+	})
+}
+
+func covers(account int, amount int64, enough bool) check.Balance {
+	if enough {
+		return check.Balance{Account: account, Min: amount, Max: math.MaxInt64}
+	}
+	return check.Balance{Account: account, Min: math.MinInt64, Max: amount - 1}
+}
+
+// raw reads both balances and writes absolute values, as an ORM does. It exposes lost updates.
+func (u *user) raw() check.Op {
+	t := u.transfer()
+	ask := []client.Stmt{client.SQL(check.SelectBalance, t.Payer), client.SQL(check.SelectBalance, t.Payee)}
+	return u.interact(t, ask, func(answers []int64) ([]check.Balance, []check.Statement) {
+		payer, payee := answers[0], answers[1]
+		saw := []check.Balance{{Account: t.Payer, Min: payer, Max: payer}, {Account: t.Payee, Min: payee, Max: payee}}
+		if payer < t.Amount {
+			return saw, nil
+		}
+		return saw, t.Absolute(payer, payee)
+	})
+}
+
+// interact runs a transaction in two requests: it asks, and commits whatever decide makes of the answers.
+func (u *user) interact(t check.Transfer, ask []client.Stmt, decide func([]int64) ([]check.Balance, []check.Statement)) check.Op {
+	begin := oneOf(u.random, (*client.DB).Begin, (*client.DB).BeginImmediate)
+	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+		tx := begin(u.db(client.Fresh))
+		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
+		reply, err := tx.Run(ctx, ask...)
+		if err != nil {
+			return err
+		}
+		answers := make([]int64, len(ask))
+		for i, result := range reply.Results {
+			if err := scan(result.Rows, &answers[i]); err != nil {
+				return err
+			}
+		}
+		var writes []check.Statement
+		if op.Saw, writes = decide(answers); writes == nil {
+			op.Kind = check.Decline
+		}
+		reply, err = tx.Commit(ctx, forHrana(writes)...)
+		op.Position = reply.Position
+		return err
+	})
+}
+
+func (u *user) freshRead() check.Op  { return u.read(u.node, check.Fresh) }
+func (u *user) remoteRead() check.Op { return u.read(u.node, check.Remote) }
+func (u *user) staleRead() check.Op  { return u.read(u.node, check.Stale) }
+
+// read takes the whole state in one statement.
+func (s *session) read(n *node, level check.Level) check.Op {
+	return s.request(n, check.Op{Kind: check.Read, Level: level}, func(ctx context.Context, op *check.Op) error {
+		reply, err := n.strand.Run(ctx, client.Transaction{SQL: check.SelectState, Read: client.Level(level)})
+		if err != nil {
+			return err
+		}
+		var seq, chain int64
+		var balances string
+		err = scan(reply.Rows, &seq, &chain, &balances)
+		op.State, op.Position = check.NewState(seq, chain, balances), reply.Position
+		op.LabelledStale, op.LacksOwnWrites = reply.Stale, reply.LacksOwnWrites
+		return err
+	})
+}
+
+// splitRead takes the state in two requests of one transaction, with time between them for the strand to move on.
+func (u *user) splitRead() check.Op {
+	pause := time.Duration(u.random.ExpFloat64() * float64(5*time.Millisecond))
+	return u.request(u.node, check.Op{Kind: check.Read, Level: check.Fresh}, func(ctx context.Context, op *check.Op) error {
+		tx := u.db(client.Fresh).Begin()
+		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
+		first, err := tx.Exec(ctx, check.SelectHead)
+		if err != nil {
+			return err
+		}
+		time.Sleep(pause)
+		second, err := tx.Exec(ctx, check.SelectBalances)
+		if err != nil {
+			return err
+		}
+		var seq, chain int64
+		var balances string
+		if err := scan(first.Rows(), &seq, &chain); err != nil {
+			return err
+		}
+		err = scan(second.Rows(), &balances)
+		op.State, op.Position, op.LabelledStale = check.NewState(seq, chain, balances), second.Position, second.Stale
+		return err
+	})
+}
+
+// collectVerdicts records and dismisses what an outbox has settled. It returns an error unless nothing is left waiting.
+func (s *session) collectVerdicts(ctx context.Context, n *node) error {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	look := check.Op{Kind: check.Drained, Node: n.name, Device: n.device, Start: s.now()}
+	writes, err := n.strand.Outbox(ctx)
+	if err != nil {
+		return err
+	}
+	look.End = s.now()
+	var waiting []string
+	for _, w := range writes {
+		if w.State == "queued" {
+			waiting = append(waiting, w.ID)
+			continue
+		}
+		verdict := look
+		verdict.Kind, verdict.Ticket, verdict.Position = check.Settle, w.ID, w.Position
+		if w.State != "committed" {
+			verdict.Code, verdict.Message = cmp.Or(w.Code, failure.Internal), w.Reason
+		}
+		s.Add(verdict)
+		if err := n.strand.Dismiss(ctx, w.ID); err != nil {
+			return err
+		}
+	}
+	if len(waiting) > 0 {
+		return fmt.Errorf("%d writes are still queued, from %s", len(waiting), waiting[0])
+	}
+	s.Add(look)
+	return nil
+}
+
+// scan copies the only row of a result into dest, which points to int64s and strings.
+func scan[R ~[]any](rows []R, dest ...any) error {
+	fits := len(rows) == 1 && len(rows[0]) == len(dest)
+	for i := 0; fits && i < len(dest); i++ {
+		switch d := dest[i].(type) {
+		case *int64:
+			*d, fits = rows[0][i].(int64)
+		case *string:
+			*d, fits = rows[0][i].(string)
+		}
+	}
+	if !fits {
+		return failure.New(failure.Invalid, "a result has the wrong shape: %v", rows)
+	}
+	return nil
+}
+
+func forHrana(statements []check.Statement) (out []client.Stmt) {
+	for _, s := range statements {
+		out = append(out, client.SQL(s.SQL, s.Args...))
+	}
+	return out
+}
+
+func forJSON(statements []check.Statement) (out []jsonapi.Statement) {
+	for _, s := range statements {
+		out = append(out, jsonapi.Statement{SQL: s.SQL, Args: s.Args})
+	}
+	return out
+}

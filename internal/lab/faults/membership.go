@@ -1,0 +1,220 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// insist repeats a request until it succeeds or gets one of the final codes.
+func (f *fault) insist(n *node, op check.Op, send func(context.Context, *check.Op) error, final ...failure.Code) (last check.Op) {
+	f.await(f.ctx, check.Converges, n.name+"'s request to "+string(op.Kind), func(context.Context) error {
+		if last = f.request(n, op, send); slices.Contains(final, last.Code) {
+			return nil
+		}
+		return failureOf(last)
+	})
+	return last
+}
+
+func (f *fault) invite(can string, lifetime time.Duration) (i strandline.Invitation, ok bool) {
+	admin := f.admin()
+	op := f.insist(admin.node, check.Op{Kind: check.Invite, Lifetime: lifetime}, func(ctx context.Context, op *check.Op) (err error) {
+		i, err = admin.strand.Invite(ctx, strandline.InviteOptions{Can: can, Expires: lifetime})
+		op.Subject = i.ID
+		return err
+	})
+	return i, op.Code == ""
+}
+
+func (f *fault) join(m *machine, i strandline.Invitation) (admitted bool) {
+	return f.insist(m.node, check.Op{Kind: check.Join, Subject: i.ID}, func(ctx context.Context, _ *check.Op) error {
+		_, err := m.client.Join(ctx, i.Link, strandline.JoinOptions{As: m.name, NoWait: true})
+		return err
+	}, failure.InviteUsed, failure.InviteExpired, failure.InviteInvalid).Code == ""
+}
+
+// settleIn waits for a new member's first copy, and puts it under load.
+func (f *fault) settleIn(m *machine) bool {
+	defer f.suffer(f.name, m.node, check.Copying)()
+	f.load(m.node, f.options.ratePerNode())
+	return f.awaitWhole(f.ctx, m)
+}
+
+// hostGuest has three new devices race for one invitation while one of them crashes. The winner works, and is removed.
+func (f *fault) hostGuest() (err error) {
+	i, ok := f.invite("write", time.Hour)
+	if !ok {
+		return nil
+	}
+	var racers []*machine
+	defer func() { err = errors.Join(err, each(racers, f.retire)) }()
+	for range 3 {
+		m, err := f.add(f.ctx, devnet.Device, "")
+		if err != nil {
+			return err
+		}
+		racers = append(racers, m)
+	}
+	crashed := make(chan error)
+	go func() {
+		f.wait(0, 100*time.Millisecond)
+		crashed <- f.takeDown(f.ctx, racers[0], kill, func() error { return nil })
+	}()
+	winners := make(chan *machine, len(racers))
+	_ = each(racers, func(m *machine) error {
+		if f.join(m, i) {
+			winners <- m
+		}
+		return nil
+	})
+	if err := <-crashed; err != nil || len(winners) == 0 {
+		return err // with no winner, the checker has something to say
+	}
+	guest := <-winners
+	f.note("%s joined", guest.name)
+	if !f.settleIn(guest) {
+		return nil
+	}
+	f.wait(0, longestFault/2)
+	return f.remove(guest)
+}
+
+// tryDeadInvitation offers a device one that has expired, or that is revoked while it joins.
+func (f *fault) tryDeadInvitation() (err error) {
+	expire := f.random.IntN(2) == 0
+	lifetime := time.Hour
+	if expire {
+		lifetime = time.Second
+	}
+	i, ok := f.invite("write", lifetime)
+	if !ok {
+		return nil
+	}
+	m, err := f.add(f.ctx, devnet.Device, "")
+	if err != nil {
+		return err
+	}
+	revoked := make(chan struct{})
+	if expire {
+		close(revoked)
+		sleep(f.ctx, lifetime+check.ExpirySlack)
+	} else {
+		admin, delay := f.admin(), between(f.random, 0, 30*time.Millisecond)
+		go func() {
+			defer close(revoked)
+			time.Sleep(delay)
+			f.request(admin.node, check.Op{Kind: check.Revoke, Subject: i.ID}, func(ctx context.Context, op *check.Op) (err error) {
+				op.Position, err = admin.strand.Revoke(ctx, i.ID)
+				return err
+			})
+		}()
+	}
+	f.join(m, i)
+	<-revoked
+	return f.retire(m)
+}
+
+// replaceVoter adds a storage device and removes an old one, often the leader.
+func (f *fault) replaceVoter() error {
+	i, ok := f.invite("write,storage", time.Hour)
+	if !ok {
+		return nil
+	}
+	newcomer, err := f.add(f.ctx, devnet.Storage, "")
+	if err != nil || !f.join(newcomer, i) {
+		return err
+	}
+	f.note("%s joined", newcomer.name)
+	f.admit(newcomer.node)
+	f.setTransient(newcomer, false)
+	if !f.settleIn(newcomer) {
+		return nil
+	}
+	old := f.claim(devnet.Storage)
+	f.setTransient(old, true)
+	if err := f.remove(old); err != nil {
+		return err
+	}
+	return f.retire(old)
+}
+
+// remove removes a device that is under load, and goes on loading it. Sometimes it sleeps through its removal.
+func (f *fault) remove(m *machine) error {
+	admin := f.admin()
+	var removal check.Op
+	var canary []byte
+	removeNow := func() {
+		removal = f.insist(admin.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
+			op.Position, err = admin.strand.Remove(ctx, m.device)
+			return err
+		})
+		canary = f.writeCanary()
+	}
+	if f.random.IntN(3) > 0 {
+		removeNow()
+	} else if err := f.holdStill(m, removeNow); err != nil {
+		return err
+	}
+	if removal.Code != "" {
+		return nil
+	}
+	f.note("%s was removed at position %d", m.name, removal.Position)
+	f.wait(time.Second, longestFault/2)
+	m.stopLoad()
+	f.awaitVerdicts(f.ctx, m.node)
+	m.down.Store(true)
+	if err := m.process.Kill(); err != nil {
+		return err
+	}
+	leaked, err := holds(m.process.Data, canary)
+	if leaked {
+		f.breach(check.RemovedReads, "%s has bytes on its disk that were written after its removal", m.name)
+	}
+	return err
+}
+
+// writeCanary commits bytes that no compression can disguise, so that they can be found on any disk that they reach.
+func (f *fault) writeCanary() []byte {
+	canary := make([]byte, 256<<10)
+	for i := range canary {
+		canary[i] = byte(f.random.Uint32())
+	}
+	db := f.admin().client.DB(f.strand, client.Fresh)
+	f.await(f.ctx, check.Converges, "a canary to commit", func(ctx context.Context) error {
+		_, err := db.Batch(ctx, "", client.SQL(`CREATE TABLE IF NOT EXISTS canary(id INT PRIMARY KEY, bytes BLOB)`),
+			client.SQL(`REPLACE INTO canary VALUES(1, ?)`, canary))
+		return err
+	})
+	return canary
+}
+
+// holds reports whether a file under dir contains any of several short pieces of canary. Pages and records split it.
+func holds(dir string, canary []byte) (bool, error) {
+	const piece, stride = 24, 30_000
+	files, err := filesIn(dir)
+	if err != nil {
+		return false, err
+	}
+	for _, path := range files {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return false, err
+		}
+		for at := 0; at+piece <= len(canary); at += stride {
+			if bytes.Contains(content, canary[at:at+piece]) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}

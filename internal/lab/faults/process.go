@@ -1,0 +1,145 @@
+package faults
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/lab/netlab"
+)
+
+// Most faults last up to this long: enough for an election, and for a client to be refused.
+const longestFault = 6 * time.Second
+
+var kill = (*devnet.Process).Kill
+
+func (f *fault) stayDown() error {
+	f.wait(0, longestFault/2)
+	return nil
+}
+
+func (f *fault) kill() error { return f.takeDown(f.ctx, f.claimNode(), kill, f.stayDown) }
+func (f *fault) restart() error {
+	return f.takeDown(f.ctx, f.claimNode(), (*devnet.Process).Stop, f.stayDown)
+}
+func (f *fault) killRelay() error { return f.takeDown(f.ctx, f.claim(devnet.Relay), kill, f.stayDown) }
+
+func (f *fault) cutPower() error {
+	m := f.claimNode()
+	return f.takeDown(f.ctx, m, kill, f.volume(m).losePower)
+}
+
+func (f *fault) pause() error {
+	return f.holdStill(f.claim(devnet.Storage, devnet.Device, devnet.Relay), func() { f.wait(0, longestFault) })
+}
+
+func (f *fault) holdStill(m *machine, meanwhile func()) error {
+	if !m.process.Running() {
+		meanwhile() // its crash has been reported
+		return nil
+	}
+	defer f.suffer(f.name, m.node, check.Stalled)()
+	err := m.process.Pause()
+	meanwhile()
+	return errors.Join(err, m.process.Resume())
+}
+
+func (f *fault) jumpClock() error {
+	m := f.aim(devnet.Storage, devnet.Device)
+	jump := oneOf(f.random, time.Second, 45*time.Second, 20*time.Minute, 72*time.Hour) * oneOf[time.Duration](f.random, -1, 1)
+	f.note("%s by %v", m.name, jump)
+	defer f.suffer(f.name, m.node, check.WrongClock)()
+	file := clockFile(m.process.Data)
+	if err := os.WriteFile(file, []byte(jump.String()), 0o600); err != nil {
+		return err
+	}
+	f.wait(time.Second, 2*longestFault)
+	err := os.Remove(file)
+	sleep(f.ctx, time.Second) // until the node has noticed
+	return err
+}
+
+// blackout cuts the power to every node at once.
+func (f *fault) blackout() error {
+	nodes := f.lasting(devnet.Storage, devnet.Device)
+	var dead sync.WaitGroup
+	dead.Add(len(nodes))
+	return each(nodes, func(m *machine) error {
+		return f.takeDown(f.ctx, m, kill, func() error {
+			dead.Done()
+			dead.Wait()
+			return f.volume(m).losePower()
+		})
+	})
+}
+
+// loseMajority takes most voters away, and watches the other nodes before and after one of them loses power.
+func (f *fault) loseMajority() error {
+	voters := f.lasting(devnet.Storage)
+	f.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	lost := voters[:(len(voters)+1)/2]
+	watched := slices.Concat(voters[len(lost):], f.lasting(devnet.Device))
+	ways := []string{"killed", "paused"}
+	if f.bed != nil {
+		ways = append(ways, "cut off")
+	}
+	way, restarted := oneOf(f.random, ways...), oneOf(f.random, watched...)
+	f.note("%d voters are %s, from %s on; %s restarts", len(lost), way, lost[0].name, restarted.name)
+	if way == "cut off" {
+		watched = append(watched, lost...)
+	}
+
+	var gone sync.WaitGroup
+	gone.Add(len(lost))
+	over := make(chan struct{})
+	var watchErr error
+	go func() {
+		defer close(over)
+		gone.Wait()
+		watchErr = f.watchOutage(watched, restarted)
+	}()
+	stayAway := func() {
+		gone.Done()
+		<-over
+	}
+	err := each(lost, func(m *machine) error {
+		switch way {
+		case "killed":
+			return f.takeDown(f.ctx, m, kill, func() error { stayAway(); return nil })
+		case "paused":
+			return f.holdStill(m, stayAway)
+		default:
+			f.bed.Host(m.process).Cut(netlab.Both)
+			stayAway()
+			f.bed.Host(m.process).Cut(0)
+			return nil
+		}
+	})
+	return errors.Join(err, watchErr)
+}
+
+func (f *fault) watchOutage(watched []*machine, restarted *machine) error {
+	// Every user has made a request after the period of doubt, and has had the time to be refused.
+	const window = 2*check.RefusalLimit + time.Second
+	sleep(f.ctx, pollInterval) // for signals and packets in flight
+	return each(watched, func(m *machine) error {
+		if m == restarted {
+			err := f.takeDown(f.ctx, m, kill, func() error {
+				if f.bed == nil {
+					return nil
+				}
+				return f.volume(m).losePower()
+			})
+			if err != nil {
+				return err
+			}
+		}
+		defer f.suffer(f.name, m.node, check.NoMajority)()
+		sleep(f.ctx, window)
+		return nil
+	})
+}
