@@ -16,7 +16,7 @@ const (
 // Each row's chain folds in every transfer up to it, so a read of the last row vouches for the whole prefix.
 const (
 	chainFactor  = 1_000_003
-	chainModulus = 1<<40 - 87
+	chainModulus = int64(1<<40 - 87)
 	idBits       = 48
 )
 

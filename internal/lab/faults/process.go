@@ -50,7 +50,10 @@ func (f *fault) holdStill(m *machine, meanwhile func()) error {
 
 func (f *fault) jumpClock() error {
 	m := f.aim(devnet.Storage, devnet.Device)
-	jump := oneOf(f.random, time.Second, 45*time.Second, 20*time.Minute, 72*time.Hour) * oneOf[time.Duration](f.random, -1, 1)
+	jump := oneOf(f.random, time.Second, 45*time.Second, 20*time.Minute, 72*time.Hour)
+	if f.random.IntN(2) == 0 {
+		jump = -jump
+	}
 	f.note("%s by %v", m.name, jump)
 	defer f.suffer(f.name, m.node, check.WrongClock)()
 	file := clockFile(m.process.Data)
