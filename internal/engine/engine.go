@@ -84,6 +84,8 @@ type Budget struct {
 	MaxPages uint32
 	// MaxDirtyPages bounds the pages that the program changes.
 	MaxDirtyPages int
+	// MaxResult lowers the bound on a one-shot program's results, in bytes.
+	MaxResult int
 }
 
 // Outcome is the verdict on one program.

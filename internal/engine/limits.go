@@ -1,5 +1,11 @@
 package engine
 
+import (
+	"math/bits"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
 // The stated limits. Passing one is a failure with the code too_large.
 const (
 	// MaxSQL bounds the text of one statement, in bytes.
@@ -8,6 +14,28 @@ const (
 	MaxValue = 16 << 20
 	// MaxProgram bounds a transaction's statements and arguments together, in bytes.
 	MaxProgram = 32 << 20
-	// MaxResult bounds the rows of one statement in a Tx, and of all the statements of a program, in bytes.
+	// MaxResult bounds the rows of one statement in a Tx, and of all the statements of a one-shot program, in bytes.
+	// Each value counts 16 bytes more than its length.
 	MaxResult = 64 << 20
+	// MaxMemory bounds SQLite's memory for one transaction: 256 MiB, or 96 MiB in a 32-bit process.
+	// Each connection reserves this much address space, and touches only what it needs.
+	MaxMemory = (96 + 160*is64Bit) << 20
+	// MaxTemp bounds the temporary files of one transaction's sorts and intermediate tables.
+	MaxTemp = 2000 << 20
+	// MaxOpen bounds the transactions that are open at once in a Pool. One more is refused as overloaded.
+	MaxOpen = 12 + 2036*is64Bit
 )
+
+const is64Bit = bits.UintSize / 64
+
+// maxOverlayPages bounds the pages that a Tx may change, which wait in memory.
+const maxOverlayPages = MaxMemory / 4096
+
+// sqliteLimits differ from SQLite's defaults.
+var sqliteLimits = map[sqlite3.LimitCategory]int{
+	sqlite3.LIMIT_LENGTH:     MaxValue,
+	sqlite3.LIMIT_SQL_LENGTH: MaxSQL + 4096, // SQLite quotes a CREATE statement in one of its own
+	// The module's stack is 64 KiB, which SQLite's default depth overflows.
+	sqlite3.LIMIT_EXPR_DEPTH:          250,
+	sqlite3.LIMIT_LIKE_PATTERN_LENGTH: 10_000,
+}

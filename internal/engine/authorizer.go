@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// Members can read the system's tables, except the private ones, and can't change them in any way.
+const (
+	systemPrefix  = "strand_"
+	privatePrefix = "strand_private_"
+)
+
+func hasPrefix(name, prefix string) bool {
+	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
+}
+
+func isSystem(name string) bool  { return hasPrefix(name, systemPrefix) }
+func isPrivate(name string) bool { return hasPrefix(name, privatePrefix) }
+
+type pragmaUse uint8
+
+const (
+	pragmaRefused  pragmaUse = iota
+	pragmaReadOnly           // without a value
+	pragmaLookup             // its argument names something to describe
+	pragmaSettable           // by a schema transaction
+)
+
+// pragmas lists those whose answer is the same on every replica.
+var pragmas = map[string]pragmaUse{
+	"application_id": pragmaSettable, "user_version": pragmaSettable,
+	"defer_foreign_keys": pragmaSettable, "legacy_alter_table": pragmaSettable,
+
+	"foreign_key_check": pragmaLookup, "foreign_key_list": pragmaLookup, "index_info": pragmaLookup,
+	"index_list": pragmaLookup, "index_xinfo": pragmaLookup, "integrity_check": pragmaLookup,
+	"quick_check": pragmaLookup, "table_info": pragmaLookup, "table_list": pragmaLookup, "table_xinfo": pragmaLookup,
+
+	"auto_vacuum": pragmaReadOnly, "collation_list": pragmaReadOnly, "compile_options": pragmaReadOnly,
+	"database_list": pragmaReadOnly, "encoding": pragmaReadOnly, "foreign_keys": pragmaReadOnly,
+	"freelist_count": pragmaReadOnly, "function_list": pragmaReadOnly, "journal_mode": pragmaReadOnly,
+	"page_count": pragmaReadOnly, "page_size": pragmaReadOnly, "pragma_list": pragmaReadOnly,
+	"recursive_triggers": pragmaReadOnly, "schema_version": pragmaReadOnly,
+}
+
+// authorize is SQLite's authorizer. It refuses what no member may do, in a trigger or not. It can't consider
+// capabilities, since it runs only when a statement is compiled.
+func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) sqlite3.AuthorizerReturnCode {
+	if p := c.compiling; p != nil {
+		p.note(action, name, detail, inner)
+	}
+	switch {
+	case c.trusted:
+		return sqlite3.AUTH_OK
+	case action == sqlite3.AUTH_ANALYZE && isSystem(name):
+		return sqlite3.AUTH_IGNORE
+	case action == sqlite3.AUTH_PRAGMA && name == "data_version" && (c.compiling == nil || c.compiling.pragma == ""):
+		return sqlite3.AUTH_OK // FTS5 asks
+	}
+	if reason := forbid(action, name, detail, schema, inner); reason != nil {
+		if reason.SQLite = int(sqlite3.AUTH); c.world.refusal == nil {
+			c.world.refusal = reason
+		}
+		return sqlite3.AUTH_DENY
+	}
+	return sqlite3.AUTH_OK
+}
+
+func forbid(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) *failure.Error {
+	switch action {
+	case sqlite3.AUTH_READ:
+		return forbidRead(name, inner)
+	case sqlite3.AUTH_PRAGMA:
+		return forbidPragma(caps.Fold(name), detail)
+	case sqlite3.AUTH_FUNCTION:
+		if detail == "uuid" { // the library adds it under newer versions of Go
+			return unsupported("uuid()", "it would differ when the transaction is replayed; use uuid7()")
+		}
+		return nil
+	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_SAVEPOINT, sqlite3.AUTH_ANALYZE, sqlite3.AUTH_REINDEX:
+		return nil
+	case sqlite3.AUTH_TRANSACTION:
+		return errNested()
+	case sqlite3.AUTH_ATTACH, sqlite3.AUTH_DETACH:
+		return unsupported("ATTACH", "a transaction can't reach outside its strand")
+	case sqlite3.AUTH_ALTER_TABLE:
+		return forbidSystem(detail)
+	case sqlite3.AUTH_CREATE_INDEX, sqlite3.AUTH_DROP_INDEX, sqlite3.AUTH_CREATE_TRIGGER, sqlite3.AUTH_DROP_TRIGGER:
+		return forbidSystem(name, detail)
+	case sqlite3.AUTH_INSERT:
+		// However a temporary object is spelled, creating it inserts into the temporary schema.
+		if schema == "temp" {
+			return unsupported("a temporary table, view or trigger", "it would exist on one connection only; use WITH")
+		}
+	}
+	return forbidSystem(name)
+}
+
+func forbidSystem(names ...string) *failure.Error {
+	if i := slices.IndexFunc(names, isSystem); i >= 0 {
+		return errSystem(names[i])
+	}
+	return nil
+}
+
+func forbidRead(table, inner string) *failure.Error {
+	switch {
+	case isPrivate(table) && !isSystem(inner): // the system's views may show parts of its private tables
+		return errPrivate(table)
+	case strings.EqualFold(table, "pragma_data_version"):
+		return forbidPragma("data_version", "")
+	}
+	return nil
+}
+
+func forbidPragma(name, value string) *failure.Error {
+	switch use := pragmas[name]; {
+	case use == pragmaRefused:
+		return unsupported("PRAGMA "+name, "it concerns one connection or file, and a strand has many")
+	case use == pragmaReadOnly && value != "":
+		return unsupported("setting PRAGMA "+name, "it must be the same on every replica")
+	}
+	return nil
+}
+
+var verbs = map[sqlite3.AuthorizerActionCode]caps.Verb{
+	sqlite3.AUTH_INSERT: caps.Insert, sqlite3.AUTH_UPDATE: caps.Update, sqlite3.AUTH_DELETE: caps.Delete,
+}
+
+// note learns what a statement touches while it is compiled.
+func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, inner string) {
+	switch action {
+	case sqlite3.AUTH_READ:
+		p.reads = addName(p.reads, caps.Fold(name))
+	case sqlite3.AUTH_FUNCTION:
+		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil
+	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
+		name = caps.Fold(name)
+		if p.writes = addName(p.writes, name); inner == "" && name == p.table {
+			p.sawTarget = p.sawTarget || verbs[action] == p.verb
+			p.setsRowID = p.setsRowID || action == sqlite3.AUTH_UPDATE && detail == "ROWID"
+		}
+	}
+}
+
+func addName(names []string, name string) []string {
+	if slices.Contains(names, name) {
+		return names
+	}
+	return append(names, name)
+}

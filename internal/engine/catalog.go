@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
+)
+
+// table is what an INSERT needs to know of its target.
+type table struct {
+	name          string
+	virtual       bool
+	hasRowID      bool
+	rowIDColumn   string // the INTEGER PRIMARY KEY, if there is one
+	autoIncrement bool
+	columns       []string
+}
+
+// isHiddenRowID reports whether column is one of the row id's built-in names.
+func (t *table) isHiddenRowID(column string) bool {
+	return (column == "rowid" || column == "oid" || column == "_rowid_") && !slices.Contains(t.columns, column)
+}
+
+// lookUp runs a pragma about one table. The pragma_ functions won't do, since a member's table can take their names.
+func (c *conn) lookUp(pragma, table string) ([][]any, error) {
+	return c.query("PRAGMA main." + pragma + "(" + sqlite3.QuoteIdentifier(table) + ")")
+}
+
+func (c *conn) describeTable(name string) (*table, error) {
+	if t := c.tables[name]; t != nil {
+		return t, nil
+	}
+	t := &table{name: name}
+	found, err := c.query(`SELECT rootpage = 0 FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
+	if err == nil && len(found) > 0 {
+		t.virtual = found[0][0] == int64(1)
+		err = c.describeKey(t)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.tables[name] = t
+	return t, nil
+}
+
+func (c *conn) describeKey(t *table) error {
+	const columnName, columnInKey, indexOrigin = 1, 5, 3
+	columns, err := c.lookUp("table_xinfo", t.name)
+	if err != nil {
+		return err
+	}
+	var key string
+	for _, column := range columns {
+		name, _ := column[columnName].(string)
+		if t.columns = append(t.columns, caps.Fold(name)); column[columnInKey] == int64(1) {
+			key = caps.Fold(name)
+		}
+	}
+	// index_info describes a table only if it is WITHOUT ROWID.
+	clustered, err := c.lookUp("index_info", t.name)
+	if t.hasRowID = len(clustered) == 0; err != nil || !t.hasRowID || t.virtual || key == "" {
+		return err
+	}
+	// A primary key that needs no index of its own is the row id.
+	indexes, err := c.lookUp("index_list", t.name)
+	if err != nil || slices.ContainsFunc(indexes, func(index []any) bool { return index[indexOrigin] == "pk" }) {
+		return err
+	}
+	t.rowIDColumn = key
+	_, _, _, _, t.autoIncrement, err = c.db.TableColumnMetadata("main", t.name, key)
+	return c.world.explain(err)
+}
+
+// lastRowID returns the number before the next automatic row id.
+func (c *conn) lastRowID(t *table) (int64, error) {
+	sql := "SELECT coalesce(max(" + sqlite3.QuoteIdentifier(t.rowIDColumn) + "), 0) FROM main." + sqlite3.QuoteIdentifier(t.name)
+	if t.autoIncrement {
+		sql = "SELECT max((" + sql + "), coalesce(max(seq), 0)) FROM sqlite_sequence WHERE name = " + sqlite3.Quote(t.name) + " COLLATE NOCASE"
+	}
+	rows, err := c.query(sql)
+	if err != nil {
+		return 0, err
+	}
+	id, _ := rows[0][0].(int64)
+	return id, nil
+}
+
+// tablesScanned names the stored tables that a query opens. The authorizer alone would miss one that is only
+// joined with USING, and a live query would then miss its changes.
+func (c *conn) tablesScanned(p *prepared) ([]string, error) {
+	const opcode, rootPage = 1, 3
+	if p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.pragma != "" {
+		return p.scanned, nil
+	}
+	code, err := c.query("EXPLAIN "+p.sql[cutStatement(p.sql).start:], make([]any, p.params)...)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for _, op := range code {
+		if op[opcode] != "OpenRead" && op[opcode] != "ReopenIdx" {
+			continue
+		}
+		owners, err := c.query(`SELECT lower(tbl_name) FROM sqlite_schema WHERE rootpage = ?`, op[rootPage])
+		if err != nil {
+			return nil, err
+		}
+		for _, owner := range owners {
+			name, _ := owner[0].(string)
+			names = addName(names, name)
+		}
+	}
+	p.scanned = names
+	return names, nil
+}

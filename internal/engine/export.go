@@ -1,0 +1,57 @@
+package engine
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// Export writes src as an ordinary SQLite file that only its owner can read, without the system's private tables.
+// It replaces any file at path, and only once the new one is whole.
+func Export(ctx context.Context, src pages.Source, path string) error {
+	for _, suffix := range []string{"-wal", "-journal"} {
+		if _, err := os.Stat(path + suffix); err == nil {
+			// SQLite would apply that log to the new file.
+			return failure.New(failure.Invalid, "export: %s exists, so a database there is in use: choose another name", path+suffix)
+		}
+	}
+	partial, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return failure.New(failure.Invalid, "export to %s: %v", path, errors.Unwrap(err))
+	}
+	err = errors.Join(copyPages(ctx, src, partial), partial.Close())
+	if err == nil {
+		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(privatePrefix) })
+	}
+	if err == nil {
+		err = os.Rename(partial.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(partial.Name())
+		return fmt.Errorf("export to %s: %w", path, err)
+	}
+	return nil
+}
+
+func copyPages(ctx context.Context, src pages.Source, file *os.File) error {
+	out := bufio.NewWriterSize(file, 1<<20)
+	var page pages.Page
+	for n := range src.Count() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := src.Read(n, &page); err != nil {
+			return err
+		}
+		if _, err := out.Write(page[:]); err != nil {
+			return err
+		}
+	}
+	return errors.Join(out.Flush(), file.Sync())
+}

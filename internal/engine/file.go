@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/vfs"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// file is the database as one connection sees it: a source that it never changes, under the pages that the
+// open transaction has written. Whatever happens to the connection, dropping those pages undoes the transaction.
+type file struct {
+	base    pages.Source
+	written map[uint32]*pages.Page
+	count   uint32
+	spare   []*pages.Page
+
+	// first is the base's page 0, which SQLite reads in pieces before each transaction.
+	first pages.Page
+	// scratch keeps the source's code away from SQLite's memory, which the watchdog may freeze.
+	scratch pages.Page
+
+	maxCount   uint32 // 0 means no limit
+	maxWritten int    // likewise
+	tempBytes  int64
+
+	// err explains the last I/O error that SQLite was given: a limit that was passed, or a fault of the source.
+	err error
+}
+
+// maxSpare bounds the page buffers kept for the next transaction.
+const maxSpare = 64
+
+func newFile() *file { return &file{written: map[uint32]*pages.Page{}} }
+
+// attach puts the file on base, with nothing written.
+func (f *file) attach(base pages.Source) error {
+	f.base, f.count, f.first = base, base.Count(), pages.Page{}
+	f.forgetWritten()
+	if f.count > 0 {
+		if err := base.Read(0, &f.first); err != nil {
+			return fmt.Errorf("read page 0: %w", err)
+		}
+	}
+	return nil
+}
+
+func (f *file) forgetWritten() {
+	if len(f.written) > maxSpare {
+		f.written = map[uint32]*pages.Page{} // clearing a large map would cost its size every time
+	} else if len(f.written) > 0 {
+		clear(f.written)
+	}
+}
+
+// schemaCookie is the base's count of schema changes. It is comparable only along one history.
+func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
+
+// moveTo hands the written pages to changes, which must be the top layer of the file's base.
+func (f *file) moveTo(changes *pages.Changes) {
+	// SQLite skips some new pages, such as the one that holds its lock bytes.
+	for n := changes.Count; n < f.count; n++ {
+		if f.written[n] == nil {
+			f.written[n] = new(pages.Page)
+		}
+	}
+	for n, page := range f.written {
+		if old := changes.Pages[n]; old != nil && len(f.spare) < maxSpare {
+			f.spare = append(f.spare, old)
+		}
+		if changes.Pages[n] = page; n == 0 {
+			f.first = *page
+		}
+	}
+	changes.Count = f.count
+	f.forgetWritten()
+}
+
+func (f *file) ReadAt(p []byte, off int64) (int, error) {
+	if off/pages.Size >= int64(f.count) {
+		return 0, io.EOF
+	}
+	n := uint32(off / pages.Size)
+	page := f.written[n]
+	switch {
+	case page != nil:
+	case n == 0:
+		page = &f.first
+	case n >= f.base.Count():
+		clear(p)
+		return len(p), nil
+	default:
+		page = &f.scratch
+		if err := f.base.Read(n, page); err != nil {
+			f.err = fmt.Errorf("read page %d: %w", n, err)
+			return 0, sqlite3.IOERR_READ
+		}
+	}
+	return copy(p, page[off%pages.Size:]), nil
+}
+
+func (f *file) WriteAt(p []byte, off int64) (int, error) {
+	if len(p) != pages.Size || off%pages.Size != 0 {
+		return 0, sqlite3.IOERR_WRITE
+	}
+	n := uint32(off / pages.Size)
+	page := f.written[n]
+	if page == nil {
+		if err := f.checkLimits(n); err != nil {
+			return 0, f.refuse(err)
+		}
+		if last := len(f.spare) - 1; last >= 0 {
+			page, f.spare = f.spare[last], f.spare[:last]
+		} else {
+			page = new(pages.Page)
+		}
+		f.written[n] = page
+	}
+	f.count = max(f.count, n+1)
+	return copy(page[:], p), nil
+}
+
+func (f *file) checkLimits(n uint32) error {
+	const pagesPerMiB = 1 << 20 / pages.Size
+	switch {
+	case f.maxCount > 0 && n >= f.maxCount && n >= f.base.Count():
+		return failure.New(failure.TooLarge, "the strand has reached its size limit of %g MiB: delete something to make room",
+			float64(f.maxCount)/pagesPerMiB)
+	case f.maxWritten > 0 && len(f.written) >= f.maxWritten:
+		return failure.New(failure.TooLarge, "the transaction changes more than %g MiB of pages: split it into several",
+			float64(f.maxWritten)/pagesPerMiB)
+	}
+	return nil
+}
+
+// refuse notes the first reason for failing, and returns the error to give SQLite.
+func (f *file) refuse(reason error) error {
+	if f.err == nil {
+		f.err = reason
+	}
+	return sqlite3.FULL
+}
+
+func (f *file) Truncate(size int64) error {
+	f.count = uint32(size / pages.Size)
+	for n := range f.written {
+		if n >= f.count {
+			delete(f.written, n)
+		}
+	}
+	return nil
+}
+
+func (f *file) Size() (int64, error)           { return int64(f.count) * pages.Size, nil }
+func (*file) Close() error                     { return nil }
+func (*file) Sync(vfs.SyncFlag) error          { return nil }
+func (*file) Lock(vfs.LockLevel) error         { return nil }
+func (*file) Unlock(vfs.LockLevel) error       { return nil }
+func (*file) CheckReservedLock() (bool, error) { return false, nil }
+func (*file) SectorSize() int                  { return 512 }
+
+func (*file) DeviceCharacteristics() vfs.DeviceCharacteristic {
+	return vfs.IOCAP_POWERSAFE_OVERWRITE | vfs.IOCAP_SUBPAGE_READ
+}

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math"
+	"math/rand/v2"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+	"github.com/ncruces/go-sqlite3/ext/rtree"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// world is all that SQL can learn from outside the database. It is the same when a transaction is replayed.
+type world struct {
+	env       Env
+	used      byte // flagClock, flagSeed and flagPosition
+	statement int  // counts from 1
+	writing   bool // the running statement may write
+
+	random     *rand.ChaCha8
+	seededFor  int // the statement
+	uuids      uint64
+	changesWas int64 // SQLite's total when the transaction began
+
+	// refusal is the reason behind the error that a callback has just given SQLite.
+	refusal *failure.Error
+}
+
+// enter starts a transaction, and hides what the connection remembers of earlier ones.
+func (w *world) enter(db *sqlite3.Conn, env Env) {
+	*w = world{env: env, random: w.random, seededFor: -1, changesWas: db.TotalChanges()}
+	db.SetLastInsertRowID(0)
+}
+
+// install gives db Strandline's dialect.
+func (w *world) install(db *sqlite3.Conn, m module) error {
+	errs := []error{m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), fts5.Register(db), rtree.Register(db)}
+	define := func(name string, args int, fn sqlite3.ScalarFunction) {
+		errs = append(errs, db.CreateFunction(name, args, sqlite3.INNOCUOUS, fn))
+	}
+	define("require", 2, w.require)
+	define("uuid7", 0, w.uuid7)
+	define("random", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+		ctx.ResultInt64(max(int64(w.source().Uint64()), -math.MaxInt64)) // as in SQLite, abs(random()) can't overflow
+	})
+	define("randomblob", 1, w.randomBlob)
+	define("strand_member", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Member) })
+	define("strand_device", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Device.String()) })
+	define("strand_position", 0, w.forReads(func(ctx sqlite3.Context) { ctx.ResultInt64(int64(w.env.Position)) }))
+	define("strand_stale", 0, w.forReads(func(ctx sqlite3.Context) { ctx.ResultBool(w.env.Stale) }))
+	define("total_changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultInt64(db.TotalChanges() - w.changesWas) })
+	define("changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+		ctx.ResultInt64(min(db.Changes(), db.TotalChanges()-w.changesWas))
+	})
+	for name, fn := range inexactUnary {
+		define(name, 1, fn)
+	}
+	for name, fn := range inexactBinary {
+		define(name, 2, fn)
+	}
+	return errors.Join(errs...)
+}
+
+func (w *world) fail(ctx sqlite3.Context, reason *failure.Error) {
+	w.refusal = reason
+	ctx.ResultError(reason)
+}
+
+func (w *world) require(ctx sqlite3.Context, args ...sqlite3.Value) {
+	if args[0].Bool() {
+		ctx.ResultInt64(1)
+		return
+	}
+	reason := &failure.Error{Code: failure.Rejected, Message: args[1].Text(), SQLite: int(sqlite3.CONSTRAINT_FUNCTION)}
+	if reason.Message == "" {
+		reason.Message = "a requirement failed"
+	}
+	w.fail(ctx, reason)
+}
+
+// forReads keeps a snapshot's stamp out of stored data, where a device could have forged it.
+func (w *world) forReads(result func(sqlite3.Context)) sqlite3.ScalarFunction {
+	return func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+		if w.writing {
+			w.fail(ctx, failure.New(failure.SQL, "strand_position() and strand_stale() describe a read, and can't be used in a write"))
+			return
+		}
+		w.used |= flagPosition
+		result(ctx)
+	}
+}
+
+func (w *world) unixMilli() int64 {
+	w.used |= flagClock
+	return w.env.Now.UnixMilli()
+}
+
+func (w *world) allowModifiers(ctx sqlite3.Context, modifiers []sqlite3.Value) bool {
+	for _, m := range modifiers {
+		if kind := m.Type(); kind != sqlite3.TEXT && kind != sqlite3.BLOB {
+			continue
+		}
+		text, _, _ := bytes.Cut(m.RawText(), []byte{0})
+		if bytes.EqualFold(text, []byte("localtime")) || bytes.EqualFold(text, []byte("utc")) {
+			w.fail(ctx, unsupported("the modifier '"+string(text)+"'", "devices are in different time zones; give an offset such as '+02:00'"))
+			return false
+		}
+	}
+	return true
+}
+
+// source gives each statement its own stream, so that one drawing more on replay doesn't disturb the next.
+func (w *world) source() *rand.ChaCha8 {
+	if w.seededFor != w.statement {
+		var input [40]byte
+		binary.BigEndian.PutUint64(input[copy(input[:], w.env.Seed[:]):], uint64(w.statement))
+		if w.random == nil {
+			w.random = new(rand.ChaCha8)
+		}
+		w.random.Seed(sha256.Sum256(input[:]))
+		w.seededFor = w.statement
+		w.used |= flagSeed
+	}
+	return w.random
+}
+
+func (w *world) randomBlob(ctx sqlite3.Context, args ...sqlite3.Value) {
+	n := max(args[0].Int64(), 1)
+	if n > MaxValue {
+		ctx.ResultError(sqlite3.TOOBIG)
+		return
+	}
+	blob := make([]byte, n)
+	_, _ = w.source().Read(blob) // never fails
+	ctx.ResultBlob(blob)
+}
+
+// uuid7 follows RFC 9562: the time, an 18-bit counter that keeps a transaction's ids in order, and 56 random bits.
+func (w *world) uuid7(ctx sqlite3.Context, _ ...sqlite3.Value) {
+	const counterBits = 18
+	n := w.uuids
+	w.uuids++
+	millis := uint64(w.unixMilli()) + n>>counterBits
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[:], millis<<16|7<<12|n>>6&0xfff)
+	binary.BigEndian.PutUint64(id[8:], 2<<62|n&0x3f<<56|w.source().Uint64()>>8)
+	text := hex.AppendEncode(make([]byte, 0, 36), id[:4])
+	for _, group := range [][]byte{id[4:6], id[6:8], id[8:10], id[10:]} {
+		text = hex.AppendEncode(append(text, '-'), group)
+	}
+	ctx.ResultRawText(text)
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+const sqliteMagic = "SQLite format 3\x00"
+
+// Import turns a SQLite database, in any journal mode and with any page size, or a SQL script, into the pages of a new
+// strand. Whatever is named strand_* is dropped. The pages live in a folder under tmpDir until cleanUp is called.
+func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp func() error, err error) {
+	dir, err := os.MkdirTemp(tmpDir, "import-")
+	if err != nil {
+		return nil, nil, fmt.Errorf("import %s: %w", path, err)
+	}
+	file, err := importInto(ctx, path, filepath.Join(dir, "pages"))
+	if err != nil {
+		_ = os.RemoveAll(dir)
+		return nil, nil, describeImportError(ctx, path, err)
+	}
+	return file, func() error { return errors.Join(file.Close(), os.RemoveAll(dir)) }, nil
+}
+
+func describeImportError(ctx context.Context, path string, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	code := failure.Invalid
+	if f, ok := errors.AsType[*failure.Error](err); ok {
+		code = f.Code
+	}
+	return failure.New(code, "import %s: %v", path, err)
+}
+
+func importInto(ctx context.Context, path, target string) (*pageFile, error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = input.Close() }() // only read
+	script := bufio.NewReader(input)
+	if magic, _ := script.Peek(len(sqliteMagic)); string(magic) == sqliteMagic {
+		err = withFile(ctx, path, "ro", func(f *plainFile) error {
+			return f.exec(`PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(target))
+		})
+	} else {
+		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return f.runScript(script) })
+	}
+	if err == nil {
+		err = withFile(ctx, target, "rwc", (*plainFile).becomeStrand)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return openPageFile(target)
+}
+
+// runScript streams the script, since a dump can be larger than memory.
+func (f *plainFile) runScript(script io.Reader) error {
+	if err := errors.Join(f.exec(`PRAGMA synchronous=OFF; PRAGMA journal_mode=MEMORY`), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
+		return err
+	}
+	chunks := bufio.NewScanner(script)
+	chunks.Buffer(make([]byte, 1<<20), math.MaxInt32)
+	chunks.Split(splitWholeStatements)
+	for line := 1; chunks.Scan(); {
+		for rest := chunks.Text(); rest != ""; {
+			s := cutStatement(rest)
+			sql := rest[s.start:s.end]
+			if strings.IndexByte(sql, 0) >= 0 {
+				return errors.New("it is neither a SQLite database nor SQL in UTF-8")
+			}
+			if err := f.exec(sql); err != nil {
+				return fmt.Errorf("line %d: %w", line+strings.Count(rest[:s.start], "\n"), err)
+			}
+			line, rest = line+strings.Count(rest[:s.next], "\n"), rest[s.next:]
+		}
+	}
+	if chunks.Err() == nil && !f.db.GetAutocommit() {
+		return errors.New("the script ends inside a transaction: it may have been cut short")
+	}
+	return chunks.Err()
+}
+
+// splitWholeStatements is a [bufio.SplitFunc] that returns as many whole statements as there are.
+func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, err error) {
+	if atEOF {
+		advance = len(data)
+	} else {
+		script := string(data)
+		for s := cutStatement(script); s.terminated; s = cutStatement(script[advance:]) {
+			advance += s.next
+		}
+	}
+	if advance == 0 {
+		return 0, nil, nil
+	}
+	return advance, data[:advance], nil
+}
+
+// authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
+func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, _, _, _ string) sqlite3.AuthorizerReturnCode {
+	switch {
+	case action == sqlite3.AUTH_ATTACH && name != "": // a plain VACUUM attaches a nameless file
+		f.world.refusal = forbid(action, "", "", "", "")
+		return sqlite3.AUTH_DENY
+	case action == sqlite3.AUTH_PRAGMA:
+		switch strings.ToLower(name) {
+		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "temp_store_directory":
+			return sqlite3.AUTH_IGNORE
+		}
+	}
+	return sqlite3.AUTH_OK
+}
+
+// becomeStrand checks an imported file and clears the way for the system's tables.
+func (f *plainFile) becomeStrand() error {
+	if err := f.dropAll(systemPrefix); err != nil {
+		return err
+	}
+	problems, err := f.query(`PRAGMA quick_check(1)`)
+	if err != nil {
+		return err
+	}
+	if verdict := text(problems[0][0]); verdict != "ok" {
+		return fmt.Errorf("the database is damaged: %s", verdict)
+	}
+	return checkSystemReferences(f.query)
+}
+
+// pageFile is a [pages.Source] in an ordinary file.
+type pageFile struct {
+	*os.File
+	count uint32
+}
+
+func openPageFile(path string) (*pageFile, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := os.Open(path)
+	return &pageFile{f, uint32(info.Size() / pages.Size)}, err
+}
+
+func (f *pageFile) Count() uint32 { return f.count }
+
+func (f *pageFile) Read(n uint32, dst *pages.Page) error {
+	_, err := f.ReadAt(dst[:], int64(n)*pages.Size)
+	return err
+}

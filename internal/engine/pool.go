@@ -1,0 +1,196 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+)
+
+const (
+	// maxIdle bounds the connections that wait to be used again.
+	maxIdle = 2 + 254*is64Bit
+	// maxIdleTime is how long one waits. Opening another takes well under a millisecond.
+	maxIdleTime = 3 * time.Second
+)
+
+// Pool holds a node's connections to committed state, for all its strands. An unused Pool soon holds none,
+// and runs no timer. It is safe for concurrent use.
+type Pool struct {
+	mu     sync.Mutex
+	idle   []*pooled // oldest first
+	open   int       // in use
+	sweep  *time.Timer
+	closed bool
+}
+
+// pooled is a connection and the state that its caches describe.
+type pooled struct {
+	*conn
+	strand       ids.Strand
+	epoch, index uint64
+	idleSince    time.Time
+}
+
+// NewPool returns an empty pool.
+func NewPool() *Pool { return &Pool{} }
+
+// Close closes the idle connections, and the others as their transactions end.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.closeIdle(func(*pooled) bool { return true })
+}
+
+// Rest closes a strand's idle connections.
+func (p *Pool) Rest(strand ids.Strand) {
+	p.closeIdle(func(c *pooled) bool { return c.strand == strand })
+}
+
+// System runs fn on base with full authority. It is for reading: whatever fn writes is thrown away.
+func (p *Pool) System(base Base, fn func(System) error) error {
+	c, err := p.acquire(base, false)
+	if err != nil {
+		return err
+	}
+	defer p.release(c)
+	return c.runSystem(fn, false)
+}
+
+// Trial runs a program on base, throws its writes away, and returns what [Writer.Run] would.
+// If readOnly, a statement that writes fails.
+func (p *Pool) Trial(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget) Outcome {
+	if err := ctx.Err(); err != nil {
+		return Outcome{Err: err}
+	}
+	c, err := p.acquire(base, true)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	defer p.release(c)
+	if budget.MaxDirtyPages == 0 {
+		budget.MaxDirtyPages = maxOverlayPages
+	}
+	return c.runProgram(ctx, env, program, readOnly, budget)
+}
+
+// acquire returns a connection on base. The node's own reads aren't limited, so that applications can't starve them.
+func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
+	c, err := p.reserve(base, limited)
+	if err != nil {
+		return nil, err
+	}
+	if c != nil && !c.moveTo(base) {
+		c.close()
+		c = nil
+	}
+	if c == nil {
+		conn, err := openConn(base.Pages, "")
+		if err != nil {
+			p.release(nil)
+			return nil, err
+		}
+		c = &pooled{conn: conn, strand: base.Strand, epoch: base.Epoch, index: base.Index}
+	}
+	return c, nil
+}
+
+// reserve counts one more open connection, and takes the strand's most recently used one, if any.
+func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.closed:
+		return nil, errors.New("the node is closed")
+	case limited && p.open >= MaxOpen:
+		return nil, failure.New(failure.Overloaded, "%d transactions are open on this node: finish some first", p.open)
+	}
+	p.open++
+	for i, c := range slices.Backward(p.idle) {
+		if c.strand == base.Strand && c.epoch == base.Epoch {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			return c, nil
+		}
+	}
+	return nil, nil
+}
+
+// moveTo puts c on another state of the same history, and reports whether it could.
+func (c *pooled) moveTo(base Base) bool {
+	if c.index == base.Index {
+		c.file.base = base.Pages
+		return true
+	}
+	cookie := c.file.schemaCookie()
+	if c.file.attach(base.Pages) != nil || c.file.schemaCookie() != cookie {
+		return false
+	}
+	c.index = base.Index
+	// SQLite would trust the header's change counter, which the Writer doesn't move.
+	return c.guard(context.Background(), 0, func() error {
+		_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
+		return err
+	}) == nil
+}
+
+// release takes back a connection whose transaction has ended, or only its reservation if c is nil.
+func (p *Pool) release(c *pooled) {
+	keep := c != nil && c.reusable() && len(c.file.written) == 0 && c.db.GetAutocommit()
+	p.mu.Lock()
+	p.open--
+	if keep && !p.closed {
+		c = p.park(c)
+	}
+	p.mu.Unlock()
+	if c != nil {
+		c.close()
+	}
+}
+
+// park makes c idle, and returns the connection that it displaces, if any.
+func (p *Pool) park(c *pooled) (displaced *pooled) {
+	c.file.base, c.idleSince = nil, time.Now()
+	if len(p.idle) == maxIdle {
+		displaced = p.idle[0]
+		p.idle = slices.Delete(p.idle, 0, 1)
+	}
+	p.idle = append(p.idle, c)
+	p.scheduleSweep()
+	return displaced
+}
+
+func (p *Pool) scheduleSweep() {
+	if p.sweep != nil || len(p.idle) == 0 {
+		return
+	}
+	p.sweep = time.AfterFunc(maxIdleTime/2, func() {
+		p.closeIdle(func(c *pooled) bool { return time.Since(c.idleSince) >= maxIdleTime })
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.sweep = nil
+		p.scheduleSweep()
+	})
+}
+
+func (p *Pool) closeIdle(unwanted func(*pooled) bool) {
+	var closing []*pooled
+	p.mu.Lock()
+	p.idle = slices.DeleteFunc(p.idle, func(c *pooled) bool {
+		if !unwanted(c) {
+			return false
+		}
+		closing = append(closing, c)
+		return true
+	})
+	p.mu.Unlock()
+	for _, c := range closing {
+		c.close()
+	}
+}

@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// A recorded transaction keeps its device's time if that is this close to the leader's.
+const (
+	MaxClockAhead  = 30 * time.Second
+	MaxClockBehind = 10 * time.Minute
+)
+
+// runProgram runs a program as one transaction. If it wrote, its pages are in c.file.written.
+func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly bool, budget Budget) (o Outcome) {
+	r := &c.reader
+	defer r.release()
+	if err := r.open(program); err != nil {
+		return Outcome{Err: err}
+	}
+	c.world.statement = 0
+	err := c.guard(ctx, budget.Time, func() (err error) {
+		if err = c.begin(r.applyTo(env), readOnly, budget); err != nil {
+			return asFault(err)
+		}
+		if o.Wrote, err = c.finishProgram(r, env.Now); !o.Wrote {
+			c.rollback()
+		}
+		return err
+	})
+	if err != nil {
+		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut}
+	}
+	if r.mode == modeOneShot {
+		o.Results = bytes.Clone(c.out.buf)
+	}
+	c.out.reset(0)
+	return o
+}
+
+// applyTo returns env with the values that the recorded transaction used.
+func (h *header) applyTo(env Env) Env {
+	if h.flags&flagClock != 0 {
+		env.Now = h.now
+	}
+	if h.flags&flagSeed != 0 {
+		env.Seed = h.seed
+	}
+	if h.flags&flagPosition != 0 {
+		env.Position, env.Stale = h.position, h.stale
+	}
+	return env
+}
+
+// finishProgram runs the steps and decides. It leaves c.world.statement at the statement to blame, or 0.
+func (c *conn) finishProgram(r *programReader, now time.Time) (committed bool, err error) {
+	if err := checkClock(&r.header, now); err != nil {
+		return false, err
+	}
+	if r.flags&flagForeignKeysOff != 0 {
+		if err := c.admit(&shape{class: classSchema}); err != nil {
+			return false, err
+		}
+		if err := c.setForeignKeys(false); err != nil {
+			return false, err
+		}
+	}
+	if err := c.runSteps(r); err != nil {
+		return false, err
+	}
+	switch c.world.statement = 0; {
+	case r.bad || len(r.taken) > 0:
+		return false, errMalformed()
+	case r.mode == modeValidate:
+		return false, nil
+	case r.mode == modeAbandoned || c.ended:
+		return false, errAbandoned()
+	case c.readOnly:
+		return false, nil
+	}
+	err = c.commit()
+	return err == nil, err
+}
+
+func errAbandoned() error {
+	return failure.New(failure.Rejected, "the transaction was rolled back by an earlier error")
+}
+
+func checkClock(h *header, now time.Time) error {
+	if h.flags&flagClock == 0 || !h.now.After(now.Add(MaxClockAhead)) && !h.now.Before(now.Add(-MaxClockBehind)) {
+		return nil
+	}
+	return failure.New(failure.Conflict, "the transaction used the time %s, but the strand's time is %s: run it again, and keep it open for less than %v",
+		h.now.UTC().Format(time.DateTime), now.UTC().Format(time.DateTime), MaxClockBehind)
+}
+
+func (c *conn) runSteps(r *programReader) error {
+	c.out.reset(cmp.Or(c.budget.MaxResult, MaxResult))
+	c.out.buf = append(c.out.buf, formatVersion)
+	for s, ok := r.next(); ok; s, ok = r.next() {
+		var err error
+		switch {
+		case c.ended:
+			return errAbandoned()
+		case c.watchdog.Err() != nil:
+			return c.watchdog.Err()
+		case r.mode == modeOneShot:
+			err = c.runOneShot(s)
+		default:
+			err = c.replay(r, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) runOneShot(s step) error {
+	_, e, err := c.run(s.sql, s.args, false)
+	if err != nil {
+		return err
+	}
+	return c.out.addEffect(e)
+}
+
+// replay runs a recorded statement, and checks that the application would have seen the same.
+func (c *conn) replay(r *programReader, s step) error {
+	c.out.reset(MaxResult)
+	p, e, err := c.run(s.sql, s.args, s.failed)
+	if err != nil {
+		return c.compareFailure(s, failure.From(err))
+	}
+	if s.failed {
+		return c.conflict(s, "failed on the device's snapshot, but now succeeds", "Run the transaction again.")
+	}
+	if c.scratch = appendDigest(c.scratch[:0], c.out.buf); !bytes.Equal(c.scratch, s.seen) {
+		advice := "Select only what you decide on (SELECT balance >= ?, not SELECT balance), or state the condition with require() in a batch."
+		if p.inexact {
+			advice += " Round the results of exp, ln, pow and trigonometry, whose last bit depends on the processor."
+		}
+		return c.conflict(s, "now returns different rows", advice)
+	}
+	for t, ok := r.nextTaking(c.world.statement); ok; t, ok = r.nextTaking(c.world.statement) {
+		if t.rowID && t.value != e.lastInsertID {
+			return c.conflict(s, fmt.Sprintf("now gives row id %d, not %d", e.lastInsertID, t.value),
+				"Use a key such as uuid7(), or insert in a batch and read the id from its result.")
+		}
+		if !t.rowID && t.value != e.rowsAffected {
+			return c.conflict(s, fmt.Sprintf("now changes %d rows, not %d", e.rowsAffected, t.value),
+				"Don't read the count before the commit, or state the condition with require() in a batch.")
+		}
+	}
+	return nil
+}
+
+func (c *conn) compareFailure(s step, f *failure.Error) error {
+	switch {
+	case s.failed && f.Code != failure.TooLarge && bytes.Equal(errorDigest(f), s.seen):
+		return nil
+	case f.Code == failure.Forbidden || f.Code == failure.TooLarge:
+		return f // running it again wouldn't help
+	}
+	// The application would have seen this error, and might have handled it.
+	return c.conflict(s, "now fails ("+shorten(f.Message, 200)+")", "Run the transaction again, or send it as a batch, which can't conflict.")
+}
+
+func (c *conn) conflict(s step, change, advice string) error {
+	sql := strings.Join(strings.Fields(shorten(string(s.sql[:min(len(s.sql), 300)]), 200)), " ")
+	return failure.New(failure.Conflict, "statement %d (%s) %s. %s", c.world.statement, sql, change, advice)
+}

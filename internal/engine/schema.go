@@ -1,0 +1,124 @@
+package engine
+
+import (
+	"reflect"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// startSchemaWork notes that the transaction has begun a permitted change to the schema or to a setting.
+func (c *conn) startSchemaWork() {
+	c.spoiled, c.schemaChanged = true, true
+	c.watchdog.extend(c.budget.SchemaTime)
+}
+
+// setForeignKeys works inside a transaction, where the pragma would be ignored.
+func (c *conn) setForeignKeys(on bool) error {
+	if on && !c.checkForeignKeys {
+		return nil
+	}
+	c.checkForeignKeys = true
+	_, err := c.db.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
+	return c.world.explain(err)
+}
+
+// changeSchema runs a statement of classSchema.
+func (c *conn) changeSchema(p *prepared, args []byte) error {
+	switch {
+	case p.kind == ForeignKeysOff:
+		if err := c.execute(p, args, &c.out); err != nil {
+			return err
+		}
+		return c.setForeignKeys(false)
+	case p.pragma != "":
+		// Switching defer_foreign_keys off makes SQLite forget the violations that it has counted.
+		c.checkForeignKeys = c.checkForeignKeys || p.pragma == "defer_foreign_keys"
+		return c.execute(p, args, &c.out)
+	}
+	before, err := c.systemSchema()
+	if err != nil {
+		return err
+	}
+	if err := c.execute(p, args, &c.out); err != nil {
+		return err
+	}
+	if p.analyze {
+		// New statistics change query plans. Moving the schema cookie makes every connection load them.
+		return c.exec(`CREATE VIEW strand_private_analyzed AS SELECT 1; DROP VIEW strand_private_analyzed`)
+	}
+	return c.checkSystemSchema(before)
+}
+
+func (c *conn) systemSchema() ([][]any, error) {
+	return c.query(`SELECT name, tbl_name, rootpage, sql FROM sqlite_schema
+		WHERE name LIKE 'strand\_%' ESCAPE '\' OR tbl_name LIKE 'strand\_%' ESCAPE '\' ORDER BY name`)
+}
+
+// checkSystemSchema catches what the authorizer isn't told: a table's new name, and the targets of foreign keys.
+func (c *conn) checkSystemSchema(before [][]any) error {
+	after, err := c.systemSchema()
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(before, after) {
+		return forbidden("names that start with %s belong to the system", systemPrefix)
+	}
+	return checkSystemReferences(c.query)
+}
+
+// checkSystemReferences refuses foreign keys that could obstruct the system's own writes or run in their course.
+// Members and devices keep their rows and ids for good, so a plain reference to one never does.
+func checkSystemReferences(query func(sql string, args ...any) ([][]any, error)) error {
+	const position, parent, parentColumn, onUpdate, onDelete = 1, 2, 4, 5, 6
+	children, err := query(`SELECT name FROM sqlite_schema
+		WHERE type = 'table' AND sql LIKE '%strand\_%' ESCAPE '\' AND name NOT LIKE 'strand\_%' ESCAPE '\'`)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		keys, err := query("PRAGMA main.foreign_key_list(" + sqlite3.QuoteIdentifier(text(child[0])) + ")")
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			table := caps.Fold(text(key[parent]))
+			plain := (table == "strand_members" || table == "strand_devices") && key[position] == int64(0) &&
+				(key[parentColumn] == nil || strings.EqualFold(text(key[parentColumn]), "id")) &&
+				key[onUpdate] == "NO ACTION" && key[onDelete] == "NO ACTION"
+			if isSystem(table) && !plain {
+				return forbidden("a foreign key of %s refers to %s: of the system's tables, only strand_members(id) and "+
+					"strand_devices(id) can be referred to, with no ON DELETE or ON UPDATE action", child[0], table)
+			}
+		}
+	}
+	return nil
+}
+
+// verifyForeignKeys checks every row, after a transaction in which SQLite didn't.
+func (c *conn) verifyForeignKeys() error {
+	stmt, _, err := c.db.Prepare(`PRAGMA main.foreign_key_check`)
+	if err != nil {
+		return c.world.explain(err)
+	}
+	violated := stmt.Step()
+	if violated {
+		f := failure.New(failure.Rejected, "FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s",
+			stmt.ColumnText(0), stmt.ColumnText(2))
+		f.SQLite = int(sqlite3.CONSTRAINT_FOREIGNKEY)
+		_ = stmt.Close()
+		return f
+	}
+	err = stmt.Err()
+	_ = stmt.Close() // only repeats err
+	return c.world.explain(err)
+}
+
+// text returns a value that is known to be a string or NULL.
+func text(value any) string {
+	s, _ := value.(string)
+	return s
+}

@@ -1,0 +1,180 @@
+package engine
+
+import (
+	"strings"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// Kind is what a statement does to the transaction around it.
+type Kind uint8
+
+// The kinds.
+const (
+	Other          Kind = iota
+	Empty               // only spaces, comments and semicolons
+	BeginDeferred       // BEGIN
+	BeginImmediate      // BEGIN IMMEDIATE or EXCLUSIVE
+	BeginReadOnly       // BEGIN [TRANSACTION] READONLY
+	Commit              // COMMIT or END
+	Rollback            // but not ROLLBACK TO
+	Savepoint           // SAVEPOINT, RELEASE or ROLLBACK TO
+	ForeignKeysOff      // PRAGMA foreign_keys = OFF
+	ForeignKeysOn       // PRAGMA foreign_keys = ON
+)
+
+// IsBegin reports whether k starts a transaction.
+func (k Kind) IsBegin() bool { return BeginDeferred <= k && k <= BeginReadOnly }
+
+// Classify tells a statement's kind from its text alone. Whatever is malformed, or several statements, is Other.
+func Classify(sql string) Kind {
+	l := lexer{text: sql}
+	l.skipSemicolons()
+	kind := Other
+	switch t := l.next(); {
+	case t.kind == tokenEnd:
+		return Empty
+	case t.is("begin"):
+		kind = l.beginKind()
+	case t.is("commit"), t.is("end"):
+		l.accept("transaction")
+		kind = Commit
+	case t.is("rollback"):
+		l.accept("transaction")
+		if kind = Rollback; l.accept("to") {
+			kind = l.savepointKind()
+		}
+	case t.is("savepoint"), t.is("release"):
+		kind = l.savepointKind()
+	case t.is("pragma"):
+		kind = l.pragmaKind()
+	}
+	if l.skipSemicolons(); kind == Other || l.next().kind != tokenEnd {
+		return Other
+	}
+	return kind
+}
+
+func (l *lexer) skipSemicolons() {
+	for l.accept(";") {
+		continue
+	}
+}
+
+func (l *lexer) beginKind() Kind {
+	kind := BeginDeferred
+	if !l.accept("deferred") && (l.accept("immediate") || l.accept("exclusive")) {
+		kind = BeginImmediate
+	}
+	l.accept("transaction")
+	if l.accept("readonly") || l.accept("read") && l.accept("only") {
+		kind = BeginReadOnly
+		l.accept("transaction")
+	}
+	return kind
+}
+
+func (l *lexer) savepointKind() Kind {
+	l.accept("savepoint")
+	l.next()
+	return Savepoint
+}
+
+func (l *lexer) pragmaKind() Kind {
+	if name, value, _ := l.pragma(); name == "foreign_keys" {
+		switch value {
+		case "off", "false", "no", "0":
+			return ForeignKeysOff
+		case "on", "true", "yes", "1":
+			return ForeignKeysOn
+		}
+	}
+	return Other
+}
+
+// pragma consumes what follows the keyword PRAGMA.
+func (l *lexer) pragma() (name, value string, hasValue bool) {
+	name = l.qualifiedName()
+	if hasValue = l.accept("=") || l.accept("("); hasValue {
+		value = l.next().name()
+		l.accept(")")
+	}
+	return name, value, hasValue
+}
+
+// Split cuts a script into statements, without their semicolons. Triggers are kept whole.
+func Split(script string) ([]string, error) {
+	var statements []string
+	for rest := script; ; {
+		s := cutStatement(rest)
+		if s.unclosed {
+			line := 1 + strings.Count(script[:len(script)-len(rest)+s.start], "\n")
+			return nil, failure.New(failure.SQL, "the statement that starts on line %d has a quote that never ends", line)
+		}
+		if s.start == s.end {
+			return statements, nil
+		}
+		statements, rest = append(statements, rest[s.start:s.end]), rest[s.next:]
+	}
+}
+
+// Complete reports whether text ends with a whole statement and its semicolon, as a shell needs to know.
+func Complete(text string) bool {
+	for complete := false; ; {
+		s := cutStatement(text)
+		if s.start == s.end {
+			return complete
+		}
+		complete, text = s.terminated, text[s.next:]
+	}
+}
+
+// span locates the first statement of a script.
+type span struct {
+	start, end int  // equal if there is none
+	next       int  // where the rest of the script starts
+	terminated bool // by a semicolon
+	unclosed   bool // it ends inside a quote
+}
+
+func cutStatement(script string) span {
+	l := lexer{text: script}
+	l.skipSemicolons()
+	start := l.end + spaceLen(script[l.end:])
+	s := span{start: start, end: start}
+	trigger := startsTrigger(l)
+	var last, beforeLast token
+	for {
+		t := l.next()
+		// As in sqlite3_complete, a trigger lasts until "; END ;".
+		s.terminated = t.is(";") && (!trigger || last.is("end") && beforeLast.is(";"))
+		if s.terminated || t.kind == tokenEnd {
+			s.next, s.unclosed = l.end, last.kind == tokenUnclosed
+			return s
+		}
+		s.end, last, beforeLast = l.end, t, last
+	}
+}
+
+func startsTrigger(l lexer) bool {
+	l.acceptExplain()
+	if !l.accept("create") {
+		return false
+	}
+	_ = l.accept("temp") || l.accept("temporary")
+	return l.accept("trigger")
+}
+
+func (l *lexer) acceptExplain() bool {
+	if !l.accept("explain") {
+		return false
+	}
+	_ = l.accept("query") && l.accept("plan")
+	return true
+}
+
+// Writes reports, from its text alone, whether a statement may change the database.
+func Writes(sql string) bool {
+	s := shapeOf(sql)
+	return s.class == classChange || s.class == classSchema
+}

@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"strings"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// class groups statements by the authority that they need.
+type class uint8
+
+const (
+	classQuery  class = iota // also savepoints, and whatever is malformed
+	classChange              // INSERT, UPDATE or DELETE
+	classSchema              // DDL, and the pragmas that migrations set
+)
+
+// shape is what a statement's text says about the authority that it needs. SQLite's authorizer can't say it:
+// it doesn't report conflict clauses or column lists, and reports a cascade as if the member had written it.
+type shape struct {
+	class   class
+	kind    Kind
+	explain bool
+	pragma  string // the name, if this is one
+	analyze bool
+
+	// The rest describes a classChange.
+	verb     caps.Verb
+	table    string
+	override string   // the conflict clause, if it can keep part of the work or erase rows
+	upsert   bool     // ON CONFLICT DO ...
+	columns  []string // of an INSERT; nil means all
+}
+
+func shapeOf(sql string) shape {
+	l := lexer{text: sql}
+	l.skipSemicolons()
+	s := shape{kind: Classify(sql), explain: l.acceptExplain()}
+	t := l.next()
+	if t.is("with") {
+		t = l.skipCommonTables()
+	}
+	switch {
+	case t.is("insert"), t.is("replace"), t.is("update"), t.is("delete"):
+		s.readChange(&l, t)
+	case t.is("create"), t.is("drop"), t.is("alter"), t.is("reindex"), t.is("analyze"):
+		s.class, s.analyze = classSchema, t.is("analyze")
+	case t.is("pragma"):
+		name, _, hasValue := l.pragma()
+		if s.pragma = name; s.kind == ForeignKeysOff || hasValue && pragmas[name] == pragmaSettable {
+			s.class = classSchema
+		}
+	}
+	if s.explain {
+		return shape{explain: true, pragma: s.pragma}
+	}
+	return s
+}
+
+// skipCommonTables returns the token after a WITH clause. Matching keywords won't do: a table may be named replace.
+func (l *lexer) skipCommonTables() token {
+	for depth, closed := 0, false; ; {
+		t := l.next()
+		if t.kind == tokenEnd || closed && !t.is(",") && !t.is("as") {
+			return t
+		}
+		if t.is("(") {
+			depth++
+		} else if t.is(")") {
+			depth--
+		}
+		closed = depth == 0 && t.is(")")
+	}
+}
+
+func (s *shape) readChange(l *lexer, verb token) {
+	s.class, s.verb = classChange, caps.Verb(verb.name())
+	if verb.is("replace") {
+		s.verb, s.override = caps.Insert, "REPLACE"
+	} else if l.accept("or") {
+		if t := l.next(); !t.is("abort") && !t.is("rollback") {
+			s.override = "OR " + strings.ToUpper(t.text)
+		}
+	}
+	_ = l.accept("into") || l.accept("from")
+	if s.table = l.qualifiedName(); s.verb != caps.Insert {
+		return
+	}
+	if l.accept("as") {
+		l.next()
+	}
+	for more := l.accept("("); more; more = l.accept(",") {
+		s.columns = append(s.columns, l.next().name())
+	}
+	// Both words are reserved, so in an INSERT they can only follow ON CONFLICT ... DO.
+	for t := l.next(); t.kind != tokenEnd && !s.upsert; t = l.next() {
+		s.upsert = t.is("update") || t.is("nothing")
+	}
+}
+
+// screen refuses, by its text, a statement that no member may run. It must come before SQLite sees the text,
+// because some pragmas act as soon as they are prepared.
+func screen(sql string, s *shape) error {
+	first := cutStatement(sql)
+	l := lexer{text: sql[first.start:]}
+	verb := l.next()
+	switch {
+	case strings.IndexByte(sql, 0) >= 0:
+		return failure.New(failure.SQL, "the statement contains a NUL byte: pass such values as arguments")
+	case Classify(sql[first.next:]) != Empty:
+		return failure.New(failure.SQL, "expected one statement but found several: send them one by one, or as a batch")
+	case verb.is("begin"), verb.is("commit"), verb.is("end"), s.kind == Rollback:
+		return errNested()
+	case verb.is("vacuum"):
+		return unsupported("VACUUM", "free pages are reused, and export writes a copy")
+	case s.explain && s.pragma != "":
+		return unsupported("EXPLAIN PRAGMA", "some pragmas act while they are explained")
+	}
+	return screenPrivateNames(l)
+}
+
+// screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.
+func screenPrivateNames(l lexer) error {
+	var last token
+	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
+		isName := t.kind == tokenWord || t.kind == tokenName ||
+			t.kind == tokenString && (last.is("from") || last.is("join") || last.is("."))
+		if isName && len(t.text) >= len(privatePrefix) && isPrivate(t.name()) {
+			return errPrivate(t.name())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// prepared is a compiled statement and what was learned while compiling it. None of that depends on who runs it,
+// so members with different capabilities share it, and each run is checked by [conn.permit].
+type prepared struct {
+	shape
+	sql      string
+	stmt     *sqlite3.Stmt // nil if there is nothing for SQLite to run
+	readOnly bool
+	result   []Column
+	header   []byte // result, encoded
+	params   int
+	byName   map[string][]int // built on first use
+
+	reads, writes []string // tables and views, through triggers too
+	sawTarget     bool     // the authorizer agrees with shape
+	setsRowID     bool     // an UPDATE of the hidden row id
+	inexact       bool     // it calls a function whose last bit depends on the processor
+	target        *table   // of an INSERT, once it has been looked up
+	scanned       []string // see tablesScanned
+
+	cached   bool
+	lastUsed uint64
+	lastCut  uint64 // the Writer's batch that last listed writes
+}
+
+// statementCache keeps the most recently used short statements.
+type statementCache struct {
+	bySQL map[string]*prepared
+	clock uint64
+}
+
+const maxCached, maxCachedSQL = 200, 8 << 10
+
+func newStatementCache() statementCache { return statementCache{bySQL: map[string]*prepared{}} }
+
+func (s *statementCache) touch(p *prepared) *prepared {
+	if p != nil {
+		s.clock++
+		p.lastUsed = s.clock
+	}
+	return p
+}
+
+// add keeps p unless it is long or seldom repeated. Pragmas are never kept: some act when they are prepared.
+func (s *statementCache) add(p *prepared) {
+	if len(p.sql) > maxCachedSQL || p.pragma != "" || p.class == classSchema {
+		return
+	}
+	if len(s.bySQL) >= maxCached {
+		oldest := &prepared{lastUsed: math.MaxUint64}
+		for _, other := range s.bySQL {
+			if other.lastUsed < oldest.lastUsed {
+				oldest = other
+			}
+		}
+		s.remove(oldest)
+	}
+	s.bySQL[p.sql], p.cached = s.touch(p), true
+}
+
+func (s *statementCache) remove(p *prepared) {
+	delete(s.bySQL, p.sql)
+	p.cached = false
+	p.release()
+}
+
+func (s *statementCache) clear() {
+	for _, p := range s.bySQL {
+		s.remove(p)
+	}
+}
+
+// release frees a statement that no cache holds.
+func (p *prepared) release() {
+	if !p.cached {
+		_ = p.stmt.Close() // only repeats the last step's error
+	}
+}
+
+// compile prepares p.sql and reports the text that follows the first statement.
+func (c *conn) compile(p *prepared) (tail string, err error) {
+	c.compiling = p
+	p.stmt, tail, err = c.db.PrepareFlags(p.sql, sqlite3.PREPARE_PERSISTENT)
+	c.compiling = nil
+	if err != nil {
+		return "", c.world.explain(err)
+	}
+	if p.readOnly = p.stmt == nil || p.stmt.ReadOnly(); p.stmt != nil {
+		p.params = p.stmt.BindCount()
+		for i := range p.stmt.ColumnCount() {
+			p.result = append(p.result, Column{p.stmt.ColumnName(i), p.stmt.ColumnDeclType(i)})
+		}
+	}
+	p.header = appendColumns(nil, p.result)
+	return tail, nil
+}
+
+// execute runs p with encoded arguments, and appends its columns and rows to out.
+func (c *conn) execute(p *prepared, args []byte, out *output) error {
+	if err := p.bind(args); err != nil {
+		return err
+	}
+	out.buf = append(out.buf, p.header...)
+	var err error
+	switch {
+	case p.stmt == nil:
+	case len(p.result) == 0:
+		err = c.world.explain(p.stmt.Exec())
+	default:
+		err = c.collectRows(p, out)
+	}
+	if len(args) > maxCachedSQL && p.stmt != nil {
+		_ = p.stmt.ClearBindings() // never fails
+	}
+	out.endRows()
+	return err
+}
+
+func (c *conn) collectRows(p *prepared, out *output) (err error) {
+	for err == nil && p.stmt.Step() {
+		err = out.addRow(p.stmt, len(p.result))
+	}
+	if err == nil {
+		err = c.world.explain(p.stmt.Err())
+	}
+	if reset := p.stmt.Reset(); err == nil {
+		err = c.world.explain(reset)
+	}
+	return err
+}
+
+// bind sets every parameter, so that nothing is left of the last member's arguments.
+func (p *prepared) bind(args []byte) error {
+	d := decoder{rest: args}
+	given := d.count()
+	if given > p.params {
+		return p.errArguments(given)
+	}
+	for i := range given {
+		if err := bindValue(p.stmt, i+1, &d); err != nil {
+			return err
+		}
+	}
+	switch named := d.count(); {
+	case d.bad:
+		return errMalformed()
+	case named > 0:
+		return p.bindNamed(&d, named, given)
+	case given < p.params:
+		return p.errArguments(given)
+	}
+	return nil
+}
+
+func (p *prepared) errArguments(given int) error {
+	return failure.New(failure.SQL, "the statement has %d parameters but was given %d arguments", p.params, given)
+}
+
+// bindNamed ignores names that the statement lacks, so that a batch's statements can share their arguments.
+func (p *prepared) bindNamed(d *decoder, named, given int) error {
+	bound := make([]bool, p.params)
+	for range named {
+		indexes := p.indexesOf(d.bytes())
+		for _, i := range indexes {
+			value := *d
+			if err := bindValue(p.stmt, i, &value); err != nil {
+				return err
+			}
+			bound[i-1] = true
+		}
+		if d.value(); d.bad {
+			return errMalformed()
+		}
+	}
+	if i := slices.Index(bound[given:], false); i >= 0 {
+		return failure.New(failure.SQL, "parameter %d %s was given no argument", given+i+1, p.stmt.BindName(given+i+1))
+	}
+	return nil
+}
+
+// indexesOf finds a name with its prefix, or without it under any prefix.
+func (p *prepared) indexesOf(name []byte) []int {
+	if p.byName == nil {
+		p.byName = map[string][]int{}
+		for i := 1; i <= p.params; i++ {
+			if full := p.stmt.BindName(i); full != "" {
+				p.byName[full] = append(p.byName[full], i)
+				p.byName[full[1:]] = append(p.byName[full[1:]], i)
+			}
+		}
+	}
+	return p.byName[string(name)]
+}
+
+func bindValue(stmt *sqlite3.Stmt, i int, d *decoder) (err error) {
+	switch d.byte() {
+	case tagNull:
+		err = stmt.BindNull(i)
+	case tagInteger:
+		err = stmt.BindInt64(i, d.varint())
+	case tagFloat:
+		err = stmt.BindFloat(i, d.float())
+	case tagText:
+		err = stmt.BindRawText(i, d.bytes())
+	case tagBlob:
+		err = stmt.BindBlob(i, d.bytes())
+	default:
+		d.fail()
+	}
+	if err != nil {
+		return fromSQLite(err)
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"context"
+	"math"
+)
+
+// system implements [System] on a connection whose transaction is open.
+type system struct{ c *conn }
+
+func (s system) Exec(sql string, args ...any) error {
+	return s.c.guard(context.Background(), 0, func() error { return s.c.exec(sql, args...) })
+}
+
+func (s system) Query(sql string, args ...any) (rows [][]any, err error) {
+	err = s.c.guard(context.Background(), 0, func() (err error) {
+		rows, err = s.c.query(sql, args...)
+		return err
+	})
+	return rows, err
+}
+
+// exec runs the node's own SQL, with full authority. Without arguments it may be a script.
+func (c *conn) exec(sql string, args ...any) error {
+	_, err := c.runTrusted(sql, args)
+	return err
+}
+
+// query is like exec, and returns the last statement's rows.
+func (c *conn) query(sql string, args ...any) ([][]any, error) {
+	p, err := c.runTrusted(sql, args)
+	if err != nil {
+		return nil, err
+	}
+	d := decoder{rest: c.systemOut.buf[len(p.header):]}
+	return d.rows(len(p.result)), nil
+}
+
+func (c *conn) runTrusted(sql string, args []any) (p *prepared, err error) {
+	if c.systemArgs, err = appendArgs(reuse(c.systemArgs), args, nil); err != nil {
+		return nil, err
+	}
+	c.trusted = true
+	defer func() { c.trusted = false }()
+	for more := true; more; more = Classify(sql) != Empty {
+		if p, sql, err = c.prepareTrusted(sql); err != nil {
+			return nil, err
+		}
+		c.noteWrites(p)
+		c.systemOut.reset(math.MaxInt32)
+		err = c.execute(p, c.systemArgs, &c.systemOut)
+		if p.release(); err != nil || sql == "" {
+			break
+		}
+	}
+	return p, err
+}
+
+func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) {
+	if p = c.system.touch(c.system.bySQL[sql]); p != nil {
+		return p, "", nil
+	}
+	p = &prepared{sql: sql, shape: shapeOf(sql[:cutStatement(sql).end])}
+	if p.class == classSchema {
+		c.spoiled = true
+		c.system.clear()
+	}
+	if tail, err = c.compile(p); err == nil && Classify(tail) == Empty {
+		c.system.add(p)
+	}
+	return p, tail, err
+}

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"errors"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// transaction is the state of a connection's open transaction. A [Tx] and a replay run their statements through
+// the same code, which is why they see the same.
+type transaction struct {
+	readOnly bool
+	budget   Budget
+	rows     rowWatch
+	written  []*prepared // the statements that may have written
+
+	schemaChanged    bool
+	checkForeignKeys bool // at the commit, because they weren't enforced throughout
+	ended            bool // by a failed statement; nothing more may run or commit
+}
+
+func (c *conn) begin(env Env, readOnly bool, budget Budget) error {
+	clear(c.written)
+	c.transaction = transaction{readOnly: readOnly, budget: budget, written: c.written[:0]}
+	c.file.maxCount, c.file.maxWritten = budget.MaxPages, budget.MaxDirtyPages
+	c.world.enter(c.db, env)
+	return c.exec("BEGIN")
+}
+
+func (c *conn) commit() error {
+	if c.checkForeignKeys {
+		if err := c.verifyForeignKeys(); err != nil {
+			return err
+		}
+	}
+	return c.exec("COMMIT")
+}
+
+// rollback ends the transaction, if it is still open. Pages that SQLite spilled to the file are about to be dropped,
+// and its cache may remember them, so that spoils the connection.
+func (c *conn) rollback() {
+	if len(c.file.written) > 0 {
+		c.spoiled = true
+	}
+	if !c.spoiled && !c.db.GetAutocommit() && c.exec("ROLLBACK") != nil || len(c.file.written) > 0 {
+		c.spoiled = true
+	}
+}
+
+func (c *conn) noteWrites(p *prepared) {
+	if n := len(c.written); len(p.writes) > 0 && (n == 0 || c.written[n-1] != p) {
+		c.written = append(c.written, p)
+	}
+}
+
+// prepare returns a member's statement, which the caller must release. allow sees its shape before SQLite sees its text.
+func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, error) {
+	if p := c.members.touch(c.members.bySQL[string(sql)]); p != nil {
+		return p, allow(c, &p.shape)
+	}
+	if err := checkSQLSize(len(sql)); err != nil {
+		return nil, err
+	}
+	p := &prepared{sql: string(sql)}
+	p.shape = shapeOf(p.sql)
+	if err := screen(p.sql, &p.shape); err != nil {
+		return nil, err
+	}
+	if err := allow(c, &p.shape); err != nil {
+		return nil, err
+	}
+	if p.kind == ForeignKeysOff || p.kind == ForeignKeysOn {
+		p.header, p.readOnly = appendColumns(nil, nil), true
+		return p, nil
+	}
+	tail, err := c.compile(p)
+	if err != nil {
+		return nil, err
+	}
+	// Capabilities were checked against shape, so SQLite must have read the text in the same way.
+	if Classify(tail) != Empty || p.class == classChange && !p.sawTarget || p.class == classQuery && !p.readOnly && !p.explain && p.pragma == "" {
+		p.release()
+		return nil, unsupported("this statement", "what it changes can't be determined")
+	}
+	c.members.add(p)
+	return p, nil
+}
+
+// admit is how a statement that is about to run is allowed.
+func (c *conn) admit(s *shape) error {
+	err := c.permit(s)
+	if err == nil && s.class == classSchema {
+		c.startSchemaWork()
+	}
+	return err
+}
+
+// run runs a member's next statement, and appends its columns and rows to c.out. The statement is returned if it
+// compiled. mayContinue says that the transaction goes on if the statement fails, unless c.ended.
+func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, err error) {
+	c.world.statement++
+	c.world.refusal = nil
+	if p, err = c.prepare(sql, (*conn).admit); err == nil {
+		// SQLite keeps part of a statement after RAISE(FAIL), and after some errors of type. Someone who may only
+		// write through a trigger could commit half of it.
+		if mayContinue && (p.class == classSchema || p.class == classChange && !c.world.env.Caps.Has(caps.Write)) {
+			e, err = c.performAtomically(p, args)
+		} else {
+			e, err = c.perform(p, args)
+			c.ended = c.rows.violation != nil
+		}
+		p.release()
+		c.forgetSchemaAfter(p)
+	}
+	if err != nil && (c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
+		c.ended = true
+	}
+	return p, e, err
+}
+
+// forgetSchemaAfter drops what was learned of a schema that p may have changed, or rolled back.
+func (c *conn) forgetSchemaAfter(p *prepared) {
+	if p.class == classSchema || p.kind == Savepoint && c.schemaChanged {
+		c.members.clear()
+		clear(c.tables)
+	}
+}
+
+func (c *conn) performAtomically(p *prepared, args []byte) (effect, error) {
+	if err := c.exec("SAVEPOINT strand_statement"); err != nil {
+		return effect{}, err
+	}
+	e, err := c.perform(p, args)
+	if err != nil && c.db.GetAutocommit() {
+		return e, err
+	}
+	if err != nil {
+		c.ended = c.exec("ROLLBACK TO strand_statement") != nil
+	}
+	if released := c.exec("RELEASE strand_statement"); released != nil && err == nil {
+		c.ended, err = true, released
+	}
+	return e, err
+}
+
+func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
+	if err := c.watchRows(p); err != nil {
+		return e, err
+	}
+	c.world.writing = p.class != classQuery
+	c.noteWrites(p)
+	if p.class == classSchema {
+		err = c.changeSchema(p, args)
+	} else if err = c.execute(p, args, &c.out); err == nil && p.kind == ForeignKeysOn {
+		err = c.setForeignKeys(true)
+	}
+	if c.rows.violation != nil {
+		return e, c.rows.violation
+	}
+	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
+		e.rowsAffected = c.db.Changes()
+	}
+	if t := p.target; t != nil && t.hasRowID {
+		e.inserted = c.rows.inserted || t.virtual && e.rowsAffected > 0
+		e.declaredID = t.rowIDColumn != ""
+	}
+	return e, err
+}

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// watchTick is how often a running statement's deadline and context are looked at.
+const watchTick = 5 * time.Millisecond
+
+// watchdog stops a connection that runs too long.
+//
+// First it asks: SQLite polls Err every thousand VM steps. But one step can take minutes (instr, replace or LIKE on
+// large values, among many), so a tick later it takes away access to the module's memory. The next load or store
+// panics, whatever loop it is in, and the connection is thrown away.
+type watchdog struct {
+	context.Context // only so that SQLite can poll Err
+	stop            atomic.Bool
+
+	mu      sync.Mutex
+	memory  []byte
+	timer   *time.Timer
+	armed   bool            // the timer outlives a short run, so that most runs never touch it
+	caller  context.Context // nil between runs
+	started time.Time
+	limit   time.Duration // 0 means none
+}
+
+func newWatchdog(memory []byte) *watchdog {
+	return &watchdog{Context: context.Background(), memory: memory}
+}
+
+func (w *watchdog) Err() error {
+	if w.stop.Load() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func (w *watchdog) start(ctx context.Context, limit time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.caller, w.limit = ctx, limit; limit > 0 {
+		w.started = time.Now()
+	}
+	switch {
+	case w.armed || limit == 0 && ctx == context.Background():
+		return
+	case w.timer == nil:
+		w.timer = time.AfterFunc(watchTick, w.tick)
+	default:
+		w.timer.Reset(watchTick)
+	}
+	w.armed = true
+}
+
+// extend raises the present run's limit. Zero removes it.
+func (w *watchdog) extend(limit time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.limit != 0 && (limit == 0 || limit > w.limit) {
+		w.limit = limit
+	}
+}
+
+// finish ends a run. If it was stopped, the module's memory must not be touched again.
+func (w *watchdog) finish() (stopped bool, limit time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.caller = nil
+	return w.stop.Load(), w.limit
+}
+
+func (w *watchdog) tick() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.caller == nil:
+		w.armed = false
+		return
+	case w.stop.Load():
+		freeze(w.memory)
+	case w.caller.Err() != nil, w.limit > 0 && time.Since(w.started) > w.limit:
+		w.stop.Store(true)
+	}
+	w.timer.Reset(watchTick)
+}

@@ -1,0 +1,141 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// In exclusive mode SQLite neither rereads the header before a transaction nor counts commits in it,
+// so most commits leave page 0 alone.
+const writerSettings = `PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=-8192;`
+
+// Writer is the leader's connection. It commits programs one after another on top of a head, and hands over the
+// changed pages in batches. One goroutine uses it.
+type Writer struct {
+	conn   *conn         // nil until it is next needed, after one was spoiled
+	batch  pages.Overlay // the head, with everything committed since the last cut
+	tables map[string]struct{}
+	cuts   uint64
+	closed bool
+}
+
+// NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
+// before the next call. Nothing else may change head.
+func NewWriter(head pages.Source) (*Writer, error) {
+	w := &Writer{tables: map[string]struct{}{}, cuts: 1}
+	w.batch.Base = head
+	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
+	if err := w.connect(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *Writer) connect() (err error) {
+	if w.closed {
+		return errors.New("the writer is closed")
+	}
+	if w.conn == nil {
+		w.conn, err = openConn(&w.batch, writerSettings)
+	}
+	return err
+}
+
+// Run runs an untrusted program with env's authority. A failure leaves no trace.
+func (w *Writer) Run(env Env, program []byte, b Budget) Outcome {
+	if err := w.connect(); err != nil {
+		return Outcome{Err: err}
+	}
+	o := w.conn.runProgram(context.Background(), env, program, false, b)
+	w.settle(o.Wrote)
+	return o
+}
+
+// System runs fn as its own transaction, with full authority and no budget. An error undoes it.
+func (w *Writer) System(fn func(System) error) error {
+	if err := w.connect(); err != nil {
+		return err
+	}
+	err := w.conn.runSystem(fn, true)
+	w.settle(err == nil)
+	return err
+}
+
+// settle keeps or drops the pages of the transaction that has just ended.
+func (w *Writer) settle(committed bool) {
+	c := w.conn
+	if committed && len(c.file.written) > 0 {
+		cookie := c.file.schemaCookie()
+		c.file.moveTo(&w.batch.Changes)
+		if c.schemaChanged || c.file.schemaCookie() != cookie {
+			w.tables["*"] = struct{}{}
+		}
+		for _, p := range c.written {
+			w.listWrites(p)
+		}
+	}
+	if !c.reusable() {
+		c.close()
+		w.conn = nil
+	}
+}
+
+func (w *Writer) listWrites(p *prepared) {
+	if p.lastCut != w.cuts && p.class != classSchema {
+		p.lastCut = w.cuts
+		for _, name := range p.writes {
+			w.tables[name] = struct{}{}
+		}
+	}
+}
+
+// Dirty is the number of pages changed since the last Cut.
+func (w *Writer) Dirty() int { return len(w.batch.Changes.Pages) }
+
+// Cut hands over everything committed since the last Cut. It also names, in lower case and in order, the tables
+// that may have changed. The name "*" means that the schema did.
+func (w *Writer) Cut() (c pages.Changes, tables []string) {
+	c, tables = w.batch.Changes, slices.Sorted(maps.Keys(w.tables))
+	w.batch.Changes.Pages = make(map[uint32]*pages.Page, min(len(c.Pages), 256))
+	clear(w.tables)
+	w.cuts++
+	return c, tables
+}
+
+// Close frees the connection. What hasn't been cut is lost.
+func (w *Writer) Close() {
+	if w.closed = true; w.conn != nil {
+		w.conn.close()
+		w.conn = nil
+	}
+}
+
+// runSystem runs fn in a transaction. Once the connection has failed, so does the transaction, whatever fn returns.
+func (c *conn) runSystem(fn func(System) error, commit bool) error {
+	ctx := context.Background()
+	err := c.guard(ctx, 0, func() error { return asFault(c.begin(Env{Now: time.Now()}, !commit, Budget{})) })
+	if err == nil {
+		err = fn(system{c})
+	}
+	if c.file.err != nil {
+		return c.file.err
+	}
+	ended := c.guard(ctx, 0, func() (failed error) {
+		if commit && err == nil {
+			if failed = c.commit(); failed == nil {
+				return nil
+			}
+		}
+		c.rollback()
+		return failed
+	})
+	if err != nil {
+		return err
+	}
+	return ended
+}
