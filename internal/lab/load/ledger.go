@@ -2,7 +2,10 @@ package load
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/fnv"
+	"slices"
 	"strconv"
 )
 
@@ -22,6 +25,17 @@ type Ledger struct {
 type Entry struct {
 	Payment
 	RowID int64
+}
+
+// Digest is equal for equal ledgers.
+func (l Ledger) Digest() uint64 {
+	numbers := slices.Clone(l.Balances)
+	for _, e := range l.Entries {
+		numbers = append(numbers, e.RowID, int64(e.ID[0]), int64(e.ID[1]), int64(e.Payer), int64(e.Payee), e.Amount)
+	}
+	hash := fnv.New64a()
+	_ = binary.Write(hash, binary.BigEndian, numbers) // a hash never fails
+	return hash.Sum64()
 }
 
 // ReadLedger reads a SQLite replica. Nothing may commit meanwhile.

@@ -56,6 +56,8 @@ type Record struct {
 	// Code says why it was missed.
 	Code   failure.Code
 	Aborts int
+	// Class lets a scenario report some payments apart from others.
+	Class uint8
 	// Shape says what Saw holds: the payer's balance for Payer and Both, and the row id for RowID.
 	Shape Shape
 	Saw   int64

@@ -14,41 +14,70 @@ import (
 // racePatience is long, since the race is about who wins and not how fast.
 const racePatience = time.Minute
 
+// Credit is all that an account can still spend.
+type Credit struct {
+	Account int
+	Left    int64
+}
+
 // RaceForLastCredit has every device try at once to spend all that one account has left. Exactly one may win.
 // The payments go into the journal, for the audit.
-func (e Economy) RaceForLastCredit(ctx context.Context, random *rand.Rand, shape Shape, devices []DB, j *Journal) (v rig.Verdict, err error) {
+func (e Economy) RaceForLastCredit(ctx context.Context, random *rand.Rand, shape Shape, devices []DB, j *Journal) (rig.Verdict, error) {
+	credit, err := LastCredit(ctx, devices[0])
+	if err != nil {
+		return rig.Verdict{}, err
+	}
+	records := e.Race(ctx, random, shape, credit, devices)
+	j.Add(records...)
+	return JudgeRace(records), nil
+}
+
+// LastCredit waits for the ledger to come to rest, and picks an account to race for.
+func LastCredit(ctx context.Context, db DB) (Credit, error) {
+	if err := settle(ctx, db); err != nil {
+		return Credit{}, err
+	}
+	rows, err := db.Query(ctx, Statement{SQL: "SELECT id, balance + credit FROM account WHERE id > 0 AND balance + credit > 100 ORDER BY id DESC LIMIT 1"})
+	if err != nil {
+		return Credit{}, fmt.Errorf("find an account with credit left: %w", err)
+	}
+	numbers, ok := integers(slices.Concat(rows...))
+	if !ok || len(numbers) != 2 {
+		return Credit{}, fmt.Errorf("find an account with credit left: got %v", rows)
+	}
+	return Credit{int(numbers[0]), numbers[1]}, nil
+}
+
+// Race has every device try at once to spend the whole credit.
+func (e Economy) Race(ctx context.Context, random *rand.Rand, shape Shape, credit Credit, devices []DB) []Record {
 	teller, payments := e.Teller(shape), e.Payments(random)
 	teller.Patience = racePatience
-	if err := settle(ctx, devices[0]); err != nil {
-		return v, err
-	}
-	rows, err := devices[0].Query(ctx, Statement{SQL: "SELECT id, balance + credit FROM account WHERE id > 0 AND balance + credit > 100 ORDER BY id DESC LIMIT 1"})
-	if err != nil || len(rows) != 1 {
-		return v, fmt.Errorf("find an account with credit left: %w", err)
-	}
-	account, ok := integers(rows[0])
-	if !ok {
-		return v, fmt.Errorf("an account is %v", rows[0])
-	}
-
 	records := make([]Record, len(devices))
 	var racers sync.WaitGroup
 	start := time.Now()
 	for i, db := range devices {
-		p := payments.By(int(account[0]))
-		p.Amount = account[1] - e.Fee
+		p := payments.By(credit.Account)
+		p.Amount = credit.Left - e.Fee
 		racers.Go(func() { records[i] = teller.Pay(ctx, db, p, start) })
 	}
 	racers.Wait()
-	j.Add(records...)
+	return records
+}
 
-	if i := slices.IndexFunc(records, func(r Record) bool { return !r.Answered() }); i >= 0 {
-		v.Violate("a device had no answer in the race for the last credit: %s", records[i].Code)
+// JudgeRace checks that all the racers were answered, and that exactly one won.
+func JudgeRace(records []Record) (v rig.Verdict) {
+	winners := 0
+	for _, r := range records {
+		if r.Outcome == Committed {
+			winners++
+		} else if !r.Answered() {
+			v.Violate("a device had no answer in the race for the last credit: %s", r.Code)
+		}
 	}
-	if winners := len(slices.DeleteFunc(records, func(r Record) bool { return r.Outcome != Committed })); winners != 1 {
+	if winners != 1 {
 		v.Violate("%d devices won the race for the last credit", winners)
 	}
-	return v, nil
+	return v
 }
 
 // settle waits until the ledger stops growing, since payments that were given up on may still commit.

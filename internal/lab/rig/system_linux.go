@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,3 +59,22 @@ func LoadAverage() (load float64) {
 	_, _ = fmt.Sscan(string(text), &load)
 	return load
 }
+
+// SentBytes is what a network interface has sent.
+func SentBytes(name string) (sent int64) {
+	text, _ := os.ReadFile("/proc/self/net/dev")
+	for line := range strings.Lines(string(text)) {
+		if counters, ok := strings.CutPrefix(strings.TrimSpace(line), name+":"); ok {
+			sent, _ = strconv.ParseInt(strings.Fields(counters)[8], 10, 64)
+		}
+	}
+	return sent
+}
+
+// Tethered makes a child that dies with this process, and that the terminal's Ctrl-C leaves to it.
+func Tethered() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// Freeze stops a process with its sockets open.
+func Freeze(p *os.Process) error { return p.Signal(syscall.SIGSTOP) }

@@ -2,7 +2,12 @@
 
 package rig
 
-import "runtime"
+import (
+	"errors"
+	"os"
+	"runtime"
+	"syscall"
+)
 
 // Pin confines nothing here, and returns the number of cores.
 func Pin(int) (int, error) { return runtime.NumCPU(), nil }
@@ -12,3 +17,12 @@ func UsageOf(int) Usage { return Usage{} }
 
 // LoadAverage is zero here.
 func LoadAverage() float64 { return 0 }
+
+// SentBytes is zero here.
+func SentBytes(string) int64 { return 0 }
+
+// Tethered makes an ordinary child here.
+func Tethered() *syscall.SysProcAttr { return nil }
+
+// Freeze needs Linux.
+func Freeze(*os.Process) error { return errors.ErrUnsupported }

@@ -1,6 +1,10 @@
 package rig
 
-import "time"
+import (
+	"net"
+	"slices"
+	"time"
+)
 
 // Usage is what a process has spent so far, and what it holds.
 type Usage struct {
@@ -22,4 +26,19 @@ func Meter(pid int) func() Cost {
 		after := UsageOf(pid)
 		return Cost{float64(max(after.CPU-before.CPU, 0)*100/time.Since(start)) / 100, after.Memory / 1e6}
 	}
+}
+
+// InterfaceOf names the network interface that has one of this machine's names or addresses, or is empty.
+func InterfaceOf(host string) string {
+	wanted, _ := net.LookupIP(host)
+	interfaces, _ := net.Interfaces()
+	for _, i := range interfaces {
+		addresses, _ := i.Addrs()
+		for _, address := range addresses {
+			if network, ok := address.(*net.IPNet); ok && slices.ContainsFunc(wanted, network.IP.Equal) {
+				return i.Name
+			}
+		}
+	}
+	return ""
 }

@@ -1,0 +1,42 @@
+package crowd
+
+import (
+	"context"
+	"log"
+	"slices"
+	"time"
+)
+
+// meetingLead is the time that every part has to hear of a meeting's moment.
+const meetingLead = time.Second
+
+// Conductor times a run and sums it up. It holds no node.
+type Conductor struct {
+	Crowd
+	failed map[int]bool // relays
+}
+
+// Meet is the conductor's side of Part.Meet.
+func (c *Conductor) Meet(ctx context.Context, name string) (time.Time, error) {
+	if _, err := Gather[bool](ctx, &c.Crowd, "at/"+name, c.Layout.Parts(Storage, Device)); err != nil {
+		return time.Time{}, err
+	}
+	moment := time.Now().Add(meetingLead)
+	return moment, Post(ctx, &c.Crowd, "met/"+name, moment)
+}
+
+// FailRelay ends a relay's service for the rest of the run.
+func (c *Conductor) FailRelay(ctx context.Context, index int, how Fault) error {
+	id := PartID{Relay, index}
+	log.Printf("%s: %s", id, how)
+	c.failed[index] = true
+	return Post(ctx, &c.Crowd, "fault/"+id.String(), how)
+}
+
+// Living lists the parts that have any of the roles, without the relays that were failed.
+func (c *Conductor) Living(roles ...Role) []PartID {
+	return slices.DeleteFunc(c.Layout.Parts(roles...), func(id PartID) bool { return id.Role == Relay && c.failed[id.Index] })
+}
+
+// CapLinks applies Layout.Cap to the uplinks of relays and storage parts. Only a lab on one machine can.
+func (c *Conductor) CapLinks(ctx context.Context) error { return Post(ctx, &c.Crowd, "cap", true) }

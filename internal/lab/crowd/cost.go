@@ -1,0 +1,93 @@
+package crowd
+
+import (
+	"context"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// sample is what a part had used by a moment.
+type sample struct {
+	At time.Time
+	rig.Usage
+	// SentBytes counts for the part's host, which on several machines it may share with other parts.
+	SentBytes int64
+}
+
+// RoleCost is what all the parts of a role took over a window.
+type RoleCost struct {
+	Processes int     `json:"processes"`
+	Cores     float64 `json:"cores"`
+	// BusiestCores is that of the busiest process.
+	BusiestCores float64 `json:"busiest_cores"`
+	MemoryMB     int64   `json:"memory_mb"`
+	// SentMbit is a second, headers included. It is zero on loopback.
+	SentMbit float64 `json:"sent_mbit_s"`
+}
+
+// meter samples this process until the scripts have ended, and then reports.
+func (p *Part) meter(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_, _ = Await[time.Time](ctx, &p.Crowd, "met/done")
+	}()
+	ticker := time.NewTicker(time.Second / 2)
+	defer ticker.Stop()
+	for samples := []sample{}; ; {
+		samples = append(samples, sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes()})
+		select {
+		case <-ticker.C:
+		case <-done:
+			_ = Report(ctx, p, "samples", samples) // this fails only if the run has
+			return
+		}
+	}
+}
+
+// sentBytes counts a machine's traffic once, at its first part of the role.
+func (p *Part) sentBytes() int64 {
+	switch first := slices.IndexFunc(p.Layout.Parts(p.ID.Role), p.Layout.runsHere); {
+	case p.Layout.Spread() && p.ID.Index == first:
+		return rig.SentBytes(rig.InterfaceOf(p.Layout.Self))
+	case p.Layout.inLab():
+		return rig.SentBytes("wan")
+	default:
+		return 0
+	}
+}
+
+func (c *Conductor) gatherSamples(ctx context.Context) (map[PartID][]sample, error) {
+	parts := c.Living(roles...)
+	reports, err := Gather[[]sample](ctx, &c.Crowd, "samples", parts)
+	samples := map[PartID][]sample{}
+	for i, report := range reports {
+		samples[parts[i]] = report
+	}
+	return samples, err
+}
+
+// Costs returns what each role took over a window. A relay that was failed is left out.
+func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
+	costs := map[Role]RoleCost{}
+	for id, samples := range o.samples {
+		at := func(moment time.Time) sample {
+			i, _ := slices.BinarySearchFunc(samples, moment, func(s sample, t time.Time) int { return s.At.Compare(t) })
+			return samples[min(i, len(samples)-1)]
+		}
+		first, last := at(w.From), at(w.To)
+		seconds := last.At.Sub(first.At).Seconds()
+		cores := load.Ratio((last.CPU - first.CPU).Seconds(), seconds)
+		c := costs[id.Role]
+		costs[id.Role] = RoleCost{
+			Processes: c.Processes + 1, Cores: load.Ratio(c.Cores+cores, 1), BusiestCores: max(c.BusiestCores, cores),
+			MemoryMB: c.MemoryMB + last.Memory/1e6,
+			SentMbit: load.Ratio(c.SentMbit+load.Ratio(float64(last.SentBytes-first.SentBytes)*8/1e6, seconds), 1),
+		}
+	}
+	return costs
+}

@@ -1,0 +1,197 @@
+package crowd
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// clockSkew is how far apart several machines' clocks may be.
+const clockSkew = 250 * time.Millisecond
+
+// Outcome is what a run leaves.
+type Outcome struct {
+	// Records holds the script's payments by strand.
+	Records map[int][]load.Record
+	// Replicas counts those that were audited.
+	Replicas int
+	rig.Verdict
+	samples map[PartID][]sample
+}
+
+type audited struct {
+	Replicas int
+	Verdict  rig.Verdict
+}
+
+// Finish waits for the parts' scripts to end, runs the race for the last credit, and has every replica audited.
+func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
+	if _, err := c.Meet(ctx, "done"); err != nil {
+		return o, err
+	}
+	if o.samples, err = c.gatherSamples(ctx); err != nil {
+		return o, err
+	}
+	log.Print("racing for the last credit, and auditing")
+	reports, err := Gather[map[int][]load.Record](ctx, &c.Crowd, "records", c.Layout.Parts(Device))
+	if err != nil {
+		return o, err
+	}
+	o.Records = map[int][]load.Record{}
+	for _, report := range reports {
+		for strand, records := range report {
+			o.Records[strand] = append(o.Records[strand], records...)
+		}
+	}
+	races, err := Gather[[]load.Record](ctx, &c.Crowd, "race", c.Layout.Parts(Device))
+	if err != nil {
+		return o, err
+	}
+	race := slices.Concat(races...)
+	o.Verdict = load.JudgeRace(race)
+
+	all := maps.Clone(o.Records)
+	all[0] = slices.Concat(all[0], race)
+	if err := c.dealRecords(ctx, all); err != nil {
+		return o, err
+	}
+	audits, err := Gather[audited](ctx, &c.Crowd, "audit", c.Layout.Parts(Storage, Device))
+	for _, a := range audits {
+		o.Replicas += a.Replicas
+		o.Add(a.Verdict)
+	}
+	return o, err
+}
+
+// dealRecords gives each storage part the records of the strands that it founded.
+func (c *Conductor) dealRecords(ctx context.Context, all map[int][]load.Record) error {
+	return Each(ctx, c.Layout.Parts(Storage), func(ctx context.Context, id PartID) error {
+		theirs := maps.Clone(all)
+		maps.DeleteFunc(theirs, func(strand int, _ []load.Record) bool {
+			return c.Layout.PartOf(Storage, c.Plan.Strands[strand].Servers[0]) != id
+		})
+		return Post(ctx, &c.Crowd, "offered/"+id.String(), theirs)
+	})
+}
+
+// finish is the parts' side of Finish. A founder checks its ledger against the records, and every other replica must equal it.
+func (p *Part) finish(ctx context.Context) error {
+	if _, err := p.Meet(ctx, "done"); err != nil {
+		return err
+	}
+	var result audited
+	var err error
+	if p.ID.Role == Storage {
+		result, err = p.auditFounded(ctx)
+	} else {
+		err = p.race(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := p.compareReplicas(ctx, &result); err != nil {
+		return err
+	}
+	return Report(ctx, p, "audit", result)
+}
+
+func (s *Seat) founder() bool { return s.Member == 0 && s.Rank == 0 }
+
+func (p *Part) race(ctx context.Context) error {
+	if err := Report(ctx, p, "records", p.records); err != nil {
+		return err
+	}
+	var racers []load.DB
+	for _, s := range p.Seats {
+		if s.Index == 0 && !s.Unaudited {
+			release, _ := s.Node.Hold()
+			defer release()
+			racers = append(racers, s.DB())
+		}
+	}
+	credit, err := Await[load.Credit](ctx, &p.Crowd, "credit")
+	if err != nil {
+		return err
+	}
+	return Report(ctx, p, "race", p.Plan.Strands[0].Economy.Race(ctx, p.Env.Random(p.Stream(255)), load.OneShot, credit, racers))
+}
+
+func (p *Part) auditFounded(ctx context.Context) (result audited, err error) {
+	founded := slices.DeleteFunc(slices.Clone(p.Seats), func(s *Seat) bool { return !s.founder() })
+	if len(founded) > 0 && founded[0].Index == 0 {
+		credit, err := load.LastCredit(ctx, founded[0].DB())
+		if err == nil {
+			err = Post(ctx, &p.Crowd, "credit", credit)
+		}
+		if err != nil {
+			return result, err
+		}
+	}
+	offered, err := Await[map[int][]load.Record](ctx, &p.Crowd, "offered/"+p.ID.String())
+	if err != nil {
+		return result, err
+	}
+	digests := map[int]uint64{}
+	err = p.readLedgers(ctx, founded, &result, func(s *Seat, ledger load.Ledger) rig.Verdict {
+		audit := load.Audit{Economy: p.Plan.Strands[s.Index].Economy, Records: offered[s.Index]}
+		if p.Layout.Spread() {
+			audit.Skew = clockSkew
+		}
+		digests[s.Index] = ledger.Digest()
+		return audit.Check(ledger)
+	})
+	if err != nil {
+		return result, err
+	}
+	return result, Report(ctx, p, "digests", digests)
+}
+
+func (p *Part) compareReplicas(ctx context.Context, result *audited) error {
+	reports, err := Gather[map[int]uint64](ctx, &p.Crowd, "digests", p.Layout.Parts(Storage))
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(p.Seats), func(s *Seat) bool { return s.founder() || s.Unaudited })
+	slices.SortStableFunc(others, func(a, b *Seat) int { return a.Node.Number - b.Node.Number }) // so that each device wakes once
+	return p.readLedgers(ctx, others, result, func(s *Seat, ledger load.Ledger) (v rig.Verdict) {
+		if founder := p.Layout.PartOf(Storage, p.Plan.Strands[s.Index].Servers[0]); ledger.Digest() != reports[founder.Index][s.Index] {
+			v.Violate("%s %d differs from the founder", p.ID.Role, s.Node.Number)
+		}
+		return v
+	})
+}
+
+// readLedgers calls check, one call at a time, with a fresh read of each seat's ledger.
+func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, check func(*Seat, load.Ledger) rig.Verdict) error {
+	var mu sync.Mutex
+	return Each(ctx, seats, func(ctx context.Context, s *Seat) error {
+		release, _ := s.Node.Hold()
+		defer release()
+		var ledger load.Ledger
+		err := step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
+			ledger, err = load.ReadLedger(ctx, s.DB())
+			return err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		var v rig.Verdict
+		if err != nil {
+			v.Violate("%v", err)
+		} else {
+			v = check(s, ledger)
+			result.Replicas++
+		}
+		for i := range v.Details {
+			v.Details[i] = strandName(s.Index) + ": " + v.Details[i]
+		}
+		result.Verdict.Add(v)
+		return ctx.Err()
+	})
+}

@@ -1,0 +1,238 @@
+package crowd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+const (
+	// Strands are formed in rounds, so that only so many invitations are open at once.
+	seatsPerRound = 20000
+	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
+	stepTime  = time.Minute
+	stepTries = 3
+)
+
+// wave is a group of seats that can be invited together.
+type wave int
+
+const (
+	serverWave wave = iota
+	memberWave
+	deviceWave // members' other devices, which can be invited only once the member exists
+	waves
+)
+
+// invitation tells a part which seat to take.
+type invitation struct {
+	Strand, Node, Member, Rank int
+	Link                       string
+}
+
+// rounds cuts the plan's strands into runs of indexes.
+func (p Plan) rounds() (rounds [][]int) {
+	seats := seatsPerRound
+	for index, s := range p.Strands {
+		if seats >= seatsPerRound {
+			rounds, seats = append(rounds, nil), 0
+		}
+		rounds[len(rounds)-1] = append(rounds[len(rounds)-1], index)
+		seats += len(s.Servers) + len(slices.Concat(s.Members...))
+	}
+	return rounds
+}
+
+// invitees lists the seats of one wave.
+func (s Strand) invitees(index int, w wave) (seats []invitation) {
+	if w == serverWave {
+		for rank, server := range s.Servers[1:] {
+			seats = append(seats, invitation{Strand: index, Node: server, Rank: rank + 1})
+		}
+		return seats
+	}
+	for member, devices := range s.Members {
+		for rank, device := range devices {
+			if (rank == 0) == (w == memberWave) {
+				seats = append(seats, invitation{Strand: index, Node: device, Member: member + 1, Rank: rank})
+			}
+		}
+	}
+	return seats
+}
+
+func (i invitation) role() Role {
+	if i.Member == 0 {
+		return Storage
+	}
+	return Device
+}
+
+func (i invitation) options() strandline.InviteOptions {
+	switch name := fmt.Sprint("member-", i.Member); {
+	case i.Member == 0:
+		return strandline.InviteOptions{Name: fmt.Sprint("server-", i.Node), Can: "read,storage"}
+	case i.Rank == 0:
+		return strandline.InviteOptions{Name: name, Can: "write,invite"}
+	default:
+		return strandline.InviteOptions{For: name}
+	}
+}
+
+// form takes this part through every round and wave. The conductor's form keeps the parts in step.
+func (p *Part) form(ctx context.Context) error {
+	for round, strands := range p.Plan.rounds() {
+		founded, err := p.found(ctx, strands)
+		if err != nil {
+			return err
+		}
+		for w := range waves {
+			topic := waveTopic(round, w)
+			if err := p.invite(ctx, topic, founded, w); err != nil {
+				return err
+			}
+			if err := p.join(ctx, topic); err != nil {
+				return err
+			}
+			if _, err := p.Meet(ctx, topic); err != nil {
+				return err
+			}
+		}
+		if err := Each(ctx, founded, p.awaitVoters); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(p.Seats, func(a, b *Seat) int { return cmp.Or(a.Index-b.Index, a.Node.Number-b.Node.Number) })
+	return nil
+}
+
+func waveTopic(round int, w wave) string { return fmt.Sprint("links/", round, "/", w) }
+
+func (c *Conductor) form(ctx context.Context) (err error) {
+	start, formed := time.Now(), 0
+	log.Printf("forming %d strands of %d devices and %d servers, in %d processes on %s",
+		len(c.Plan.Strands), c.Plan.Devices, c.Plan.Servers, len(c.Layout.Parts(roles...)), c.Layout.Network())
+	for round, strands := range c.Plan.rounds() {
+		for w := range waves {
+			if _, err := c.Meet(ctx, waveTopic(round, w)); err != nil {
+				return err
+			}
+		}
+		formed += len(strands)
+		log.Printf("%d strands formed after %.0f s", formed, time.Since(start).Seconds())
+	}
+	c.Ready, err = c.Meet(ctx, "ready")
+	return err
+}
+
+// found creates those of the strands whose first server is here.
+func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err error) {
+	for _, index := range strands {
+		if node := p.Node(Storage, p.Plan.Strands[index].Servers[0]); node != nil {
+			founded = append(founded, &Seat{Node: node, Index: index})
+		}
+	}
+	p.Seats = append(p.Seats, founded...)
+	return founded, Each(ctx, founded, func(ctx context.Context, s *Seat) (err error) {
+		if s.Strand, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
+			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
+		}
+		return step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
+			_, err := s.Strand.Batch(ctx, p.Plan.Strands[s.Index].Economy.Schema(), strandline.Key("schema"))
+			return err
+		})
+	})
+}
+
+// invite makes one wave's links, and posts each part its own.
+func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave) error {
+	if p.ID.Role != Storage {
+		return nil
+	}
+	var all []invitation
+	founders := map[int]*strandline.Strand{}
+	for _, s := range founded {
+		all, founders[s.Index] = append(all, p.Plan.Strands[s.Index].invitees(s.Index, w)...), s.Strand
+	}
+	var mu sync.Mutex
+	byPart := map[PartID][]invitation{}
+	err := Each(ctx, all, func(ctx context.Context, i invitation) error {
+		return step(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
+			made, err := founders[i.Strand].Invite(ctx, i.options())
+			if i.Link = made.Link; err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				to := p.Layout.PartOf(i.role(), i.Node)
+				byPart[to] = append(byPart[to], i)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return Each(ctx, p.Layout.Parts(Storage, Device), func(ctx context.Context, to PartID) error {
+		return Report(ctx, p, topic+"/"+to.String(), byPart[to])
+	})
+}
+
+// join redeems the links that were posted for this part.
+func (p *Part) join(ctx context.Context, topic string) error {
+	posted, err := Gather[[]invitation](ctx, &p.Crowd, topic+"/"+p.ID.String(), p.Layout.Parts(Storage))
+	if err != nil {
+		return err
+	}
+	all := slices.Concat(posted...)
+	slices.SortFunc(all, func(a, b invitation) int { return a.Node - b.Node }) // which spreads the work over the strands
+	return Each(ctx, all, func(ctx context.Context, i invitation) error {
+		s := &Seat{Node: p.Node(p.ID.Role, i.Node), Index: i.Strand, Member: i.Member, Rank: i.Rank}
+		p.mu.Lock()
+		p.Seats = append(p.Seats, s)
+		p.mu.Unlock()
+		release, _ := s.Node.Hold()
+		defer release()
+		return step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
+			s.Strand, err = s.Node.Join(ctx, i.Link, strandline.JoinOptions{})
+			return err
+		})
+	})
+}
+
+func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
+	return step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
+		for {
+			status, err := s.Strand.Status(ctx)
+			if err != nil || len(status.Storage) == len(p.Plan.Strands[s.Index].Servers) {
+				return err
+			}
+			if !load.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
+				return fmt.Errorf("only %d vote", len(status.Storage))
+			}
+		}
+	})
+}
+
+// step runs something that is not being measured. One hiccup among a million steps is logged, and doesn't end the run.
+func step(ctx context.Context, what string, do func(context.Context) error) (err error) {
+	for try := range stepTries {
+		bounded, cancel := context.WithTimeout(ctx, stepTime)
+		err = do(bounded)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		log.Printf("try %d to %s: %v", try+1, what, err)
+		if !load.SleepUntil(ctx, time.Now().Add(time.Second<<try)) {
+			break
+		}
+	}
+	return fmt.Errorf("%s: %w", what, errors.Join(err, ctx.Err()))
+}

@@ -1,0 +1,164 @@
+package crowd
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// ticketVariable marks a process as a part.
+const ticketVariable = "STRANDLAB_PART"
+
+// ticket is all that a part learns from its parent, besides the command line.
+type ticket struct {
+	ID    PartID
+	Board endpoint
+	// Listen is a relay's address.
+	Listen string
+}
+
+// machine runs the parts that belong on this machine.
+type machine struct {
+	Crowd
+	lab     *netlab.Lab // nil on loopback and on several machines
+	kill    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// startMachine returns a machine to stop, even beside an error.
+func startMachine(ctx context.Context, c Crowd, board endpoint) (m *machine, err error) {
+	m = &machine{Crowd: c}
+	ctx, m.kill = context.WithCancel(ctx)
+	if c.Layout.inLab() {
+		if m.lab, err = netlab.New(c.Env.Seed); err != nil {
+			return m, err
+		}
+	}
+	for _, id := range c.Layout.Parts(roles...) {
+		if c.Layout.runsHere(id) {
+			if err := m.start(ctx, ticket{ID: id, Board: board}); err != nil {
+				return m, fmt.Errorf("start %s: %w", id, err)
+			}
+		}
+	}
+	return m, nil
+}
+
+func (m *machine) stop() {
+	m.kill()
+	m.running.Wait()
+	if m.lab != nil {
+		_ = m.lab.Close()
+	}
+}
+
+// start runs this program again, with the same command line, as one part.
+func (m *machine) start(ctx context.Context, t ticket) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	command := slices.Concat([]string{program}, os.Args[1:], []string{"--dir", m.Env.Dir, "--program", m.Env.Program})
+	host, err := m.place(&t)
+	if err != nil {
+		return err
+	}
+	if host != nil {
+		command = host.Wrap(command...)
+	}
+	output, err := os.Create(filepath.Join(m.Env.Dir, t.ID.String()+".log"))
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	encoded, err := json.Marshal(t)
+	if err != nil {
+		return err
+	}
+
+	ctx, kill := context.WithCancel(ctx)
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd.Env = append(os.Environ(), ticketVariable+"="+string(encoded))
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, rig.Tethered()
+	if err := cmd.Start(); err != nil {
+		kill()
+		return err
+	}
+	m.running.Go(func() {
+		if err := cmd.Wait(); err != nil && ctx.Err() == nil {
+			m.board.fail(fmt.Errorf("%s ended with %w; see %s", t.ID, err, output.Name()))
+		}
+	})
+	m.running.Go(func() { m.awaitFault(ctx, t.ID, host, cmd.Process, kill) })
+	if host != nil && t.ID.Role != Device {
+		m.running.Go(func() { m.awaitCap(ctx, t.ID, host) })
+	}
+	return nil
+}
+
+// place gives a part its host, if there is a lab, and its address.
+func (m *machine) place(t *ticket) (*netlab.Host, error) {
+	port := strconv.Itoa(m.Layout.Port + 1 + t.ID.Index)
+	switch {
+	case m.Layout.Spread():
+		t.Listen = net.JoinHostPort(m.Layout.Self, port)
+		return nil, nil
+	case m.lab == nil:
+		t.Listen = "127.0.0.1:0"
+		return nil, nil
+	}
+	nat := netlab.Cone
+	if t.ID.Role == Relay {
+		nat = netlab.None
+	}
+	host, err := m.lab.AddHost(t.ID.String(), nat, m.Layout.Profile.Link(string(t.ID.Role)))
+	if err == nil {
+		t.Listen = net.JoinHostPort(host.Public().String(), port)
+	}
+	return host, err
+}
+
+// Fault is how a relay fails.
+type Fault string
+
+// The faults.
+const (
+	// Silence drops the relay's packets. Where there is no lab, it freezes the relay's process.
+	Silence Fault = "silence"
+	Kill    Fault = "kill"
+)
+
+func (m *machine) awaitFault(ctx context.Context, id PartID, host *netlab.Host, process *os.Process, kill func()) {
+	fault, err := Await[Fault](ctx, &m.Crowd, "fault/"+id.String())
+	switch {
+	case err != nil:
+	case fault == Kill:
+		kill()
+	case host != nil:
+		host.Cut(netlab.Both)
+	default:
+		if err := rig.Freeze(process); err != nil {
+			m.board.fail(err)
+		}
+	}
+}
+
+func (m *machine) awaitCap(ctx context.Context, id PartID, host *netlab.Host) {
+	if _, err := Await[bool](ctx, &m.Crowd, "cap"); err == nil {
+		link := m.Layout.Profile.Link(string(id.Role))
+		link.Up = m.Layout.Cap
+		if err := host.SetLink(link); err != nil {
+			m.board.fail(err)
+		}
+	}
+}

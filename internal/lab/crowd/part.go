@@ -1,0 +1,217 @@
+package crowd
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+// atOnce is how many of a part's nodes work at once while strands are formed and audited.
+const atOnce = 48
+
+// Part is one process of a run.
+type Part struct {
+	Crowd
+	ID PartID
+	// Relays are the addresses of all relays.
+	Relays []string
+	// Nodes are this part's servers or devices, in order. Seats are their places in strands, in the plan's order.
+	Nodes []*Node
+	Seats []*Seat
+	// Metrics are a relay's.
+	Metrics *prometheus.Registry
+
+	mu      sync.Mutex
+	records map[int][]load.Record // by strand
+}
+
+// Node is a server or a device. Servers are always awake. A device is suspended unless something holds it.
+type Node struct {
+	*strandline.Node
+	Number int
+
+	mu    sync.Mutex
+	holds int
+}
+
+// Seat is one node's place in one strand.
+type Seat struct {
+	Node *Node
+	// Index is the strand's in the plan.
+	Index  int
+	Strand *strandline.Strand
+	// Member counts from 1, and is also the account to pay from. It is 0 for a server.
+	Member int
+	// Rank is the node's place among its member's devices, or among the strand's servers.
+	Rank int
+	// Unaudited spares the replica the final audit, for which it would have to catch up.
+	Unaudited bool
+}
+
+// DB reaches the seat's strand.
+func (s *Seat) DB() load.DB { return load.Embedded{Strand: s.Strand} }
+
+// Hold keeps a node awake until release is called. woke says that it was suspended until now.
+func (n *Node) Hold() (release func(), woke bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.holds++; n.holds == 1 {
+		n.Resume()
+	}
+	return n.release, n.holds == 1
+}
+
+func (n *Node) release() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.holds--; n.holds == 0 {
+		n.Suspend()
+	}
+}
+
+// Note keeps a payment's record for the conductor and the audit. Every payment that was offered must have one.
+func (p *Part) Note(strand int, r load.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.records[strand] = append(p.records[strand], r)
+}
+
+// Meet waits until the conductor and every storage and device part have called it with this name.
+// It returns the same moment to all of them, shortly ahead.
+func (p *Part) Meet(ctx context.Context, name string) (time.Time, error) {
+	if err := Report(ctx, p, "at/"+name, true); err != nil {
+		return time.Time{}, err
+	}
+	return Await[time.Time](ctx, &p.Crowd, "met/"+name)
+}
+
+// Stream numbers one of this part's own streams of random numbers, for rig.Env.Random.
+func (p *Part) Stream(n int) int { return (p.ID.Index+1)<<8 | n }
+
+// Each calls do for every item, several at a time, until one fails.
+func Each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, item := range items {
+		if ctx.Err() == nil {
+			group.Go(func() error { return do(ctx, item) })
+		}
+	}
+	return group.Wait()
+}
+
+// runPart returns the process's exit status. Its nodes are not closed: their folders are about to be deleted.
+func runPart(ctx context.Context, c Crowd, encoded string, scripts map[Role]func(context.Context, *Part) error) int {
+	var t ticket
+	err := json.Unmarshal([]byte(encoded), &t)
+	if err == nil {
+		c.board, err = dialBoard(ctx, t.Board)
+	}
+	if err != nil {
+		log.Print(err)
+		return 1
+	}
+	ctx, cancel := c.board.untilFailure(ctx)
+	defer cancel()
+	p := &Part{Crowd: c, ID: t.ID, records: map[int][]load.Record{}}
+	script := scripts[t.ID.Role]
+	if script == nil {
+		script = func(context.Context, *Part) error { return nil }
+	}
+	go p.meter(ctx)
+	if t.ID.Role == Relay {
+		err = p.playRelay(ctx, t.Listen, script)
+	} else {
+		err = p.playNodes(ctx, script)
+	}
+	if err != nil && ctx.Err() == nil {
+		log.Print(err)
+		c.board.fail(fmt.Errorf("%s: %w", t.ID, err))
+		return 1
+	}
+	<-ctx.Done()
+	return 0
+}
+
+func logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+}
+
+func (p *Part) playRelay(ctx context.Context, listen string, script func(context.Context, *Part) error) error {
+	const payloadShare = 0.9 // of a link, leaving room for headers
+	p.Metrics = prometheus.NewRegistry()
+	server, err := relay.Start(relay.Config{
+		Dir: p.Env.Dir, Listen: listen, Bandwidth: int64(float64(p.Layout.Cap) / 8 * payloadShare), Logger: logger(), Metrics: p.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	if err := Report(ctx, p, "address", server.Address()); err != nil {
+		return err
+	}
+	if p.Ready, err = Await[time.Time](ctx, &p.Crowd, "met/ready"); err != nil {
+		return err
+	}
+	return script(ctx, p)
+}
+
+func (p *Part) playNodes(ctx context.Context, script func(context.Context, *Part) error) (err error) {
+	if p.Relays, err = Gather[string](ctx, &p.Crowd, "address", p.Layout.Parts(Relay)); err != nil {
+		return err
+	}
+	if err := p.openNodes(ctx); err != nil {
+		return err
+	}
+	if err := p.form(ctx); err != nil {
+		return err
+	}
+	if p.Ready, err = p.Meet(ctx, "ready"); err != nil {
+		return err
+	}
+	if err := script(ctx, p); err != nil {
+		return err
+	}
+	return p.finish(ctx)
+}
+
+func (p *Part) openNodes(ctx context.Context) error {
+	config, count := strandline.Config{RelayedOnly: !p.Layout.DirectDevices}, p.Plan.Devices
+	if p.ID.Role == Storage {
+		config, count = strandline.Config{RelayedOnly: !p.Layout.DirectStorage, Relays: p.Relays}, p.Plan.Servers
+	}
+	if !p.Layout.Spread() && !p.Layout.inLab() {
+		config.Listen = "127.0.0.1:0"
+	}
+	for number := p.ID.Index; number < count; number += p.Layout.count(p.ID.Role) {
+		p.Nodes = append(p.Nodes, &Node{Number: number, holds: 1})
+	}
+	return Each(ctx, p.Nodes, func(_ context.Context, n *Node) (err error) {
+		c := config
+		c.Dir, c.Logger = filepath.Join(p.Env.Dir, fmt.Sprint(n.Number)), logger().With(string(p.ID.Role), n.Number)
+		if n.Node, err = strandline.Open(c); err == nil && p.ID.Role == Device {
+			n.release()
+		}
+		return err
+	})
+}
+
+// Node returns one of the role's nodes by its number, or nil if another part holds it.
+func (p *Part) Node(role Role, number int) *Node {
+	if p.Layout.PartOf(role, number) != p.ID {
+		return nil
+	}
+	return p.Nodes[number/p.Layout.count(role)]
+}

@@ -1,0 +1,51 @@
+package crowd
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+// Plan says which nodes exist and which strands they share. It must follow from the command line alone.
+type Plan struct {
+	// Servers and Devices count the nodes, which are numbered from 0.
+	Servers, Devices int
+	Strands          []Strand
+}
+
+// Strand is one strand of a plan, known by its index there.
+type Strand struct {
+	// Servers store it. The first founds it.
+	Servers []int
+	// Members lists each member's devices.
+	Members [][]int
+	Economy load.Economy
+}
+
+// AddDevices adds devices to the plan, and returns their numbers.
+func (p *Plan) AddDevices(count int) []int { return take(&p.Devices, count) }
+
+// AddServers adds storage servers to the plan, and returns their numbers.
+func (p *Plan) AddServers(count int) []int { return take(&p.Servers, count) }
+
+// AddStrand adds a strand in which each of the devices is a member, and returns its index.
+func (p *Plan) AddStrand(servers, devices []int) int {
+	p.Strands = append(p.Strands, Strand{
+		Servers: servers,
+		Members: slices.Collect(slices.Chunk(devices, 1)),
+		Economy: load.Economy{Accounts: max(len(devices)*3/2, 3), Members: len(devices)},
+	})
+	return len(p.Strands) - 1
+}
+
+func take(next *int, count int) []int {
+	numbers := make([]int, count)
+	for i := range numbers {
+		numbers[i] = *next + i
+	}
+	*next += count
+	return numbers
+}
+
+func strandName(index int) string { return fmt.Sprint("strand-", index) }
