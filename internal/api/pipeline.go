@@ -85,6 +85,9 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		return err
 	}
 	reply := s.runPipeline(r.Context(), stream, r.Header.Get(hrana.KeyHeader), pipeline.Requests, w.Header())
+	if strings.HasPrefix(r.Header.Get("X-Libsql-Client-Version"), "libsql-remote-go") {
+		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
+	}
 
 	buffer.Reset()
 	if p.endpoint == "cursor" {
@@ -133,5 +136,8 @@ func writeHranaError(w http.ResponseWriter, status int, err error) {
 	if errors.Is(err, errStreamExpired) {
 		e.Code = hrana.StreamExpired // drivers look for this code, and open a new stream
 	}
-	writeJSON(w, status, e)
+	writeJSON(w, status, struct {
+		*hrana.Error
+		Text string `json:"error"` // all that libSQL's Go driver shows
+	}{e, e.Code + ": " + e.Message})
 }

@@ -56,3 +56,18 @@ func (e *Error) Failure() *failure.Error {
 	}
 	return f
 }
+
+// PrefixCodes starts the message of each error in the reply with its code.
+func (r Reply) PrefixCodes() {
+	prefix := func(e *Error) {
+		if e != nil {
+			e.Message = e.Code + ": " + e.Message
+		}
+	}
+	for _, response := range r.Responses {
+		prefix(response.Err)
+		for _, step := range response.Steps {
+			prefix(step.Err)
+		}
+	}
+}

@@ -59,7 +59,7 @@ func (w *writer) value(v any) {
 		w.raw(`}`)
 	case []byte:
 		w.raw(`{"type":"blob","base64":"`)
-		w.Buf = base64.StdEncoding.AppendEncode(w.Buf, v)
+		w.Buf = base64.RawStdEncoding.AppendEncode(w.Buf, v) // libSQL's Go driver reads a padded blob as NULL
 		w.raw(`"}`)
 	default:
 		w.err = fmt.Errorf("a %T is not a SQL value", v)

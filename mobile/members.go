@@ -1,0 +1,76 @@
+package mobile
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/strandline/strandline"
+)
+
+// InviteOptions adjusts [Strand.Invite].
+type InviteOptions struct {
+	// Can lists the capabilities to grant. The default is the strand's.
+	Can string
+	// ExpiresMillis is how long the invitation lasts. The default is 24 hours.
+	ExpiresMillis int64
+	// Name fixes the new member's name.
+	Name string
+	// Device invites another device of your own, in place of a new member.
+	Device bool
+	// ForMember lets an admin invite a device for a member who has lost theirs.
+	ForMember string
+}
+
+// NewInviteOptions returns the defaults.
+func NewInviteOptions() *InviteOptions { return &InviteOptions{} }
+
+// Invitation admits one device.
+type Invitation struct {
+	ID string
+	// Link is the secret to hand over.
+	Link              string
+	Can               string
+	ExpiresUnixMillis int64
+}
+
+// Invite commits a single-use invitation. The link works while the inviter is offline. o may be nil.
+func (s *Strand) Invite(o *InviteOptions) (*Invitation, error) {
+	o = cmp.Or(o, NewInviteOptions())
+	return call(s, func(ctx context.Context) (*Invitation, error) {
+		i, err := s.strand.Invite(ctx,
+			strandline.InviteOptions{Can: o.Can, Expires: millis(o.ExpiresMillis), Name: o.Name, Device: o.Device, For: o.ForMember})
+		if err != nil {
+			return nil, err
+		}
+		return &Invitation{ID: i.ID, Link: i.Link, Can: i.Can, ExpiresUnixMillis: i.Expires.UnixMilli()}, nil
+	})
+}
+
+// Revoke cancels an unused invitation, and returns the commit's position.
+func (s *Strand) Revoke(id string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Revoke(ctx, id)) })
+}
+
+// MembersJSON lists everyone who is or was a member, with their devices.
+func (s *Strand) MembersJSON(level string) (string, error) {
+	opts, err := readOptions(level)
+	if err != nil {
+		return "", err
+	}
+	return call(s, func(ctx context.Context) (string, error) { return toJSON(s.strand.Members(ctx, opts...)) })
+}
+
+// Grant replaces the capabilities of a member or device, and returns the commit's position.
+func (s *Strand) Grant(who, can string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Grant(ctx, who, can)) })
+}
+
+// Remove removes a member or device, and returns the commit's position.
+func (s *Strand) Remove(who string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Remove(ctx, who)) })
+}
+
+// Leave removes this device's own member, and returns the commit's position.
+func (s *Strand) Leave() (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Leave(ctx)) })
+}

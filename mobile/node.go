@@ -1,0 +1,165 @@
+// Package mobile is Strandline for Android and iOS: the root package in types that gomobile binds.
+//
+// Calls block, so make them off the UI thread. Listeners are called from other threads. An error's text starts with
+// its code, which [ErrorCode] returns. Reports that an app only displays, such as the status, are JSON with the keys
+// of the HTTP API. See docs/phones.md.
+package mobile
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline"
+)
+
+// Config says where a node keeps its data. Only Dir is required.
+type Config struct {
+	// Dir is a folder private to the app. Keep it out of cloud backups: it holds this device's key.
+	Dir string
+	// Relays holds the addresses, separated by spaces, that strands created here start with. Joining needs none.
+	Relays string
+	// RelayedOnly forbids direct connections.
+	RelayedOnly bool
+	// TimeoutMillis bounds each call that takes no time limit of its own. The default is 30 seconds.
+	TimeoutMillis int64
+	// Logger receives the node's log.
+	Logger Logger
+}
+
+// NewConfig returns the default configuration for a data folder.
+func NewConfig(dir string) *Config { return &Config{Dir: dir} }
+
+// Logger receives a node's log.
+type Logger interface {
+	Log(line string)
+}
+
+type logWriter struct{ Logger }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.Log(strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+const defaultTimeout = 30 * time.Second
+
+// Node is this device. An app opens one, and keeps it for as long as its process lives.
+type Node struct {
+	node    *strandline.Node
+	timeout time.Duration
+	open    context.Context // ends at Close, and with it every call and subscription
+	stop    context.CancelFunc
+}
+
+// Open starts a node. It doesn't wait for the network.
+func Open(c *Config) (*Node, error) {
+	if c == nil {
+		return nil, missing("configuration")
+	}
+	config := strandline.Config{Dir: c.Dir, Relays: strings.Fields(c.Relays), RelayedOnly: c.RelayedOnly}
+	if c.Logger != nil {
+		config.Logger = slog.New(slog.NewTextHandler(logWriter{c.Logger}, nil))
+	}
+	node, err := strandline.Open(config)
+	if err != nil {
+		return nil, coded(err)
+	}
+	n := &Node{node: node, timeout: cmp.Or(millis(c.TimeoutMillis), defaultTimeout)}
+	n.open, n.stop = context.WithCancel(context.Background())
+	return n, nil
+}
+
+func millis(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+// within calls fn with a context that ends after timeout, or when the node closes.
+func within[T any](n *Node, timeout time.Duration, fn func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(n.open, timeout)
+	defer cancel()
+	v, err := fn(ctx)
+	return v, coded(err)
+}
+
+// Close stops the node and releases its data folder.
+func (n *Node) Close() error {
+	n.stop()
+	return coded(n.node.Close())
+}
+
+// Device is this device's id.
+func (n *Node) Device() string { return n.node.Device() }
+
+// Suspend closes every socket and stops every timer. Call it when the app goes to the background.
+// Stale reads and Queue keep working.
+func (n *Node) Suspend() { n.node.Suspend() }
+
+// Resume undoes Suspend.
+func (n *Node) Resume() { n.node.Resume() }
+
+// SyncOnce settles every outbox and brings every replica up to date, for a background task with a deadline.
+// A suspended node wakes for the call. If time runs out it fails, and what it did is kept.
+func (n *Node) SyncOnce(timeoutMillis int64) error {
+	ctx, cancel := context.WithTimeout(n.open, millis(timeoutMillis))
+	defer cancel()
+	return coded(n.node.SyncOnce(ctx))
+}
+
+// NetworkChanged tells the node that the phone moved to another network. A metered one holds back bulk catch-up.
+func (n *Node) NetworkChanged(metered bool) { n.node.NetworkChanged(metered) }
+
+// CreateOptions adjusts [Node.Create].
+type CreateOptions struct {
+	// MemberName is the founding member's name.
+	MemberName string
+	// From is the path of a SQLite database or SQL script to start from.
+	From string
+	// DefaultCan is what an invitation grants when it names no capabilities.
+	DefaultCan string
+	// Hosts holds, separated by spaces, the addresses of hosts to store the strand.
+	Hosts string
+}
+
+// NewCreateOptions returns the defaults.
+func NewCreateOptions() *CreateOptions { return &CreateOptions{} }
+
+// Create starts a strand, with this device as its admin and storage. o may be nil.
+func (n *Node) Create(name string, o *CreateOptions) (*Strand, error) {
+	o = cmp.Or(o, NewCreateOptions())
+	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
+		return n.wrap(n.node.Create(ctx, name,
+			strandline.CreateOptions{As: o.MemberName, From: o.From, DefaultCan: o.DefaultCan, Hosts: strings.Fields(o.Hosts)}))
+	})
+}
+
+// Join redeems an invitation, as a member called name. It doesn't wait for the data, which may be large: one-shot writes,
+// Queue and remote reads work at once, and [Strand.WaitReady] waits for the rest. If it fails, it can be called again.
+func (n *Node) Join(link, name string) (*Strand, error) {
+	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
+		return n.wrap(n.node.Join(ctx, link, strandline.JoinOptions{As: name, NoWait: true}))
+	})
+}
+
+// Strand finds a strand by its name or id.
+func (n *Node) Strand(name string) (*Strand, error) { return n.wrap(n.node.Strand(name)) }
+
+func (n *Node) wrap(s *strandline.Strand, err error) (*Strand, error) {
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Strand{node: n, strand: s}, nil
+}
+
+// Forget deletes the local replica of a strand that this device has left or was removed from.
+func (n *Node) Forget(name string) error { return coded(n.node.Forget(name)) }
+
+// StatusJSON reports on the node and lists its strands.
+func (n *Node) StatusJSON() (string, error) {
+	return within(n, n.timeout, func(ctx context.Context) (string, error) { return toJSON(n.node.Status(ctx)) })
+}
+
+// DoctorJSON lists, in plain words, whatever stands between the node and its strands.
+func (n *Node) DoctorJSON() (string, error) {
+	return within(n, n.timeout, func(ctx context.Context) (string, error) { return toJSON(n.node.Doctor(ctx), nil) })
+}

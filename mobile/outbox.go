@@ -1,0 +1,78 @@
+package mobile
+
+import (
+	"context"
+
+	"github.com/strandline/strandline"
+)
+
+// The states of a [Write].
+const (
+	WriteQueued    = "queued"
+	WriteCommitted = "committed"
+	WriteRejected  = "rejected"
+)
+
+// Write is an entry of the outbox: a queued batch, or a transaction whose outcome was unknown.
+type Write struct {
+	ID    string
+	Key   string
+	State string
+	// Position is set once the write is committed.
+	Position int64
+	// Code and Reason are set once it is rejected.
+	Code   string
+	Reason string
+
+	statements []strandline.Statement
+}
+
+// StatementsJSON lists what was queued: each statement's "sql" and "args".
+func (w *Write) StatementsJSON() (string, error) { return toJSON(w.statements, nil) }
+
+// Outbox lists the writes that have not been dismissed, oldest first.
+type Outbox struct{ writes []strandline.Write }
+
+// Count is the number of writes.
+func (o *Outbox) Count() int { return len(o.writes) }
+
+// Write returns a write, counting from 0.
+func (o *Outbox) Write(i int) (*Write, error) {
+	w, err := at(o.writes, i, "write")
+	if err != nil {
+		return nil, err
+	}
+	return &Write{
+		ID: w.ID, Key: w.Key, State: string(w.State), Position: int64(w.Position),
+		Code: string(w.Code), Reason: w.Reason, statements: w.Statements,
+	}, nil
+}
+
+// Queue puts a batch in the outbox, on disk, and returns its id. It works offline and while suspended.
+// The batch is later committed exactly once, or rejected with a reason.
+func (s *Strand) Queue(b *Batch) (string, error) {
+	opts, err := b.options()
+	if err != nil {
+		return "", err
+	}
+	return call(s, func(ctx context.Context) (string, error) { return s.strand.Queue(ctx, b.statements, opts...) })
+}
+
+// Outbox lists the writes that have not been dismissed.
+func (s *Strand) Outbox() (*Outbox, error) {
+	writes, err := s.strand.Outbox()
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Outbox{writes}, nil
+}
+
+// Cancel asks that a queued write be rejected. It may be too late: the outbox shows the outcome.
+func (s *Strand) Cancel(id string) error {
+	ctx, cancel := context.WithTimeout(s.node.open, s.node.timeout)
+	defer cancel()
+	return coded(s.strand.Cancel(ctx, id))
+}
+
+// Dismiss drops a settled write from the outbox.
+func (s *Strand) Dismiss(id string) error { return coded(s.strand.Dismiss(id)) }
