@@ -1,0 +1,48 @@
+# Invitations
+
+An invitation must admit exactly one device, while its maker is offline, through relays that may replay what they see.
+It must also fit a QR code and survive a chat window. These choices were reasoned rather than measured, except for the sizes.
+
+## What the link holds
+
+| Option | Why not, or why |
+|---|---|
+| A certificate signed by the inviter, with nothing stored | It can be made offline. But it can't be listed or revoked before use, and the voters can't publish a rendezvous record for a link that they have never heard of |
+| A random token, with its hash stored | The joiner must show the token to a device that it has not yet verified, and whoever sees it can use it |
+| **A one-time private key, with a hash of its public half stored** | The joiner signs the strand, its own device key and its name. An overheard redemption is useless to anyone else |
+
+So making an invitation is a commit, and needs a quorum. Redeeming it is another, which is all that single use takes.
+The strand keeps which device used it, so a joiner that crashed sends the same redemption again and gets the same member id,
+even after the expiry. A refusal that the joiner can fix, such as a name that is taken, doesn't use the link up.
+
+The text is base32 rather than base64, which is a fifth longer. It survives a change of case and a double click, and
+holds no `_` or `-` for a chat program to format or break at. Relay addresses are packed in binary, 42 bytes for key and pass
+against 70 as text. The checksum is there for the error message: "cut short or damaged" tells someone what to do, and a time-out doesn't.
+
+## Nobody grants more than they hold
+
+The check runs twice, from one function: at issue, and at redemption against what the issuing device holds then. Otherwise a member
+who is about to be demoted could keep its powers in a drawer of links.
+
+One exception is deliberate. Admin doesn't imply storage, yet an admin's phone can invite a storage device. The strict reading would leave
+a strand whose admin has only a phone unable to replace a dead server, and it would protect nothing, since an admin can grant itself storage.
+
+## Replacing a lost device
+
+The first plan was that `invite --device --for ada` would remove Ada's old device when she has exactly one. That removes the wrong device
+when Ada had two and the lost one has been removed already. It also leaves a stolen phone working until the link is redeemed.
+So the two steps are separate: remove the lost device at once, and invite the new one. `strand_devices.added_by` shows everyone who did it.
+
+## Coming back after a removal
+
+Refusing a removed key for ever is simplest. But a device has one key for all its strands, so someone who left one strand could rejoin it only by
+giving up the others. A removed device may redeem an invitation issued after its removal, and no earlier one. A new member always gets a new id.
+
+## Discovery keys and long sleeps
+
+A removal makes a new discovery key, and a device that was asleep doesn't know it. Keeping the last N keys fails after N removals, and keeping all
+of them costs a rendezvous record each for ever. The strand keeps the newest key, and each key under which a remaining device joined. A device looks under two:
+the newest that it knows, and the one that it joined under. No sleep is then too long, and the keys never outnumber the devices by more than one.
+
+The price is that a removed device can still read records under an old key that someone else needs. They say which relays the storage members use.
+They give no way to commit or fetch.
