@@ -1,0 +1,244 @@
+package leg
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/sec"
+	p2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/quic-go/quic-go"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+const (
+	// quicHeadStart outlasts one lost packet on a mobile link, so that TCP is seldom tried in vain.
+	quicHeadStart = 400 * time.Millisecond
+	// afterTCPFails is how much longer QUIC is given. It can't tell a closed port from a slow one, and TCP can.
+	afterTCPFails = 600 * time.Millisecond
+	// handshakeTimeout bounds every handshake, in or out.
+	handshakeTimeout = 5 * time.Second
+	// maxHandshakes bounds incoming handshakes in progress, so that those admitted finish before their callers give up.
+	maxHandshakes = 512
+)
+
+var errBusy = errors.New("too busy for another connection")
+
+// Identity is a key, prepared for handshakes.
+type Identity struct {
+	tls   *p2ptls.Identity
+	reset quic.StatelessResetKey
+}
+
+// NewIdentity prepares key.
+func NewIdentity(key ed25519.PrivateKey) (*Identity, error) {
+	private, err := crypto.UnmarshalEd25519PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := p2ptls.NewIdentity(private)
+	if err != nil {
+		return nil, err
+	}
+	// The reset key survives restarts, so that a restarted process ends its old connections at their first packet.
+	return &Identity{identity, sha256.Sum256(append([]byte("strandline stateless reset"), key.Seed()...))}, nil
+}
+
+// config returns a TLS configuration for one handshake, and a function that names the peer once it has succeeded.
+func (i *Identity) config(expect peer.ID) (*tls.Config, func() (ids.Device, error)) {
+	config, keys := i.tls.ConfigForPeer(expect)
+	// A post-quantum share would split the hello over two packets, and what a leg carries is encrypted again anyway.
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	return config, func() (ids.Device, error) {
+		select {
+		case key := <-keys:
+			return deviceOfKey(key)
+		default:
+			return ids.Device{}, errors.New("the peer showed no key")
+		}
+	}
+}
+
+// Gate decides who may connect.
+type Gate struct {
+	// Room, if set, is asked before any work is spent on a caller.
+	Room func() bool
+	// Name, if set, must approve the TLS server name before the caller sees this endpoint's key.
+	Name func(string) bool
+	// Accept takes each connection, on a goroutine of its own.
+	Accept func(Conn)
+}
+
+// Endpoint is one port, for calls in both directions. Using one UDP socket for all is what lets holes be punched.
+type Endpoint struct {
+	identity   *Identity
+	gate       Gate
+	socket     *net.UDPConn
+	quic       *quic.Transport
+	tcp        net.Listener
+	handshakes atomic.Int32
+	udpBlocked atomic.Bool
+}
+
+// Listen opens address for QUIC, and for TCP too if asked.
+func Listen(identity *Identity, address string, withTCP bool, gate Gate) (*Endpoint, error) {
+	e := &Endpoint{identity: identity, gate: gate}
+	err := e.bind(address, withTCP)
+	// The port that the system picks for UDP may be taken for TCP.
+	if _, port, _ := net.SplitHostPort(address); port == "0" {
+		for try := 0; err != nil && try < 16; try++ {
+			err = e.bind(address, withTCP)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := e.serveQUIC(); err != nil {
+		e.Close()
+		return nil, err
+	}
+	if withTCP {
+		go e.serveTCP()
+	}
+	return e, nil
+}
+
+func (e *Endpoint) bind(address string, withTCP bool) error {
+	local, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return fmt.Errorf("listen on %q: %w", address, err)
+	}
+	if e.socket, err = net.ListenUDP("udp", local); err != nil || !withTCP {
+		return err
+	}
+	local.Port = int(e.Local().Port())
+	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: idleTimeout, Interval: 5 * time.Second, Count: 3}}
+	if e.tcp, err = config.Listen(context.Background(), "tcp", local.String()); err != nil {
+		_ = e.socket.Close()
+	}
+	return err
+}
+
+// Local is the address that the endpoint is bound to.
+func (e *Endpoint) Local() netip.AddrPort { return addrPort(e.socket.LocalAddr()) }
+
+// Close releases the port. Callers close their connections first, so that the other ends hear of it.
+func (e *Endpoint) Close() {
+	if e.tcp != nil {
+		_ = e.tcp.Close()
+	}
+	_ = e.quic.Close()
+	_ = e.socket.Close()
+}
+
+// admit counts a handshake in, unless there is no room. The caller counts it out.
+func (e *Endpoint) admit() bool {
+	if e.handshakes.Add(1) > maxHandshakes || (e.gate.Room != nil && !e.gate.Room()) {
+		e.handshakes.Add(-1)
+		return false
+	}
+	return true
+}
+
+func (e *Endpoint) checkName(hello *tls.ClientHelloInfo) error {
+	if e.gate.Name != nil && !e.gate.Name(hello.ServerName) {
+		return errors.New("unexpected caller")
+	}
+	return nil
+}
+
+// Target is whom to dial.
+type Target struct {
+	HostPort string
+	Key      ids.Device
+	// Name is shown to the other end's [Gate].
+	Name string
+	// KeepAlive has QUIC hold NAT mappings open. Without it the caller must send something every 15 s or so.
+	KeepAlive bool
+}
+
+type dialed struct {
+	conn Conn
+	err  error
+}
+
+// Dial connects by QUIC, or by TCP if that is slow to answer.
+func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	results := make(chan dialed, 2)
+	go func() {
+		conn, err := e.dialQUIC(ctx, to)
+		if isRefusal(err) {
+			cancel() // TCP would only add to the load of a relay that said no
+		}
+		results <- dialed{conn, err}
+	}()
+	go func() {
+		conn, err := e.dialTCPLater(ctx, to)
+		if err != nil && ctx.Err() == nil {
+			time.AfterFunc(afterTCPFails, cancel)
+		}
+		results <- dialed{conn, err}
+	}()
+	first := <-results
+	if first.err == nil {
+		go func() {
+			if late := <-results; late.err == nil {
+				late.conn.Close(0)
+			}
+		}()
+	} else if second := <-results; second.err == nil || errors.Is(first.err, context.Canceled) {
+		first = second
+	}
+	if first.err == nil && to.Name == "" {
+		e.udpBlocked.Store(!first.conn.OverUDP())
+	}
+	return first.conn, first.err
+}
+
+func (e *Endpoint) dialTCPLater(ctx context.Context, to Target) (Conn, error) {
+	wait := quicHeadStart
+	if e.udpBlocked.Load() {
+		wait /= 20 // QUIC needs fewer round trips, so it still wins once it works again
+	}
+	select {
+	case <-time.After(wait):
+		return e.dialTCP(ctx, to)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func addrPort(a net.Addr) netip.AddrPort {
+	ap := a.(interface{ AddrPort() netip.AddrPort }).AddrPort()
+	return netip.AddrPortFrom(ap.Addr().Unmap(), ap.Port())
+}
+
+// InterfaceAddresses returns this machine's addresses, but for loopback and link-local ones.
+// Where the system won't tell, as on recent Android, there are none.
+func InterfaceAddresses() (found []netip.Addr) {
+	all, _ := net.InterfaceAddrs()
+	for _, a := range all {
+		if prefix, err := netip.ParsePrefix(a.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+			found = append(found, prefix.Addr())
+		}
+	}
+	return found
+}
+
+// IsImpostor reports whether a dial failed because the other end had another key.
+func IsImpostor(err error) bool {
+	_, ok := errors.AsType[sec.ErrPeerIDMismatch](err)
+	return ok
+}

@@ -1,0 +1,192 @@
+package leg
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+const (
+	idleTimeout = 45 * time.Second
+	keepAlive   = 15 * time.Second
+	// maxStreamWindow allows 100 MB/s at 40 ms.
+	maxStreamWindow = 4 << 20
+	// connectionWindow is far above a stream's, so that circuits held back by a relay's cap don't block the others.
+	connectionWindow = 128 << 20
+)
+
+func quicConfig() *quic.Config {
+	return &quic.Config{
+		Versions:                       []quic.Version{quic.Version1},
+		HandshakeIdleTimeout:           handshakeTimeout,
+		MaxIdleTimeout:                 idleTimeout,
+		MaxIncomingStreams:             MaxStreams,
+		MaxIncomingUniStreams:          -1,
+		InitialStreamReceiveWindow:     256 << 10,
+		MaxStreamReceiveWindow:         maxStreamWindow,
+		InitialConnectionReceiveWindow: connectionWindow,
+		MaxConnectionReceiveWindow:     connectionWindow,
+	}
+}
+
+// arrival follows an incoming handshake, in its context.
+type arrival struct {
+	peer     func() (ids.Device, error)
+	finished func()
+}
+
+type arrivalKey struct{}
+
+func (e *Endpoint) serveQUIC() error {
+	e.quic = &quic.Transport{
+		Conn:              e.socket,
+		StatelessResetKey: &e.identity.reset,
+		// Under pressure callers must prove their address, so that forged packets can't fill every place.
+		VerifySourceAddress: func(net.Addr) bool { return e.handshakes.Load() > maxHandshakes/2 },
+		ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+			if !e.admit() {
+				return nil, errBusy
+			}
+			a := &arrival{finished: sync.OnceFunc(func() { e.handshakes.Add(-1) })}
+			context.AfterFunc(ctx, a.finished)
+			return context.WithValue(ctx, arrivalKey{}, a), nil
+		},
+	}
+	listener, err := e.quic.Listen(&tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: e.greetQUIC}, quicConfig())
+	if err != nil {
+		return err
+	}
+	go func() {
+		for {
+			conn, err := listener.Accept(context.Background())
+			if err != nil {
+				return
+			}
+			go e.acceptQUIC(conn)
+		}
+	}()
+	return nil
+}
+
+func (e *Endpoint) greetQUIC(hello *tls.ClientHelloInfo) (config *tls.Config, err error) {
+	if err := e.checkName(hello); err != nil {
+		return nil, err
+	}
+	config, hello.Context().Value(arrivalKey{}).(*arrival).peer = e.identity.config("")
+	return config, nil
+}
+
+func (e *Endpoint) acceptQUIC(conn *quic.Conn) {
+	a := conn.Context().Value(arrivalKey{}).(*arrival)
+	a.finished()
+	peer, err := a.peer()
+	if err != nil {
+		_ = conn.CloseWithError(0, err.Error())
+		return
+	}
+	e.gate.Accept(&quicConn{conn, peer})
+}
+
+func (e *Endpoint) dialQUIC(ctx context.Context, to Target) (Conn, error) {
+	remote, err := e.resolve(ctx, to.HostPort)
+	if err != nil {
+		return nil, err
+	}
+	secure, _ := e.identity.config(PeerID(to.Key))
+	secure.ServerName = to.Name
+	config := quicConfig()
+	if to.KeepAlive {
+		config.KeepAlivePeriod = keepAlive
+	}
+	conn, err := e.quic.Dial(ctx, net.UDPAddrFromAddrPort(remote), secure, config)
+	if err != nil {
+		return nil, err
+	}
+	return &quicConn{conn, to.Key}, nil
+}
+
+// resolve prefers IPv4, which more networks route. Where only IPv6 works, TCP finds it.
+func (e *Endpoint) resolve(ctx context.Context, hostPort string) (netip.AddrPort, error) {
+	if literal, err := netip.ParseAddrPort(hostPort); err == nil {
+		return literal, nil
+	}
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	best := max(0, slices.IndexFunc(found, func(a netip.Addr) bool { return a.Unmap().Is4() }))
+	return netip.AddrPortFrom(found[best].Unmap(), uint16(port)), nil
+}
+
+// Punch sends a packet that QUIC ignores, to make this side's NAT expect packets from the address.
+func (e *Endpoint) Punch(to netip.AddrPort) {
+	_, _ = e.quic.WriteTo([]byte{0}, net.UDPAddrFromAddrPort(to))
+}
+
+// isRefusal reports whether the other end answered, and said no.
+func isRefusal(err error) bool {
+	_, ok := errors.AsType[*quic.TransportError](err)
+	return ok
+}
+
+// IsBusy reports whether a dial failed because the other end had no room.
+func IsBusy(err error) bool {
+	refusal, ok := errors.AsType[*quic.TransportError](err)
+	return ok && refusal.ErrorCode == quic.ConnectionRefused
+}
+
+type quicConn struct {
+	conn *quic.Conn
+	peer ids.Device
+}
+
+func (c *quicConn) Peer() ids.Device         { return c.peer }
+func (c *quicConn) Remote() netip.AddrPort   { return addrPort(c.conn.RemoteAddr()) }
+func (c *quicConn) OverUDP() bool            { return true }
+func (c *quicConn) RoundTrip() time.Duration { return c.conn.ConnectionStats().SmoothedRTT }
+func (c *quicConn) Received() uint64         { return c.conn.ConnectionStats().PacketsReceived }
+func (c *quicConn) Close(code Code)          { _ = c.conn.CloseWithError(quic.ApplicationErrorCode(code), "") }
+
+func (c *quicConn) Open() (Stream, error) {
+	s, err := c.conn.OpenStream()
+	return quicStream{s}, err
+}
+
+func (c *quicConn) Accept() (Stream, error) {
+	s, err := c.conn.AcceptStream(context.Background())
+	if closed, ok := errors.AsType[*quic.ApplicationError](err); ok && closed.Remote {
+		err = Code(closed.ErrorCode)
+	}
+	return quicStream{s}, err
+}
+
+type quicStream struct{ *quic.Stream }
+
+func (s quicStream) CloseWrite() error { return s.Close() }
+
+func (s quicStream) Yield() {
+	const leastUrgent = 7
+	s.SetPriority(leastUrgent, true)
+}
+
+func (s quicStream) Reset() {
+	s.CancelRead(0)
+	s.CancelWrite(0)
+}

@@ -1,0 +1,363 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/mesh/meshpb"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+const (
+	// hedge is how long one relay has before the next is tried too. A cold call on a mobile link takes less.
+	hedge = 250 * time.Millisecond
+	// attemptTimeout bounds a call through one relay, its dial included.
+	attemptTimeout = 6 * time.Second
+	// searchDepth is how many working relays must deny knowing a device before it counts as offline.
+	// A device can be further down its list for reasons of its own, so every deepSearch-th round asks them all.
+	searchDepth = 3
+	deepSearch  = 4
+	// hold is how long messages wait for a peer with no session at all.
+	hold = 2 * time.Second
+)
+
+var (
+	errNoRelay = errors.New("no relay is known through which to call the device")
+	errOffline = errors.New("the device is not at its relays, so it is probably offline")
+)
+
+// calling is the state of a peer's search for a session of one class.
+type calling struct {
+	running   bool
+	answered  chan struct{} // signalled when a session comes into use
+	trying    []route
+	failures  int
+	notBefore time.Time
+	last      *session // the one most recently in use
+}
+
+func (c *calling) isBusy() bool { return c.running || len(c.trying) > 0 }
+
+// call looks for a session, unless that is under way. The caller holds the lock.
+func (p *peer) call(c class) {
+	state := &p.calls[c]
+	if state.running || p.up.ctx.Err() != nil {
+		return
+	}
+	state.running, state.answered = true, make(chan struct{}, 1)
+	go func(answered chan struct{}, began, notBefore time.Time) {
+		for again := true; again; {
+			var problem error
+			if p.pause(time.Until(notBefore), answered) {
+				problem = p.round(c, answered)
+			}
+			again, notBefore = p.endRound(c, problem, began)
+		}
+	}(state.answered, time.Now(), state.notBefore)
+}
+
+// pause waits for d, and reports whether a session is still to be found.
+func (p *peer) pause(d time.Duration, answered chan struct{}) bool {
+	if d <= 0 {
+		return true
+	}
+	select {
+	case <-time.After(d):
+		return true
+	case <-answered:
+	case <-p.up.ctx.Done():
+	}
+	return false
+}
+
+func (p *peer) endRound(c class, problem error, began time.Time) (again bool, notBefore time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	state, now := &p.calls[c], time.Now()
+	if problem != nil {
+		limit := time.Second
+		if state.failures > 60 {
+			limit = 3 * time.Second
+		}
+		state.notBefore = now.Add(jitter(doubled(50*time.Millisecond, state.failures, limit)))
+		state.failures++
+	}
+	if problem != nil && p.current[c] == nil {
+		p.problem = problem
+		p.giveUpOn(c, now.Sub(began))
+	}
+	p.used = now
+	state.running = p.current[c] == nil && p.hasQueued(c) && p.up.ctx.Err() == nil
+	return state.running, state.notBefore
+}
+
+// giveUpOn deals with messages for which no session was found. Those whose session may yet recover keep waiting.
+func (p *peer) giveUpOn(c class, waited time.Duration) {
+	switch {
+	case slices.ContainsFunc(p.sessions, func(s *session) bool { return s.class == c }):
+	case c == bulk && p.current[live] != nil:
+		p.bulkOnLive, p.queues[link.Bulk].offset = true, 0
+		signal(p.current[live].wake)
+	case waited > hold:
+		for lane := range p.queues {
+			if p.classOf(link.Lane(lane)) == c {
+				p.up.metrics.dropped.Add(int64(p.queues[lane].clear()))
+			}
+		}
+	}
+}
+
+// candidate is a route to try.
+type candidate struct {
+	route
+	// doubtful routes are tried, but not waited for.
+	doubtful bool
+}
+
+// candidates returns the routes to the peer, likeliest first, and how many denials end the search.
+func (p *peer) candidates(c class) (routes []candidate, depth int) {
+	relays, pools := p.up.directory.whereabouts(p.id)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if direct := p.directPath(); c == bulk && direct != nil {
+		routes = append(routes, candidate{route: route{direct: direct}})
+		if p.current[bulk] != nil {
+			return routes, 1
+		}
+	}
+	p.up.mu.Lock()
+	defer p.up.mu.Unlock()
+	for _, a := range relays {
+		r := route{station: p.up.station(a)}
+		stalled := slices.ContainsFunc(p.sessions, func(s *session) bool { return s.route == r && s.suspect })
+		if p.current[c] == nil || !r.isLeaving() {
+			routes = append(routes, candidate{r, stalled || r.station.isTroubled()})
+		}
+	}
+	if p.calls[c].failures%deepSearch == deepSearch-1 {
+		return routes, len(routes)
+	}
+	return routes, searchDepth + pools - 1
+}
+
+// round tries routes in order, each as soon as the one before has failed or is slow, until a session is in use.
+// Attempts are never cancelled, since the callee may already be answering on one.
+func (p *peer) round(c class, answered chan struct{}) (problem error) {
+	routes, depth := p.candidates(c)
+	results, pending := make(chan error, len(routes)), 0
+	problem = errNoRelay
+	for denials := 0; ; {
+		wait := 2 * hedge
+		if len(routes) > 0 && denials < depth {
+			next := routes[0]
+			routes, wait = routes[1:], hedge
+			if !p.startAttempt(c, next.route, results) {
+				problem = errStalled
+				continue
+			}
+			if pending++; next.doubtful {
+				continue
+			}
+		} else if pending == 0 {
+			return problem
+		}
+		select {
+		case err := <-results:
+			if pending--; err == nil {
+				return nil
+			}
+			if errors.Is(err, relay.ErrAbsent) {
+				denials++
+			}
+			problem = worse(problem, err)
+		case <-time.After(wait):
+			if wait > hedge {
+				return worse(problem, errStalled)
+			}
+		case <-answered:
+			return nil
+		case <-p.up.ctx.Done():
+			return errSuspended
+		}
+	}
+}
+
+// worse picks the more telling of two reasons: that a relay failed says more than that another lacks the device.
+func worse(old, fresh error) error {
+	if errors.Is(fresh, relay.ErrAbsent) || errors.Is(fresh, relay.ErrTurnedAway) {
+		fresh = errOffline
+	}
+	if errors.Is(old, errNoRelay) || errors.Is(old, errOffline) {
+		return fresh
+	}
+	return old
+}
+
+// startAttempt tries a route, unless an earlier attempt is still on it.
+func (p *peer) startAttempt(c class, r route, result chan<- error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	state := &p.calls[c]
+	if slices.Contains(state.trying, r) {
+		return false
+	}
+	state.trying = append(state.trying, r)
+	go func() {
+		err := p.attempt(c, r)
+		if err != nil && !r.isDirect() {
+			err = fmt.Errorf("relay %s: %w", r.station.address.HostPort, err)
+		}
+		p.mu.Lock()
+		state.trying = slices.DeleteFunc(state.trying, func(other route) bool { return other == r })
+		p.mu.Unlock()
+		result <- err
+	}()
+	return true
+}
+
+// opener starts a stream to the peer with the given bytes.
+type opener func(first []byte) (leg.Stream, error)
+
+func (p *peer) attempt(c class, r route) error {
+	ctx, cancel := context.WithTimeout(p.up.ctx, attemptTimeout)
+	defer cancel()
+	if r.isDirect() {
+		return p.greet(ctx, c, r, r.direct.open)
+	}
+	client, err := r.station.acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer r.station.release()
+	defer time.AfterFunc(livePatience, r.station.check).Stop()
+	err = p.greet(ctx, c, r, func(first []byte) (leg.Stream, error) { return client.Connect(ctx, p.id, c == bulk, first) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errStalled
+	}
+	return err
+}
+
+// greet makes a session as the caller.
+func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
+	h, err := p.up.keys.handshake(p.id, true)
+	if err != nil {
+		return err
+	}
+	mine := p.up.hello(p.id, c)
+	var carried uint64
+	if c == live {
+		mine.Early, carried = p.earlyMessages()
+	}
+	flight, err := h.write(mine)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	stream, err := open(flight)
+	if err != nil {
+		return err
+	}
+	var theirs *meshpb.Hello
+	if err := leg.Within(ctx, stream, func() (err error) { theirs, err = h.read(stream); return err }); err != nil {
+		return err
+	}
+	if c == bulk {
+		stream.Yield()
+	}
+	s := p.newSession(r, stream, h, c, theirs)
+	// The callee can't tell this call from a replay until it gets a record.
+	s.outbound, s.roundTrip, s.heard, s.ackDue = true, time.Since(began), time.Now(), time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for early := &p.queues[link.Early]; early.popped < carried; {
+		early.pop()
+	}
+	p.adopt(s)
+	signal(s.wake)
+	go s.readLoop()
+	return nil
+}
+
+func (up *uplink) hello(to ids.Device, c class) *meshpb.Hello {
+	return &meshpb.Hello{Instance: up.instance, Bulk: c == bulk, Storage: up.directory.storesFor(to)}
+}
+
+// earlyMessages returns those that fit in a first flight, and the queue's count of messages once they are gone.
+// They stay queued, since the attempt may fail.
+func (p *peer) earlyMessages() (messages [][]byte, popped uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q, size := &p.queues[link.Early], 0
+	for _, m := range q.waiting() {
+		if size += len(m); size > maxEarly || len(messages) == maxEarlyCount {
+			break
+		}
+		messages = append(messages, m)
+	}
+	return messages, q.popped + uint64(len(messages))
+}
+
+// answer makes a session as the callee. The handshake proves that the caller is who the relay says.
+func (up *uplink) answer(from ids.Device, stream leg.Stream, r route) {
+	known := up.directory.knows(from)
+	if !known && (up.strangerSessions.Load() >= maxStrangerSessions || !up.strangerCalls.Allow()) {
+		up.metrics.refused.Add(1)
+		stream.Reset()
+		return
+	}
+	h, theirs, err := up.respond(from, stream)
+	if err != nil {
+		return
+	}
+	c := live
+	if theirs.GetBulk() {
+		c = bulk
+		stream.Yield()
+	}
+	p := up.lockPeer(from)
+	s := p.newSession(r, stream, h, c, theirs)
+	s.stranger, s.owed = !known, time.Now()
+	p.punch.messages += len(theirs.GetEarly())
+	p.adopt(s)
+	p.mu.Unlock()
+	for _, message := range theirs.GetEarly() {
+		p.receive(link.Early, message, known)
+	}
+	go s.readLoop()
+}
+
+func (up *uplink) respond(from ids.Device, stream leg.Stream) (h *handshake, theirs *meshpb.Hello, err error) {
+	ctx, cancel := context.WithTimeout(up.ctx, attemptTimeout)
+	defer cancel()
+	err = leg.Within(ctx, stream, func() (err error) {
+		if h, err = up.keys.handshake(from, false); err != nil {
+			return err
+		}
+		if theirs, err = h.read(stream); err != nil {
+			return err
+		}
+		flight, err := h.write(up.hello(from, live))
+		if err == nil {
+			_, err = stream.Write(flight)
+		}
+		return err
+	})
+	return h, theirs, err
+}
+
+// lockPeer returns the peer for a device, locked.
+func (up *uplink) lockPeer(device ids.Device) *peer {
+	for {
+		p := up.peer(device)
+		if p.mu.Lock(); !p.retired {
+			return p
+		}
+		p.mu.Unlock()
+	}
+}

@@ -1,0 +1,151 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/strandline/strandline/internal/link"
+)
+
+// A record's plaintext is a run of frames, and an empty one is an acknowledgement. A frame is a kind byte, and:
+//
+//	frameStart|lane  the message's size, this piece's size, the piece
+//	frameMore|lane   this piece's size, the piece
+//	framePing        nothing
+//
+// Sizes are varints. Starting a message abandons any that was unfinished in its lane.
+const (
+	frameStart = 0x10
+	frameMore  = 0x20
+	framePing  = 0x30
+	laneMask   = 0x0f
+
+	maxFrameHeader = 1 + 2*binary.MaxVarintLen32
+)
+
+const (
+	// control is the lane on which two meshes talk to each other.
+	control = link.Bulk + 1
+	lanes   = int(control) + 1
+)
+
+var errBadFrame = errors.New("malformed frame")
+
+// queue holds one lane's messages for one peer. A message stays until its last piece is taken, so one that a dying
+// session left unfinished can start again on the next without being delivered twice.
+type queue struct {
+	messages [][]byte
+	head     int // messages before this are gone
+	offset   int // how much of the first has been taken
+	bytes    int
+	popped   uint64
+}
+
+// messageOverhead is what a queued message counts as, beyond its bytes.
+const messageOverhead = 32
+
+func (q *queue) waiting() [][]byte { return q.messages[q.head:] }
+
+func (q *queue) isEmpty() bool { return q.head == len(q.messages) }
+
+// push adds a message unless that would exceed limit. An empty queue takes a message of any size.
+func (q *queue) push(message []byte, limit int) bool {
+	if !q.isEmpty() && q.bytes+len(message) > limit {
+		return false
+	}
+	if q.head > len(q.messages)/2 {
+		q.messages, q.head = slices.Delete(q.messages, 0, q.head), 0
+	}
+	q.messages = append(q.messages, message)
+	q.bytes += len(message) + messageOverhead
+	return true
+}
+
+func (q *queue) pop() {
+	q.bytes -= len(q.messages[q.head]) + messageOverhead
+	q.messages[q.head] = nil
+	q.head, q.offset = q.head+1, 0
+	q.popped++
+}
+
+// clear drops every message, and returns how many there were.
+func (q *queue) clear() int {
+	n := len(q.waiting())
+	*q = queue{popped: q.popped + uint64(n)}
+	return n
+}
+
+// appendFrames moves messages into record until it would grow beyond limit.
+func (q *queue) appendFrames(record []byte, lane link.Lane, limit int) []byte {
+	for !q.isEmpty() && len(record)+maxFrameHeader < limit {
+		message := q.messages[q.head]
+		n := min(len(message)-q.offset, limit-len(record)-maxFrameHeader)
+		if q.offset == 0 {
+			record = binary.AppendUvarint(append(record, frameStart|byte(lane)), uint64(len(message)))
+		} else {
+			record = append(record, frameMore|byte(lane))
+		}
+		record = append(binary.AppendUvarint(record, uint64(n)), message[q.offset:q.offset+n]...)
+		if q.offset += n; q.offset == len(message) {
+			q.pop()
+		}
+	}
+	return record
+}
+
+// assembler rebuilds one session's messages from frames.
+type assembler [lanes]struct {
+	message []byte // nil while skipping one that is over the limit
+	missing int
+}
+
+// feed calls deliver with each message that record completes. Messages over limit are skipped, and counted.
+func (a *assembler) feed(record []byte, limit int, deliver func(link.Lane, []byte)) (skipped int, err error) {
+	for len(record) > 0 {
+		kind, lane := record[0]&^laneMask, int(record[0]&laneMask)
+		record = record[1:]
+		if kind == framePing {
+			continue
+		}
+		if lane >= lanes || (kind != frameStart && (kind != frameMore || a[lane].missing == 0)) {
+			return skipped, errBadFrame
+		}
+		part, ok := &a[lane], true
+		if kind == frameStart {
+			if part.missing, record, ok = takeSize(record, link.MaxMessage); !ok {
+				return skipped, errBadFrame
+			}
+			if part.message = nil; part.missing > limit {
+				skipped++
+			} else {
+				// Beyond this, memory is taken only as the bytes arrive.
+				part.message = make([]byte, 0, min(part.missing, 1<<20))
+			}
+		}
+		var n int
+		if n, record, ok = takeSize(record, part.missing); !ok || n > len(record) {
+			return skipped, errBadFrame
+		}
+		if part.message != nil {
+			if cap(part.message)-len(part.message) < n {
+				part.message = slices.Grow(part.message, min(part.missing, 3*len(part.message)+n))
+			}
+			part.message = append(part.message, record[:n]...)
+		}
+		record, part.missing = record[n:], part.missing-n
+		if part.missing == 0 && part.message != nil {
+			deliver(link.Lane(lane), part.message)
+			part.message = nil
+		}
+	}
+	return skipped, nil
+}
+
+func takeSize(b []byte, limit int) (size int, rest []byte, ok bool) {
+	value, n := binary.Uvarint(b)
+	if n <= 0 || value > uint64(limit) {
+		return 0, nil, false
+	}
+	return int(value), b[n:], true
+}

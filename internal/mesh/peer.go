@@ -1,0 +1,248 @@
+package mesh
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// class says which of a peer's two kinds of session carries a lane.
+type class uint8
+
+const (
+	live class = iota
+	bulk
+	classes
+)
+
+// queueLimits bounds the bytes waiting for one peer in each lane.
+var queueLimits = [lanes]int{link.Early: 1 << 20, link.Urgent: 16 << 20, link.Steady: 96 << 20, link.Bulk: 32 << 20, control: 4 << 10}
+
+// What a device in no circle may cost. It is enough to redeem an invitation.
+const (
+	strangerMessage           = 64 << 10
+	strangerQueue             = 1 << 20
+	strangerMessagesPerSecond = 20
+	strangerMessageBurst      = 100
+	// These are for all strangers together.
+	strangerCallsPerSecond = 200
+	strangerCallBurst      = 1000
+	maxStrangerSessions    = 2000
+)
+
+const (
+	maxSessions = 8
+	// peerMemory is how long a peer with no session is remembered, for its backoff and its last problem.
+	peerMemory = 2 * time.Minute
+)
+
+// peer is this device's dealings with another.
+type peer struct {
+	up *uplink
+	id ids.Device
+
+	mu       sync.Mutex // also guards every session
+	queues   [lanes]queue
+	sessions []*session // oldest first
+	// current sends each class's messages. While it is nil they wait.
+	current [classes]*session
+	// bulkOnLive is set when no bulk session can be had.
+	bulkOnLive bool
+	// instance is the run of the device that spoke last. Sessions with other runs are not written to.
+	instance uint64
+	calls    [classes]calling
+	punch    punching
+	problem  error
+	allowed  *rate.Limiter // of a stranger's messages
+	used     time.Time
+	retired  bool
+}
+
+func (p *peer) classOf(lane link.Lane) class {
+	if lane == link.Bulk && !p.bulkOnLive {
+		return bulk
+	}
+	return live
+}
+
+func (p *peer) send(lane link.Lane, message []byte) (queued, retired bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.retired {
+		return false, true
+	}
+	return p.enqueue(lane, message), false
+}
+
+func (p *peer) enqueue(lane link.Lane, message []byte) bool {
+	q, limit := &p.queues[lane], queueLimits[lane]
+	if q.bytes+len(message) > strangerQueue && !p.up.directory.knows(p.id) {
+		limit = strangerQueue
+	}
+	queued := q.push(message, limit)
+	p.punch.messages++
+	c := p.classOf(lane)
+	s := p.current[c]
+	if s != nil {
+		signal(s.wake)
+	}
+	if s == nil || s.isOutdated() {
+		p.call(c)
+	}
+	return queued
+}
+
+func (p *peer) cut() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for lane := range p.queues {
+		p.queues[lane].clear()
+	}
+}
+
+// hasQueued reports whether any message is waiting for a session of the class.
+func (p *peer) hasQueued(c class) bool {
+	for lane := range p.queues {
+		if !p.queues[lane].isEmpty() && p.classOf(link.Lane(lane)) == c {
+			return true
+		}
+	}
+	return false
+}
+
+// adopt starts a session whose handshake has just ended. The caller holds the lock.
+func (p *peer) adopt(s *session) {
+	if len(p.sessions) == maxSessions {
+		oldest := slices.IndexFunc(p.sessions, func(s *session) bool { return p.current[s.class] != s })
+		p.sessions[oldest].end()
+	}
+	p.sessions = append(p.sessions, s)
+	p.instance, p.problem = s.instance, nil
+	p.calls[s.class].failures, p.calls[s.class].notBefore = 0, time.Time{}
+	if p.bulkOnLive {
+		p.bulkOnLive, p.queues[link.Bulk].offset = false, 0
+	}
+	// A new session usually means that its caller has lost faith in the old.
+	if current := p.current[s.class]; current == nil || s.merit() >= current.merit() {
+		p.use(s.class, s)
+	}
+	p.choose()
+	s.start()
+}
+
+// choose picks the best session of each class, and keeps the present one among equals so that order is kept.
+// It calls if messages are left waiting.
+func (p *peer) choose() {
+	for c := range classes {
+		best, merit := p.current[c], unusable
+		if best != nil {
+			merit = best.merit()
+		}
+		for _, s := range slices.Backward(p.sessions) {
+			if s.class == c && s.merit() > merit {
+				best, merit = s, s.merit()
+			}
+		}
+		if merit == unusable {
+			best = nil
+		}
+		p.use(c, best)
+		if best == nil && p.hasQueued(c) {
+			p.call(c)
+		}
+	}
+}
+
+func (p *peer) use(c class, s *session) {
+	if p.current[c] == s {
+		return
+	}
+	p.current[c] = s
+	if s == nil {
+		return
+	}
+	signal(s.wake)
+	signal(p.calls[c].answered)
+	// An unfinished message goes on where it stopped only on the session that began it.
+	if p.calls[c].last != s {
+		p.calls[c].last = s
+		for lane := range p.queues {
+			if p.classOf(link.Lane(lane)) == c {
+				p.queues[lane].offset = 0
+			}
+		}
+	}
+}
+
+// admit reports whether a stranger's message is within its rate.
+func (p *peer) admit() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.allowed == nil {
+		p.allowed = rate.NewLimiter(strangerMessagesPerSecond, strangerMessageBurst)
+	}
+	return p.allowed.Allow()
+}
+
+// receive passes on a whole message.
+func (p *peer) receive(lane link.Lane, message []byte, known bool) {
+	switch {
+	case !known && (lane == control || !p.admit()):
+		p.up.metrics.refused.Add(1)
+	case lane == control:
+		p.receivePunch(message)
+	default:
+		p.up.deliver(p.id, lane, message)
+	}
+}
+
+// startOver forgets past failures and doubts every session.
+func (p *peer) startOver() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for c := range p.calls {
+		p.calls[c].failures, p.calls[c].notBefore = 0, time.Time{}
+	}
+	p.punch.failures, p.punch.notBefore = 0, time.Time{}
+	for _, s := range p.sessions {
+		s.doubt(time.Now())
+	}
+	p.choose()
+}
+
+func (p *peer) retireIfIdle(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.sessions) > 0 || p.calls[live].isBusy() || p.calls[bulk].isBusy() || now.Sub(p.used) < peerMemory {
+		return
+	}
+	p.retired = true
+	p.up.peersMu.Lock()
+	defer p.up.peersMu.Unlock()
+	delete(p.up.peers, p.id)
+}
+
+func (p *peer) path() link.Path {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.current[live]
+	if s == nil {
+		s = p.current[bulk]
+	}
+	switch {
+	case s == nil && p.problem != nil:
+		return link.Path{Kind: "none", Problem: p.problem.Error()}
+	case s == nil:
+		return link.Path{Kind: "none"}
+	case s.route.isDirect():
+		conn := s.route.direct.conn
+		return link.Path{Kind: "direct", Via: conn.Remote().String(), RoundTrip: conn.RoundTrip()}
+	default:
+		return link.Path{Kind: "relayed", Via: s.route.station.address.Public(), RoundTrip: s.roundTrip}
+	}
+}

@@ -1,0 +1,136 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/rendezvous"
+)
+
+const (
+	// batchGap paces a server that files thousands of records, to about 1 MB/s for each relay.
+	batchGap = 60 * time.Millisecond
+	// With records due at more than promptRelays, those that need a new connection are spread over filingSpread.
+	promptRelays = 4
+	filingSpread = 30 * time.Second
+)
+
+// filing is the part of a station's state that concerns rendezvous records.
+type filing struct {
+	running   bool
+	failures  int
+	notBefore time.Time
+}
+
+// Publish implements [link.Network]. A record over [rendezvous.MaxRecord] is not filed.
+func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
+	if len(record) > rendezvous.MaxRecord {
+		m.log.Error("a rendezvous record is too large to file", "bytes", len(record))
+		return
+	}
+	m.publisher.Set(secret, m.directory.parse(relays), slices.Clone(record), time.Now())
+	m.awake.Load().kick()
+}
+
+// fileWhenDue starts filing what is due here, one of so many relays at which something is.
+func (st *station) fileWhenDue(next *earliest, relays int) {
+	f := &st.filing
+	st.used = next.now
+	if f.notBefore.IsZero() && relays > promptRelays && st.client == nil && !st.home.wanted {
+		f.notBefore = next.now.Add(rand.N(filingSpread))
+	}
+	if f.running || !next.reached(f.notBefore) {
+		return
+	}
+	f.running = true
+	go func() {
+		err := st.file()
+		st.up.mu.Lock()
+		defer st.up.mu.Unlock()
+		if err != nil {
+			*f = filing{failures: f.failures + 1, notBefore: time.Now().Add(jitter(doubled(time.Second, f.failures, maxHomeBackoff)))}
+		} else {
+			*f = filing{}
+		}
+		st.up.kick()
+	}()
+}
+
+func (st *station) file() error {
+	up := st.up
+	client, err := st.acquire(up.ctx)
+	if err != nil {
+		return err
+	}
+	defer st.release()
+	var last time.Time
+	return up.publisher.Flush(st.address, time.Now(), func(batch []rendezvous.Filing) error {
+		time.Sleep(time.Until(last.Add(batchGap)))
+		last = time.Now()
+		refused, err := client.File(up.ctx, batch)
+		if refused > 0 {
+			up.log.Warn("a relay has no room for rendezvous records", "relay", st.address.HostPort, "refused", refused)
+		}
+		return err
+	})
+}
+
+// Lookup implements [link.Network]. It fails only if no relay answered.
+func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
+	up := m.awake.Load()
+	if up == nil {
+		return errSuspended
+	}
+	addresses := m.directory.parse(relays)
+	if len(addresses) == 0 {
+		return errors.New("there is no relay to ask")
+	}
+	type answer struct {
+		filings []rendezvous.Filing
+		err     error
+	}
+	search, answers := rendezvous.NewSearch(secret), make(chan answer, len(addresses))
+	for _, a := range addresses {
+		tags := search.Tags(a.Key, time.Now())
+		go func() {
+			filings, err := up.find(ctx, a, tags)
+			if err != nil {
+				err = fmt.Errorf("relay %s: %w", a.HostPort, err)
+			}
+			answers <- answer{filings, err}
+		}()
+	}
+	var failures []error
+	for range addresses {
+		a := <-answers
+		if a.err != nil {
+			failures = append(failures, a.err)
+		}
+		for _, r := range search.Sift(a.filings) {
+			found(r.Publisher, r.Content)
+		}
+	}
+	if len(failures) < len(addresses) {
+		return nil
+	}
+	return errors.Join(append(failures, ctx.Err())...)
+}
+
+func (up *uplink) find(ctx context.Context, a relay.Address, tags []rendezvous.Tag) ([]rendezvous.Filing, error) {
+	up.mu.Lock()
+	st := up.station(a)
+	up.mu.Unlock()
+	client, err := st.acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer st.release()
+	defer time.AfterFunc(stallProbe.silent, st.check).Stop()
+	return client.Find(ctx, tags)
+}

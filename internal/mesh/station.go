@@ -1,0 +1,299 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+// probe says how long a relay may take to answer a ping, beyond a few round trips.
+type probe struct {
+	// silent is when other relays are used in its place. Its connection stays, in case it was only slow.
+	silent time.Duration
+	// dead is when the connection is given up if not one packet has come.
+	dead time.Duration
+}
+
+var (
+	// idleProbe allows for a radio waking up.
+	idleProbe = probe{2500 * time.Millisecond, 6 * time.Second}
+	// stallProbe follows a session's silence.
+	stallProbe = probe{700 * time.Millisecond, 3 * time.Second}
+	// changeProbe follows sleep or a change of address, after which a connection is likelier dead than slow.
+	changeProbe = probe{400 * time.Millisecond, 600 * time.Millisecond}
+)
+
+const (
+	// stalledRelay is when a relay that acknowledges packets but answers nothing is given up.
+	stalledRelay = 12 * time.Second
+	// redialGap is the least time between dials made for calls' sake.
+	redialGap = 500 * time.Millisecond
+)
+
+var (
+	errSilent   = errors.New("the relay stopped answering")
+	errFull     = errors.New("the relay is full")
+	errDraining = errors.New("the relay is shutting down")
+)
+
+// station is this device's dealings with one relay. The uplink's lock guards it.
+type station struct {
+	up      *uplink
+	address relay.Address
+
+	client   *relay.Client
+	dialing  chan struct{} // closed when the dial in progress ends
+	standing relay.Standing
+	users    int // sessions and requests on the connection
+	used     time.Time
+
+	// failure is why the last connection or dial failed. It is cleared when the relay answers.
+	failure  error
+	failures int
+	failedAt time.Time
+	stretch  float64 // the random factor on this failure's backoff
+
+	// The ping that is waiting for its answer, if awaited is beyond standing.Answered.
+	awaited  uint64
+	pingedAt time.Time
+	received uint64
+	probe    probe
+	silent   bool
+
+	leaveAt time.Time
+	leaving atomic.Bool
+
+	home   homing
+	filing filing
+}
+
+// station returns the station for an unweighted address. The caller holds the uplink's lock.
+func (up *uplink) station(a relay.Address) *station {
+	st := up.stations[a]
+	if st == nil {
+		st = &station{up: up, address: a, used: time.Now()}
+		up.stations[a] = st
+	}
+	return st
+}
+
+// isTroubled reports whether calls shouldn't wait on this relay alone.
+func (st *station) isTroubled() bool { return st.failure != nil || st.silent || st.leaving.Load() }
+
+// acquire returns a connection, dialling if need be. Unless it fails, the caller must release the station.
+func (st *station) acquire(ctx context.Context) (*relay.Client, error) {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	st.used = time.Now()
+	if st.client == nil && st.dialing == nil && time.Since(st.failedAt) > redialGap {
+		st.dial(false)
+	}
+	if dialing := st.dialing; dialing != nil {
+		st.up.mu.Unlock()
+		select {
+		case <-dialing:
+		case <-ctx.Done():
+		}
+		st.up.mu.Lock()
+	}
+	if st.client == nil {
+		if st.failure != nil {
+			return nil, st.failure
+		}
+		return nil, errSilent
+	}
+	st.users++
+	return st.client, nil
+}
+
+func (st *station) retain() {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	st.users++
+}
+
+func (st *station) release() {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	st.users--
+	st.used = time.Now()
+}
+
+// dial starts a connection, and looks after it until it ends.
+func (st *station) dial(reserve bool) {
+	up := st.up
+	st.dialing = make(chan struct{})
+	up.metrics.relayDials.Add(1)
+	go func() {
+		client, err := relay.Dial(up.ctx, up.endpoint, st.address, up.instance, reserve)
+		if st.connected(client, err, reserve) {
+			st.disconnected(client, client.Serve(stationEvents{st, client}))
+		}
+	}()
+}
+
+func (st *station) connected(client *relay.Client, err error, reserve bool) bool {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	defer st.up.kick()
+	close(st.dialing)
+	st.dialing = nil
+	if err != nil {
+		st.fail(err)
+		return false
+	}
+	if st.up.ctx.Err() != nil {
+		go client.Close(0)
+		return false
+	}
+	st.client, st.home.asked, st.used = client, reserve, time.Now()
+	st.await(1, time.Now(), idleProbe)
+	return true
+}
+
+func (st *station) disconnected(client *relay.Client, err error) {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	if st.client == client && st.up.ctx.Err() == nil {
+		st.hangUp()
+		if errors.Is(err, relay.ErrReplaced) {
+			st.clash()
+		} else {
+			st.fail(err)
+		}
+		st.up.kick()
+	}
+}
+
+// hangUp closes the connection, and so every session on it.
+func (st *station) hangUp() {
+	go st.client.Close(0)
+	st.client, st.standing, st.home.asked = nil, relay.Standing{}, false
+	st.awaited, st.silent, st.leaveAt = 0, false, time.Time{}
+	st.leaving.Store(false)
+}
+
+func (st *station) fail(err error) {
+	if st.failure == nil && st.up.ctx.Err() == nil {
+		st.up.log.Info("can't use a relay", "relay", st.address.HostPort, "error", err)
+	}
+	st.failure, st.failedAt, st.stretch = err, time.Now(), 0.5+rand.Float64()
+	st.failures++
+	st.home.since = time.Time{}
+}
+
+// ping asks the relay for a sign of life, or tightens the limits on the ping that is already out.
+func (st *station) ping(now time.Time, p probe) {
+	switch {
+	case st.client == nil:
+	case st.awaited <= st.standing.Answered:
+		st.await(st.client.Ask(st.home.asked), now, p)
+	case p.dead < st.probe.dead:
+		st.probe = p
+	}
+}
+
+func (st *station) await(request uint64, now time.Time, p probe) {
+	st.awaited, st.pingedAt, st.received, st.probe = request, now, st.client.Received(), p
+}
+
+// check is called when something through this relay has stalled.
+func (st *station) check() {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	st.ping(time.Now(), stallProbe)
+	st.up.kick()
+}
+
+// watch acts on a ping that is overdue, and on a drain.
+func (st *station) watch(next *earliest) {
+	if !st.leaveAt.IsZero() && next.reached(st.leaveAt) && !st.leaving.Swap(true) {
+		go st.up.eachSession(func(s *session) { s.arm(time.Now()) })
+	}
+	if st.awaited <= st.standing.Answered {
+		return
+	}
+	due := st.pingedAt.Add(3 * st.client.RoundTrip())
+	if next.reached(due.Add(st.probe.silent)) && !st.silent {
+		st.silent = true
+		go st.up.eachSession(func(s *session) {
+			if s.route.station == st {
+				s.doubt(time.Now())
+			}
+		})
+	}
+	dead := next.reached(due.Add(st.probe.dead)) && st.client.Received() == st.received
+	if dead || next.reached(due.Add(stalledRelay)) {
+		st.hangUp()
+		st.fail(errSilent)
+		st.failedAt = time.Time{} // a new connection may well work at once
+	}
+}
+
+// stationEvents ignores a connection that its station has given up.
+type stationEvents struct {
+	*station
+	from *relay.Client
+}
+
+func (e stationEvents) Circuit(from ids.Device, s leg.Stream) {
+	e.up.answer(from, s, route{station: e.station})
+}
+
+func (e stationEvents) Standing(s relay.Standing) {
+	st, now := e.station, time.Now()
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	if st.client != e.from {
+		return
+	}
+	if s.Instance != st.standing.Instance {
+		st.up.publisher.Met(st.address, s.Instance, now)
+		st.filing.notBefore = time.Time{}
+	} else {
+		st.failures = 0 // not on the first answer, so that a relay that answers once and hangs up is still backed off from
+	}
+	st.standing, st.failure, st.silent = s, nil, false
+	if s.RetryAfter > 0 {
+		st.refused(errFull, now.Add(min(max(s.RetryAfter, time.Second), maxHomeBackoff)))
+	}
+	if s.Reserved {
+		st.home.refusal, st.home.since = nil, time.Time{}
+	}
+	if s.LeaveWithin > 0 && st.leaveAt.IsZero() {
+		st.leaveAt = now.Add(rand.N(min(s.LeaveWithin, time.Minute)))
+	}
+	st.up.kick()
+}
+
+func (up *uplink) relayState(a relay.Address) link.RelayState {
+	up.mu.Lock()
+	defer up.mu.Unlock()
+	state := link.RelayState{Address: a.Public()}
+	st := up.stations[a]
+	if st == nil {
+		return state
+	}
+	state.Reserved = st.standing.Reserved && !st.silent
+	if st.client != nil {
+		state.RoundTrip = st.client.RoundTrip()
+	}
+	switch {
+	case st.silent:
+		state.Problem = errSilent.Error()
+	case st.failure != nil:
+		state.Problem = st.failure.Error()
+	case st.leaving.Load():
+		state.Problem = errDraining.Error()
+	case st.home.refusal != nil:
+		state.Problem = st.home.refusal.Error()
+	}
+	return state
+}

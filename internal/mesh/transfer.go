@@ -1,0 +1,170 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// After the handshake, a session is a run of records: a 16-bit length, and that many bytes of ciphertext.
+const (
+	lengthBytes = 2
+	tagBytes    = 16
+	// liveRecord bounds how much of a large message an urgent one waits behind.
+	liveRecord = 16 << 10
+	bulkRecord = 60 << 10
+)
+
+// precedence is the order in which lanes fill a record.
+var precedence = [lanes]link.Lane{control, link.Early, link.Urgent, link.Steady, link.Bulk}
+
+var recordBuffers = sync.Pool{New: func() any { return new([lengthBytes + bulkRecord + tagBytes]byte) }}
+
+// writeLoop sends all that has queued up since its last write as one record, so a busy session makes few writes.
+func (s *session) writeLoop() {
+	for range s.wake {
+		finishing, err := s.drain()
+		if err != nil || finishing {
+			s.halfEnded(err == nil && s.stream.CloseWrite() == nil)
+			return
+		}
+	}
+}
+
+func (s *session) drain() (finishing bool, err error) {
+	buffer := recordBuffers.Get().(*[lengthBytes + bulkRecord + tagBytes]byte)
+	defer recordBuffers.Put(buffer)
+	for {
+		plain, due, finishing := s.gather(buffer[lengthBytes:lengthBytes])
+		if !due {
+			return finishing, nil
+		}
+		record, err := s.ciphers.send.Encrypt(buffer[:lengthBytes], nil, plain)
+		if err != nil {
+			return false, err
+		}
+		binary.BigEndian.PutUint16(record, uint16(len(record)-lengthBytes))
+		if _, err := s.stream.Write(record); err != nil {
+			return false, err
+		}
+		s.peer.up.metrics.sentBytes.Add(int64(len(record)))
+	}
+}
+
+// gather fills a record, and reports whether it must be sent.
+func (s *session) gather(record []byte) (_ []byte, due, finishing bool) {
+	p := s.peer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s.writing = false; s.finishing {
+		return nil, false, true
+	}
+	if p.current[s.class] == s {
+		limit := [classes]int{live: liveRecord, bulk: bulkRecord}[s.class]
+		for _, lane := range precedence {
+			if p.classOf(lane) == s.class {
+				record = p.queues[lane].appendFrames(record, lane, limit)
+			}
+		}
+	}
+	if len(record) == 0 && !s.pingWanted && s.ackDue.IsZero() {
+		return nil, false, false
+	}
+	now := time.Now()
+	switch {
+	case len(record) > 0:
+		s.active = now
+	case s.pingWanted:
+		record = append(record, framePing)
+	case now.Before(s.ackDue):
+		return nil, false, false
+	}
+	s.pingWanted, s.ackDue = false, time.Time{}
+	if s.writing = len(record) > 0; s.writing {
+		s.expectAnswer(now)
+	}
+	return record, true, false
+}
+
+// reader holds what only a session's reading goroutine touches.
+type reader struct {
+	*session
+	partial   []byte // the start of a record
+	assembler assembler
+	arrived   []arrival
+}
+
+type arrival struct {
+	lane    link.Lane
+	message []byte
+}
+
+func (s *session) readLoop() {
+	r := &reader{session: s}
+	s.halfEnded(errors.Is(leg.Pump(s.stream, r.consume), io.EOF))
+}
+
+func (r *reader) consume(b []byte) error {
+	p := r.peer
+	p.up.metrics.receivedBytes.Add(int64(len(b)))
+	known := p.up.directory.knows(p.id)
+	data, err := r.open(b, known)
+	if err != nil {
+		return err
+	}
+	// The session is chosen first, so that an answer goes back the way that its request came.
+	p.mu.Lock()
+	r.hear(time.Now(), data, len(r.arrived))
+	p.mu.Unlock()
+	for _, a := range r.arrived {
+		p.receive(a.lane, a.message, known)
+	}
+	clear(r.arrived)
+	r.arrived = r.arrived[:0]
+	return nil
+}
+
+// open decrypts the records that b completes, and reports whether it held anything but acknowledgements.
+// Part of a record counts, since a slow link may take long over the whole.
+func (r *reader) open(b []byte, known bool) (data bool, err error) {
+	limit := link.MaxMessage
+	if !known {
+		limit = strangerMessage
+	}
+	carried := len(r.partial) > 0
+	if carried {
+		r.partial = append(r.partial, b...)
+		b = r.partial
+	}
+	whole := len(b)
+	for len(b) >= lengthBytes {
+		end := lengthBytes + int(binary.BigEndian.Uint16(b))
+		data = data || end > lengthBytes+tagBytes
+		if len(b) < end {
+			break
+		}
+		plain, err := r.ciphers.receive.Decrypt(b[lengthBytes:lengthBytes], nil, b[lengthBytes:end])
+		if err != nil {
+			return false, err
+		}
+		skipped, err := r.assembler.feed(plain, limit, func(lane link.Lane, m []byte) { r.arrived = append(r.arrived, arrival{lane, m}) })
+		if err != nil {
+			return false, err
+		}
+		if skipped > 0 {
+			r.peer.up.metrics.refused.Add(int64(skipped))
+		}
+		b = b[end:]
+	}
+	if len(b) == 0 {
+		r.partial = nil
+	} else if !carried || len(b) < whole {
+		r.partial = append(r.partial[:0], b...)
+	}
+	return data, nil
+}

@@ -1,0 +1,267 @@
+package mesh
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+const (
+	// heartbeat is how often every relay is pinged, all together so that a phone's radio wakes once. It keeps NAT
+	// mappings open, and spreads a dead relay's idle devices over this long as each notices in its turn.
+	heartbeat = 15 * time.Second
+	// glance is how often the clock is looked at. It uses no radio.
+	glance = 3 * time.Second
+	// oversleep is how late a glance must be, by the wall clock, to mean that the device slept.
+	oversleep = 5 * time.Second
+	// farewell is how long queued messages get to leave on the way down.
+	farewell = 250 * time.Millisecond
+)
+
+// uplink is all of a Mesh that exists only while it is awake.
+type uplink struct {
+	*Mesh
+	ctx      context.Context
+	stop     context.CancelFunc
+	instance uint64
+	endpoint *leg.Endpoint
+	kicked   chan struct{}
+	done     chan struct{}
+
+	strangerCalls    *rate.Limiter
+	strangerSessions atomic.Int32
+	// delivering is read-locked around calls to the handler, so that close can wait them out.
+	delivering sync.RWMutex
+
+	peersMu sync.RWMutex
+	peers   map[ids.Device]*peer
+
+	mu       sync.Mutex // also guards every station
+	stations map[relay.Address]*station
+	tokens   map[string]struct{} // of the punches in progress
+	directs  map[leg.Conn]struct{}
+}
+
+func newUplink(m *Mesh, listen string, withTCP bool) (up *uplink, err error) {
+	up = &uplink{
+		Mesh:          m,
+		instance:      ids.Nonce(),
+		kicked:        make(chan struct{}, 1),
+		done:          make(chan struct{}),
+		strangerCalls: rate.NewLimiter(strangerCallsPerSecond, strangerCallBurst),
+		peers:         map[ids.Device]*peer{},
+		stations:      map[relay.Address]*station{},
+		tokens:        map[string]struct{}{},
+		directs:       map[leg.Conn]struct{}{},
+	}
+	up.ctx, up.stop = context.WithCancel(context.Background())
+	gate := leg.Gate{Room: up.isPunching, Name: up.expects, Accept: up.acceptDirect}
+	if up.endpoint, err = leg.Listen(m.identity, listen, withTCP, gate); err != nil {
+		up.stop()
+		return nil, err
+	}
+	return up, nil
+}
+
+// kick makes run look at the stations soon. A nil uplink ignores it.
+func (up *uplink) kick() {
+	if up != nil {
+		signal(up.kicked)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (up *uplink) run() {
+	defer close(up.done)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	// The first beat comes at a random moment, so that devices that started together don't beat together.
+	last, nextBeat := time.Now(), time.Now().Add(rand.N(heartbeat))
+	for {
+		select {
+		case <-timer.C:
+		case <-up.kicked:
+		case <-up.ctx.Done():
+			return
+		}
+		now := time.Now()
+		// Go's monotonic clock stops while a machine sleeps, and its wall clock doesn't.
+		if now.Round(0).Sub(last.Round(0)) > glance+oversleep {
+			up.doubtEverything()
+		}
+		last = now
+		if !now.Before(nextBeat) {
+			nextBeat = now.Add(heartbeat)
+			up.beat(now)
+		}
+		next := earliest{now, now.Add(min(glance, nextBeat.Sub(now)))}
+		up.settle(&next)
+		timer.Reset(next.at.Sub(now))
+	}
+}
+
+// earliest collects the next moment at which something needs attention.
+type earliest struct{ now, at time.Time }
+
+// reached reports whether t has come, and otherwise remembers to come back then.
+func (e *earliest) reached(t time.Time) bool {
+	if !t.After(e.now) {
+		return true
+	}
+	if t.Before(e.at) {
+		e.at = t
+	}
+	return false
+}
+
+func (up *uplink) beat(now time.Time) {
+	up.mu.Lock()
+	for _, st := range up.stations {
+		st.ping(now, idleProbe)
+	}
+	up.mu.Unlock()
+	for _, p := range up.allPeers() {
+		p.retireIfIdle(now)
+	}
+}
+
+// doubtEverything forgets past failures, and trusts no path until it has answered again.
+func (up *uplink) doubtEverything() {
+	up.mu.Lock()
+	for _, st := range up.stations {
+		st.failures, st.failedAt, st.filing.notBefore = 0, time.Time{}, time.Time{}
+		st.ping(time.Now(), changeProbe)
+	}
+	up.mu.Unlock()
+	up.kick()
+	for _, p := range up.allPeers() {
+		p.startOver()
+	}
+}
+
+func (up *uplink) send(to ids.Device, lane link.Lane, message []byte) bool {
+	for {
+		p := up.findPeer(to)
+		if p == nil {
+			if to == up.keys.self || !up.directory.knows(to) {
+				return false
+			}
+			p = up.peer(to)
+		}
+		if queued, retired := p.send(lane, message); !retired {
+			return queued
+		}
+	}
+}
+
+// findPeer returns nil if there is no such peer, or no uplink.
+func (up *uplink) findPeer(device ids.Device) *peer {
+	if up == nil {
+		return nil
+	}
+	up.peersMu.RLock()
+	defer up.peersMu.RUnlock()
+	return up.peers[device]
+}
+
+func (up *uplink) peer(device ids.Device) *peer {
+	up.peersMu.Lock()
+	defer up.peersMu.Unlock()
+	p := up.peers[device]
+	if p == nil {
+		p = &peer{up: up, id: device, used: time.Now()}
+		up.peers[device] = p
+	}
+	return p
+}
+
+func (up *uplink) allPeers() []*peer {
+	up.peersMu.RLock()
+	defer up.peersMu.RUnlock()
+	return slices.Collect(maps.Values(up.peers))
+}
+
+// eachSession calls fn under each session's lock.
+func (up *uplink) eachSession(fn func(*session)) {
+	for _, p := range up.allPeers() {
+		p.mu.Lock()
+		for _, s := range slices.Clone(p.sessions) {
+			fn(s)
+		}
+		p.choose()
+		p.mu.Unlock()
+	}
+}
+
+func (up *uplink) deliver(from ids.Device, lane link.Lane, message []byte) {
+	up.delivering.RLock()
+	defer up.delivering.RUnlock()
+	if up.ctx.Err() == nil {
+		up.handler.Receive(from, lane, message)
+	}
+}
+
+func (up *uplink) close() {
+	up.flush()
+	up.delivering.Lock()
+	up.stop()
+	up.delivering.Unlock()
+	<-up.done
+	up.mu.Lock()
+	conns := slices.Collect(maps.Keys(up.directs))
+	for _, st := range up.stations {
+		if st.client != nil {
+			conns = append(conns, st.client)
+		}
+	}
+	up.mu.Unlock()
+	var closing sync.WaitGroup
+	for _, conn := range conns {
+		closing.Go(func() { conn.Close(0) })
+	}
+	closing.Wait()
+	up.endpoint.Close()
+}
+
+// flush ends each working session once its queue is empty, and waits a moment for the other ends to follow suit.
+func (up *uplink) flush() {
+	for end := time.Now().Add(farewell); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		waiting := false
+		up.eachSession(func(s *session) {
+			if !s.suspect && s.class == live {
+				waiting = true
+				if !s.hasWork() {
+					s.finish()
+				}
+			}
+		})
+		if !waiting {
+			return
+		}
+	}
+}
+
+// jitter returns between half and one and a half times d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// doubled returns first doubled n times, but no more than limit.
+func doubled(first time.Duration, n int, limit time.Duration) time.Duration {
+	return min(first<<min(max(n, 0), 20), limit)
+}

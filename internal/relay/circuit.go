@@ -1,0 +1,165 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/record"
+	circuitpb "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
+	circuit "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/leg"
+)
+
+const (
+	// voucherLifetime is what a libp2p client is told. Its reservation really lasts as long as its connection.
+	voucherLifetime = time.Hour
+	// lingerTimeout is how long a circuit may stay open in one direction only.
+	lingerTimeout = time.Minute
+)
+
+func statusMessage(status circuitpb.Status) *circuitpb.HopMessage {
+	return &circuitpb.HopMessage{Type: circuitpb.HopMessage_STATUS.Enum(), Status: &status}
+}
+
+// conclude sends the last message of a hop stream that won't become a circuit.
+func conclude(s leg.Stream, answer *circuitpb.HopMessage) error {
+	setDeadline(s, time.Now().Add(exchangeTimeout))
+	if err := leg.WriteMessage(s, answer); err != nil {
+		return err
+	}
+	return finish(s)
+}
+
+func (g *guest) serveHop(s leg.Stream, bulk bool) error {
+	var request circuitpb.HopMessage
+	if err := leg.ReadMessage(s, &request, maxMessage); err != nil {
+		return conclude(s, statusMessage(circuitpb.Status_MALFORMED_MESSAGE))
+	}
+	if !g.awaitAdmission(admissionTimeout / 2) {
+		return conclude(s, statusMessage(circuitpb.Status_PERMISSION_DENIED))
+	}
+	switch request.GetType() {
+	case circuitpb.HopMessage_RESERVE:
+		return conclude(s, g.reserveWithVoucher())
+	case circuitpb.HopMessage_CONNECT:
+		to, err := leg.DeviceOf(request.GetPeer().GetId())
+		if err != nil {
+			return conclude(s, statusMessage(circuitpb.Status_MALFORMED_MESSAGE))
+		}
+		return g.connect(s, to, bulk)
+	default:
+		return conclude(s, statusMessage(circuitpb.Status_UNEXPECTED_MESSAGE))
+	}
+}
+
+// reserveWithVoucher answers a libp2p client. Devices reserve on the control stream, which saves the signature.
+func (g *guest) reserveWithVoucher() *circuitpb.HopMessage {
+	expires := time.Now().Add(voucherLifetime)
+	voucher, err := g.voucher(expires)
+	if err != nil || !g.reserve(true) {
+		return statusMessage(circuitpb.Status_RESERVATION_REFUSED)
+	}
+	answer := statusMessage(circuitpb.Status_OK)
+	answer.Reservation = &circuitpb.Reservation{Expire: new(uint64(expires.Unix())), Voucher: voucher}
+	return answer
+}
+
+func (g *guest) voucher(expires time.Time) ([]byte, error) {
+	key, err := crypto.UnmarshalEd25519PrivateKey(g.server.key)
+	if err != nil {
+		return nil, err
+	}
+	voucher := &circuit.ReservationVoucher{Relay: leg.PeerID(g.server.address.Key), Peer: leg.PeerID(g.device), Expiration: expires}
+	envelope, err := record.Seal(voucher, key)
+	if err != nil {
+		return nil, err
+	}
+	return envelope.Marshal()
+}
+
+// connect runs a circuit from g to another device, until it ends.
+func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
+	target, done, status := g.server.registry.connect(g, to)
+	if status != circuitpb.Status_OK {
+		if status == circuitpb.Status_RESOURCE_LIMIT_EXCEEDED {
+			g.server.metrics.refused("circuit")
+		}
+		return conclude(caller, statusMessage(status))
+	}
+	defer done()
+	callee, err := ring(target.conn, g.device)
+	if err != nil {
+		return conclude(caller, statusMessage(circuitpb.Status_CONNECTION_FAILED))
+	}
+	if bulk {
+		caller.Yield()
+		callee.Yield()
+	}
+	// What the caller sent ahead goes on without waiting for the callee's consent, which saves a round trip.
+	setDeadline(caller, time.Time{})
+	outbound := make(chan struct{})
+	go func() {
+		defer close(outbound)
+		g.server.forward(callee, caller, flow{to, bulk})
+	}()
+	if err := awaitConsent(callee); err != nil {
+		_ = caller.SetWriteDeadline(time.Now().Add(exchangeTimeout))
+		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_CONNECTION_FAILED))
+		callee.Reset()
+		caller.Reset()
+	} else {
+		g.server.metrics.opened.Inc()
+		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
+		g.server.forward(caller, callee, flow{g.device, bulk})
+	}
+	<-outbound
+	return nil
+}
+
+func ring(conn leg.Conn, from ids.Device) (leg.Stream, error) {
+	s, err := conn.Open()
+	if err != nil {
+		return nil, err
+	}
+	_ = s.SetReadDeadline(time.Now().Add(exchangeTimeout))
+	request := &circuitpb.StopMessage{Type: circuitpb.StopMessage_CONNECT.Enum(), Peer: peerOf(from)}
+	if _, err := s.Write(leg.AppendMessage(leg.Propose(stopProtocol), request)); err != nil {
+		s.Reset()
+		return nil, err
+	}
+	return s, nil
+}
+
+func awaitConsent(callee leg.Stream) error {
+	if err := leg.Confirm(callee, stopProtocol); err != nil {
+		return err
+	}
+	var answer circuitpb.StopMessage
+	if err := leg.ReadMessage(callee, &answer, maxMessage); err != nil {
+		return err
+	}
+	_ = callee.SetReadDeadline(time.Time{})
+	return explainStatus(answer.GetStatus())
+}
+
+// forward copies one direction of a circuit. A clean end is passed on, and a failure ends both directions.
+func (s *Server) forward(to, from leg.Stream, f flow) {
+	forwarded := s.metrics.live
+	if f.bulk {
+		forwarded = s.metrics.bulk
+	}
+	err := leg.Pump(from, func(b []byte) error {
+		forwarded.Add(float64(len(b)))
+		return s.shaper.send(to, b, f)
+	})
+	if errors.Is(err, io.EOF) && to.CloseWrite() == nil {
+		_ = to.SetReadDeadline(time.Now().Add(lingerTimeout))
+		return
+	}
+	to.Reset()
+	from.Reset()
+}

@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+const secretPrefix = "strandline-1:"
+
+// loadIdentity reads the relay's key and pass, and makes whichever is missing.
+// They are separate files so that an operator can change the pass by deleting one.
+func loadIdentity(dir string) (ed25519.PrivateKey, Pass, error) {
+	if dir == "" {
+		return nil, Pass{}, errors.New("a relay needs a folder for its key")
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, Pass{}, err
+	}
+	seed, err := loadSecret(filepath.Join(dir, "relay.key"), ed25519.SeedSize)
+	if err != nil {
+		return nil, Pass{}, err
+	}
+	pass, err := loadSecret(filepath.Join(dir, "relay.pass"), len(Pass{}))
+	if err != nil {
+		return nil, Pass{}, err
+	}
+	return ed25519.NewKeyFromSeed(seed), Pass(pass), nil
+}
+
+func loadSecret(path string, size int) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		secret := make([]byte, size)
+		rand.Read(secret)
+		return secret, writeWhole(path, secretPrefix+ids.Encoding.EncodeToString(secret)+"\n")
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded, ok := strings.CutPrefix(strings.TrimSpace(string(text)), secretPrefix)
+	secret, err := ids.Encoding.DecodeString(encoded)
+	if !ok || err != nil || len(secret) != size {
+		return nil, fmt.Errorf("%s is damaged; restore it, or delete it and hand out the relay's new address", path)
+	}
+	return secret, nil
+}
+
+// writeWhole leaves either no file or all of it, whenever the power fails.
+func writeWhole(path, text string) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(f.Name()) }()
+	_, err = f.WriteString(text)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	if dir, err := os.Open(filepath.Dir(path)); err == nil {
+		_ = dir.Sync() // Windows can't sync a folder
+		_ = dir.Close()
+	}
+	return nil
+}
