@@ -18,6 +18,10 @@ func commands() []*cobra.Command {
 		upCommand(),
 		hammerCommand(),
 		peakCommand(),
+		coldCommand(),
+		natCommand(),
+		stormCommand(),
+		tallyfieldCommand(),
 		faultsCommand(),
 	}
 }

@@ -38,5 +38,6 @@ func (c *Conductor) Living(roles ...Role) []PartID {
 	return slices.DeleteFunc(c.Layout.Parts(roles...), func(id PartID) bool { return id.Role == Relay && c.failed[id.Index] })
 }
 
-// CapLinks applies Layout.Cap to the uplinks of relays and storage parts. Only a lab on one machine can.
+// CapLinks restarts the relays with Layout.Cap as their bandwidth. Servers are told nothing.
+// In a lab on one machine, it also caps the uplinks of both.
 func (c *Conductor) CapLinks(ctx context.Context) error { return Post(ctx, &c.Crowd, "cap", true) }

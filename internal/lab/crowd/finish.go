@@ -175,7 +175,7 @@ func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, 
 		release, _ := s.Node.Hold()
 		defer release()
 		var ledger load.Ledger
-		err := step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
+		err := Step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
 			ledger, err = load.ReadLedger(ctx, s.DB())
 			return err
 		})

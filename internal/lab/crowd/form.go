@@ -145,7 +145,7 @@ func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err e
 		if s.Strand, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
 			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
 		}
-		return step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
+		return Step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
 			_, err := s.Strand.Batch(ctx, p.Plan.Strands[s.Index].Economy.Schema(), strandline.Key("schema"))
 			return err
 		})
@@ -165,7 +165,7 @@ func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave
 	var mu sync.Mutex
 	byPart := map[PartID][]invitation{}
 	err := Each(ctx, all, func(ctx context.Context, i invitation) error {
-		return step(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
+		return Step(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
 			made, err := founders[i.Strand].Invite(ctx, i.options())
 			if i.Link = made.Link; err == nil {
 				mu.Lock()
@@ -199,7 +199,7 @@ func (p *Part) join(ctx context.Context, topic string) error {
 		p.mu.Unlock()
 		release, _ := s.Node.Hold()
 		defer release()
-		return step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
+		return Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
 			s.Strand, err = s.Node.Join(ctx, i.Link, strandline.JoinOptions{})
 			return err
 		})
@@ -207,7 +207,7 @@ func (p *Part) join(ctx context.Context, topic string) error {
 }
 
 func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
-	return step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
+	return Step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
 		for {
 			status, err := s.Strand.Status(ctx)
 			if err != nil || len(status.Storage) == len(p.Plan.Strands[s.Index].Servers) {
@@ -220,8 +220,8 @@ func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
 	})
 }
 
-// step runs something that is not being measured. One hiccup among a million steps is logged, and doesn't end the run.
-func step(ctx context.Context, what string, do func(context.Context) error) (err error) {
+// Step runs something that is not being measured. One hiccup among a million steps is logged, and doesn't end the run.
+func Step(ctx context.Context, what string, do func(context.Context) error) (err error) {
 	for try := range stepTries {
 		bounded, cancel := context.WithTimeout(ctx, stepTime)
 		err = do(bounded)

@@ -36,7 +36,7 @@ type Layout struct {
 
 	// Profile applies on one machine, where each part then has its own NAT and link. Loopback needs no root.
 	Profile netlab.Profile
-	// Cap is what relays are told they may forward. On one machine Conductor.CapLinks enforces it, on servers too.
+	// Cap is the uplink of each relay and storage part, from Conductor.CapLinks on.
 	Cap netlab.Rate
 	// DirectStorage lets servers use direct paths, and DirectDevices devices. Otherwise all traffic is relayed.
 	DirectStorage, DirectDevices bool

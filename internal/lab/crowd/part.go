@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -103,14 +104,14 @@ func (p *Part) Stream(n int) int { return (p.ID.Index+1)<<8 | n }
 
 // Each calls do for every item, several at a time, until one fails.
 func Each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, working := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for _, item := range items {
-		if ctx.Err() == nil {
-			group.Go(func() error { return do(ctx, item) })
+		if working.Err() == nil {
+			group.Go(func() error { return do(working, item) })
 		}
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // runPart returns the process's exit status. Its nodes are not closed: their folders are about to be deleted.
@@ -151,11 +152,9 @@ func logger() *slog.Logger {
 }
 
 func (p *Part) playRelay(ctx context.Context, listen string, script func(context.Context, *Part) error) error {
-	const payloadShare = 0.9 // of a link, leaving room for headers
 	p.Metrics = prometheus.NewRegistry()
-	server, err := relay.Start(relay.Config{
-		Dir: p.Env.Dir, Listen: listen, Bandwidth: int64(float64(p.Layout.Cap) / 8 * payloadShare), Logger: logger(), Metrics: p.Metrics,
-	})
+	config := relay.Config{Dir: p.Env.Dir, Listen: listen, Logger: logger(), Metrics: p.Metrics}
+	server, err := relay.Start(config)
 	if err != nil {
 		return err
 	}
@@ -165,7 +164,31 @@ func (p *Part) playRelay(ctx context.Context, listen string, script func(context
 	if p.Ready, err = Await[time.Time](ctx, &p.Crowd, "met/ready"); err != nil {
 		return err
 	}
+	if p.Layout.Cap > 0 {
+		if err := p.restartCapped(ctx, server, config); err != nil {
+			return err
+		}
+	}
 	return script(ctx, p)
+}
+
+// restartCapped gives a relay its cap when the conductor says so. Until then a scenario can move its data quickly.
+func (p *Part) restartCapped(ctx context.Context, server *relay.Server, config relay.Config) error {
+	const payloadShare = 0.9 // of a link, leaving room for headers
+	if _, err := Await[bool](ctx, &p.Crowd, "cap"); err != nil {
+		return err
+	}
+	address, err := relay.ParseAddress(server.Address())
+	if err != nil {
+		return err
+	}
+	if err := server.Close(); err != nil {
+		return err
+	}
+	p.Metrics = prometheus.NewRegistry()
+	config.Listen, config.Bandwidth, config.Metrics = address.HostPort, int64(float64(p.Layout.Cap)/8*payloadShare), p.Metrics
+	_, err = relay.Start(config)
+	return err
 }
 
 func (p *Part) playNodes(ctx context.Context, script func(context.Context, *Part) error) (err error) {

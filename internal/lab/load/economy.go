@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -116,12 +117,18 @@ func (s Payments) By(payer int) Payment {
 // Zipf is a skewed choice among the ranks 1 to n, held as running totals. The standard library's needs a skew above 1.
 type Zipf []float64
 
+var zipfs sync.Map // n → Zipf, since thousands of strands share a few sizes
+
 // NewZipf returns the distribution over n ranks.
 func NewZipf(n int) Zipf {
+	if known, ok := zipfs.Load(n); ok {
+		return known.(Zipf)
+	}
 	totals := make(Zipf, n+1)
 	for rank := 1; rank <= n; rank++ {
 		totals[rank] = totals[rank-1] + math.Pow(float64(rank), -zipfSkew)
 	}
+	zipfs.Store(n, totals)
 	return totals
 }
 

@@ -1,0 +1,309 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/crowd"
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+const (
+	messageBytes    = 16_000
+	messagesAtOnce  = 64
+	phonePatience   = time.Minute
+	growthPatience  = 15 * time.Minute
+	phoneStatusPoll = 2 * time.Second
+)
+
+// phones are devices that sleep while their strands grow, queue payments, and then all come back at once.
+type phones struct {
+	count, strands, behindMB, queued int
+
+	first   int   // the number of the first phone; the others follow it
+	indexes []int // of their strands
+}
+
+// homecoming is how one phone's return went. Times run from the return, and are -1 for what never happened.
+type homecoming struct {
+	Paid, Settled, CaughtUp time.Duration
+	// UsefulBytes is how much nearer it came to its strand's present state.
+	UsefulBytes int64
+}
+
+type phonesResult struct {
+	Phones   int `json:"phones"`
+	BehindMB int `json:"behind_mb"`
+	// These two are the slowest phone's. One that never got there counts as the whole window, and as a laggard.
+	CanPayS        float64 `json:"can_pay_s"`
+	OutboxSettledS float64 `json:"outbox_settled_s"`
+	Laggards       int     `json:"laggard_phones"`
+	// FinishedS says when each phone that caught up did, in order; at most 50 are shown, evenly chosen.
+	Finished  int       `json:"finished_phones"`
+	FinishedS []float64 `json:"finished_s,omitempty"`
+	UsefulMB  int64     `json:"useful_mb"`
+}
+
+func (ph *phones) addFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&ph.count, "phones", ph.count, "phones that come back")
+	flags.IntVar(&ph.strands, "phone-strands", ph.strands, "strands that they belong to, the busiest among them")
+	flags.IntVar(&ph.behindMB, "behind-mb", ph.behindMB, "how far each of those grows meanwhile, in incompressible megabytes")
+	flags.IntVar(&ph.queued, "queued", ph.queued, "payments that each phone queues meanwhile")
+}
+
+// addTo deals the phones, as further devices, to the members of strand 0 and of new strands.
+func (ph *phones) addTo(plan *crowd.Plan, serversOf func(strand int) []int) {
+	if ph.count == 0 {
+		return
+	}
+	const members = 40
+	ph.indexes = []int{0}
+	for len(ph.indexes) < ph.strands {
+		ph.indexes = append(ph.indexes, plan.AddStrand(serversOf(len(plan.Strands)), plan.AddDevices(min(members, ph.count))))
+	}
+	ph.first = plan.Devices
+	for i, phone := range plan.AddDevices(ph.count) {
+		members := plan.Strands[ph.indexes[i%ph.strands]].Members
+		member := i / ph.strands % len(members)
+		members[member] = append(slices.Clip(members[member]), phone)
+	}
+}
+
+func (ph *phones) owns(s *crowd.Seat) bool {
+	return ph.count > 0 && s.Member > 0 && s.Node.Number >= ph.first
+}
+
+// The stages before the return end in these meetings.
+const (
+	grown   = "grown"
+	inPlace = "in-place"
+)
+
+// conductPreparation returns the moment at which the strands have grown and the phones' payments are queued.
+func (ph *phones) conductPreparation(ctx context.Context, c *crowd.Conductor) (time.Time, error) {
+	log.Printf("growing %d strands by %d MB while %d phones queue payments", len(ph.indexes), ph.behindMB, ph.count)
+	if _, err := c.Meet(ctx, grown); err != nil {
+		return time.Time{}, err
+	}
+	return c.Meet(ctx, inPlace)
+}
+
+// prepareStorage is the storage parts' side of conductPreparation.
+func (ph *phones) prepareStorage(ctx context.Context, p *crowd.Part) error {
+	if err := ph.grow(ctx, p); err != nil {
+		return err
+	}
+	if _, err := p.Meet(ctx, grown); err != nil {
+		return err
+	}
+	_, err := ph.follow(ctx, p, func(*crowd.Seat) bool { return true })
+	return err
+}
+
+// prepareDevices is the device parts' side. The seats that are online must be held awake.
+func (ph *phones) prepareDevices(ctx context.Context, p *crowd.Part, online func(*crowd.Seat) bool) ([]*phone, time.Time, error) {
+	sleepers, err := ph.queue(ctx, p)
+	if err == nil {
+		_, err = p.Meet(ctx, grown)
+	}
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	start, err := ph.follow(ctx, p, online)
+	return sleepers, start, err
+}
+
+// follow waits until the online replicas of the grown strands are up to date. It spares the others the audit.
+func (ph *phones) follow(ctx context.Context, p *crowd.Part, online func(*crowd.Seat) bool) (time.Time, error) {
+	bounded, cancel := context.WithTimeout(ctx, growthPatience)
+	defer cancel()
+	err := crowd.Each(bounded, p.Seats, func(ctx context.Context, s *crowd.Seat) error {
+		if !slices.Contains(ph.indexes, s.Index) {
+			return nil
+		}
+		for s.Unaudited = !online(s); !s.Unaudited; {
+			_, err := s.Strand.Query(ctx, strandline.SQL("SELECT max(id) FROM message"))
+			if err == nil || !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return time.Time{}, fmt.Errorf("follow a growing strand: %w", err)
+	}
+	return p.Meet(ctx, inPlace)
+}
+
+// grow has each founder fill its strand with messages.
+func (ph *phones) grow(ctx context.Context, p *crowd.Part) error {
+	return crowd.Each(ctx, p.Seats, func(ctx context.Context, s *crowd.Seat) error {
+		if s.Rank != 0 || !slices.Contains(ph.indexes, s.Index) {
+			return nil
+		}
+		if _, err := s.Strand.Exec(ctx, "CREATE TABLE message(id INTEGER PRIMARY KEY, body BLOB NOT NULL)"); err != nil {
+			return err
+		}
+		noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, p.Env.Seed, s.Index)))
+		for written := 0; written < ph.behindMB*1e6; written += messagesAtOnce * messageBytes {
+			batch := make([]strandline.Statement, messagesAtOnce)
+			for i := range batch {
+				body := make([]byte, messageBytes)
+				_, _ = noise.Read(body)
+				batch[i] = strandline.SQL("INSERT INTO message(body) VALUES (?)", body)
+			}
+			err := crowd.Step(ctx, "write messages", func(ctx context.Context) error {
+				_, err := s.Strand.Batch(ctx, batch, strandline.Key(fmt.Sprint("messages-", written)))
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// phone is one phone between its queueing and its return.
+type phone struct {
+	*crowd.Seat
+	queue map[string]load.Record // by outbox id
+	first load.Payment
+}
+
+// queue has each of the part's phones queue its payments, offline.
+func (ph *phones) queue(ctx context.Context, p *crowd.Part) (all []*phone, err error) {
+	for _, s := range p.Seats {
+		if ph.owns(s) {
+			all = append(all, &phone{Seat: s, queue: map[string]load.Record{}})
+		}
+	}
+	return all, crowd.Each(ctx, all, func(ctx context.Context, one *phone) error {
+		random, teller := p.Env.Random(-1-one.Node.Number), p.Teller(one.Seat)
+		one.first = p.Draw(random, one.Seat)
+		for range ph.queued {
+			r := load.Record{Payment: p.Draw(random, one.Seat), Start: time.Now().UnixNano(), Class: crowd.Queued}
+			id, err := one.Strand.Queue(ctx, teller.Statements(r.Payment))
+			if err != nil {
+				return fmt.Errorf("queue a payment: %w", err)
+			}
+			one.queue[id] = r
+		}
+		return nil
+	})
+}
+
+// comeBack keeps a part's phones online for a window, and reports how they fared.
+func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w load.Window) error {
+	load.SleepUntil(ctx, w.From)
+	online, cancel := context.WithDeadline(ctx, w.To)
+	defer cancel()
+	homecomings := make([]homecoming, len(all))
+	var returning sync.WaitGroup
+	for i, one := range all {
+		returning.Go(func() {
+			h := &homecomings[i]
+			before, _ := one.Strand.Status(ctx) // on failure the gain is overstated by an empty strand's size
+			release, _ := one.Node.Hold()
+			defer release()
+			var jobs sync.WaitGroup
+			jobs.Go(func() { h.Paid = one.payFirst(ctx, p, w.From) })
+			jobs.Go(func() { h.Settled = one.settle(online, p, w.From) })
+			h.CaughtUp, h.UsefulBytes = one.catchUp(online, before.Bytes, int64(ph.behindMB)*1e6, w.From)
+			jobs.Wait()
+			one.Unaudited = h.CaughtUp < 0 || h.Settled < 0
+		})
+	}
+	returning.Wait()
+	return crowd.Report(ctx, p, "homecomings", homecomings)
+}
+
+func (one *phone) payFirst(ctx context.Context, p *crowd.Part, start time.Time) time.Duration {
+	teller := p.Teller(one.Seat)
+	teller.Patience = phonePatience
+	r := teller.Pay(ctx, one.DB(), one.first, start)
+	r.Class = crowd.Queued // like those, it is no part of the busy strands' figures
+	p.Note(one.Index, r)
+	if !r.Answered() {
+		log.Printf("phone %d could not pay: %s", one.Node.Number, r.Code)
+		return -1
+	}
+	return r.Wait()
+}
+
+func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) time.Duration {
+	settled := true
+	for id, r := range one.queue {
+		write, err := one.Strand.Await(ctx, id)
+		r.End = time.Now().UnixNano()
+		switch {
+		case err != nil:
+			r.Outcome, settled = load.Unknown, false
+		case write.State == strandline.Committed:
+			r.Outcome = load.Committed
+		case write.Code == strandline.ErrRejected:
+			r.Outcome = load.Declined
+		default:
+			log.Printf("phone %d: a queued payment was rejected: %s", one.Node.Number, write.Reason)
+			r.Outcome, r.Code, settled = load.Refused, write.Code, false
+		}
+		p.Note(one.Index, r)
+	}
+	if !settled {
+		return -1
+	}
+	return time.Since(start)
+}
+
+func (one *phone) catchUp(ctx context.Context, had, behind int64, start time.Time) (took time.Duration, useful int64) {
+	for load.SleepUntil(ctx, time.Now().Add(phoneStatusPoll/2+rand.N(phoneStatusPoll))) {
+		status, err := one.Strand.Status(ctx)
+		switch {
+		case err != nil:
+		case status.State == strandline.Ready && status.CatchUp == nil && status.Bytes >= behind:
+			return time.Since(start), status.Bytes - had
+		case status.CatchUp != nil:
+			useful = status.CatchUp.DoneBytes
+		}
+	}
+	return -1, useful
+}
+
+// sumUp is the conductor's job.
+func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) (phonesResult, error) {
+	reports, err := crowd.Gather[[]homecoming](ctx, &c.Crowd, "homecomings", c.Layout.Parts(crowd.Device))
+	r := phonesResult{Phones: ph.count, BehindMB: ph.behindMB}
+	seconds := func(d time.Duration) float64 {
+		if d < 0 {
+			return w.Seconds()
+		}
+		return d.Round(100 * time.Millisecond).Seconds()
+	}
+	var finished []float64
+	var useful int64
+	for _, h := range slices.Concat(reports...) {
+		r.CanPayS, r.OutboxSettledS = max(r.CanPayS, seconds(h.Paid)), max(r.OutboxSettledS, seconds(h.Settled))
+		if h.Paid < 0 || h.Settled < 0 {
+			r.Laggards++
+		}
+		if h.CaughtUp >= 0 {
+			finished = append(finished, seconds(h.CaughtUp))
+		}
+		useful += h.UsefulBytes
+	}
+	slices.Sort(finished)
+	for chunk := range slices.Chunk(finished, len(finished)/50+1) {
+		r.FinishedS = append(r.FinishedS, chunk[len(chunk)-1])
+	}
+	r.Finished, r.UsefulMB = len(finished), useful/1e6
+	return r, err
+}

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"log"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/strandline/strandline/internal/lab/crowd"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// storm compares busy strands before and while thousands of phones come back. Three servers store every strand.
+type storm struct {
+	layout        crowd.Layout
+	phones        phones
+	busy, members int
+	rate          float64
+	capMbit       int
+	calm, window  time.Duration
+}
+
+type stormResult struct {
+	Network string `json:"network"`
+	phonesResult
+	BusyRateRatio float64 `json:"busy_rate_ratio"`
+	BusyP99Ratio  float64 `json:"busy_p99_ratio"`
+	// SpareUsed is the useful catch-up, as a share of what the tighter of relays and servers had to spare in the calm.
+	SpareUsed   float64                       `json:"spare_used"`
+	SpareMbit   float64                       `json:"spare_mbit_s"`
+	Calm        load.Summary                  `json:"calm"`
+	Storm       load.Summary                  `json:"storm"`
+	CalmCosts   map[crowd.Role]crowd.RoleCost `json:"calm_costs"`
+	StormCosts  map[crowd.Role]crowd.RoleCost `json:"storm_costs"`
+	Replicas    int                           `json:"audited_replicas"`
+	LoadAverage float64                       `json:"load_average"`
+	rig.Verdict
+}
+
+const (
+	stormServers = 3
+	// stormWarmup lets everyone return to the relays, which restart with their cap.
+	stormWarmup = 15 * time.Second
+)
+
+func stormCommand() *cobra.Command {
+	s := &storm{
+		layout: crowd.Layout{Relays: 4, StorageParts: stormServers, Profile: netlab.Broadband, DirectStorage: true},
+		phones: phones{count: 5000, strands: 10, behindMB: 1000, queued: 50},
+	}
+	cmd := scenario("storm", "Brings thousands of phones back at once, far behind, beside busy strands", s.run)
+	flags := cmd.Flags()
+	s.layout.AddFlags(flags)
+	s.phones.addFlags(flags)
+	flags.IntVar(&s.busy, "busy-strands", 3, "busy strands; the nth takes an nth of the rate")
+	flags.IntVar(&s.members, "members", 40, "members of each, who are online throughout")
+	flags.Float64Var(&s.rate, "rate", 400, "payments a second on the busiest strand")
+	flags.IntVar(&s.capMbit, "cap-mbit", 100, "the uplink of each relay and server")
+	flags.DurationVar(&s.calm, "calm", 30*time.Second, "load to measure before the phones return")
+	flags.DurationVar(&s.window, "window", 3*time.Minute, "how long the phones stay")
+	cmd.Args = positive("phones", "phone-strands", "behind-mb", "busy-strands", "members", "rate", "cap-mbit", "calm", "window")
+	return cmd
+}
+
+func (s *storm) run(ctx context.Context, env rig.Env) (stormResult, error) {
+	var plan crowd.Plan
+	servers := plan.AddServers(stormServers)
+	serversOf := func(strand int) []int { return rotated(servers, strand) }
+	for i := range s.busy {
+		plan.AddStrand(serversOf(i), plan.AddDevices(s.members))
+	}
+	s.phones.addTo(&plan, serversOf)
+	s.layout.Cap = netlab.Rate(s.capMbit) * netlab.Mbit
+	return crowd.Run(ctx, env, s.layout.Fit(plan), plan, crowd.Script[stormResult]{Conduct: s.conduct, Storage: s.phones.prepareStorage, Device: s.play})
+}
+
+func (s *storm) windows(start time.Time) (calm, storm load.Window) {
+	calm = load.Window{To: start.Add(stormWarmup)}.After(s.calm)
+	return calm, calm.After(s.window)
+}
+
+func (s *storm) conduct(ctx context.Context, c *crowd.Conductor) (r stormResult, err error) {
+	start, err := s.phones.conductPreparation(ctx, c)
+	if err != nil {
+		return r, err
+	}
+	if err := c.CapLinks(ctx); err != nil {
+		return r, err
+	}
+	calm, storm := s.windows(start)
+	log.Printf("%v of calm, then %v of storm", s.calm, s.window)
+	if r.phonesResult, err = s.phones.sumUp(ctx, c, storm); err != nil {
+		return r, err
+	}
+	r.Network, r.LoadAverage = c.Layout.Network(), rig.LoadAverage()
+	outcome, err := c.Finish(ctx)
+	if err != nil {
+		return r, err
+	}
+	busy := outcome.Select(func(_ int, r load.Record) bool { return r.Class != crowd.Queued })
+	r.Calm, r.Storm = load.Summarize(busy, calm), load.Summarize(busy, storm)
+	r.CalmCosts, r.StormCosts = outcome.Costs(calm), outcome.Costs(storm)
+	// Shares of what was offered, since the offered rate itself varies by chance.
+	r.BusyRateRatio, r.BusyP99Ratio = load.Ratio(r.Storm.AnsweredShare, r.Calm.AnsweredShare), load.Ratio(r.Storm.P99Ms, r.Calm.P99Ms)
+	r.SpareMbit = min(float64(s.capMbit*stormServers)-r.CalmCosts[crowd.Storage].SentMbit, float64(s.capMbit*c.Layout.Relays)-r.CalmCosts[crowd.Relay].SentMbit)
+	r.SpareUsed = load.Ratio(float64(r.UsefulMB)*8, r.SpareMbit*storm.Seconds())
+	r.Replicas, r.Verdict = outcome.Replicas, outcome.Verdict
+	return r, nil
+}
+
+func (s *storm) play(ctx context.Context, p *crowd.Part) error {
+	isBusy := func(seat *crowd.Seat) bool { return seat.Index < s.busy && !s.phones.owns(seat) }
+	for _, seat := range p.Seats {
+		if isBusy(seat) {
+			release, _ := seat.Node.Hold()
+			defer release()
+		}
+	}
+	sleepers, start, err := s.phones.prepareDevices(ctx, p, isBusy)
+	if err != nil {
+		return err
+	}
+	_, storm := s.windows(start)
+	var paying sync.WaitGroup
+	defer paying.Wait()
+	paying.Go(func() {
+		p.Offer(ctx, p.Env.Random(p.Stream(0)), crowd.Traffic{Window: load.Window{From: start, To: storm.To}, Rate: func(seat *crowd.Seat) float64 {
+			if !isBusy(seat) {
+				return 0
+			}
+			return s.rate / float64((seat.Index+1)*s.members)
+		}})
+	})
+	return s.phones.comeBack(ctx, p, sleepers, storm)
+}

@@ -1,0 +1,80 @@
+package crowd
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+// The classes of a run's records.
+const (
+	// Awake is a payment by a device that was online, and Woken one by a device that had no socket open.
+	Awake uint8 = iota
+	Woken
+	// Queued is a payment from the outbox.
+	Queued
+)
+
+// Traffic is an open-loop load of one-shot payments.
+type Traffic struct {
+	Window load.Window
+	// Rate gives a seat's payments a second.
+	Rate func(*Seat) float64
+	// Linger is how long a device that woke to pay stays online afterwards.
+	Linger time.Duration
+}
+
+// Offer makes this part's share of the traffic, and returns when every payment is answered or given up.
+func (p *Part) Offer(ctx context.Context, random *rand.Rand, t Traffic) {
+	totals, total := make([]float64, len(p.Seats)), 0.0
+	for i, s := range p.Seats {
+		total += t.Rate(s)
+		totals[i] = total
+	}
+	if total == 0 {
+		return
+	}
+	load.OpenLoop(ctx, random, t.Window, total, func(start time.Time) func() {
+		i, _ := slices.BinarySearch(totals, (1-random.Float64())*total)
+		s := p.Seats[i]
+		payment := p.Draw(random, s)
+		return func() { p.Pay(ctx, s, payment, start, t.Linger) }
+	})
+}
+
+// Draw makes up a payment by a seat's member.
+func (p *Part) Draw(random *rand.Rand, s *Seat) load.Payment {
+	return p.Plan.Strands[s.Index].Economy.Payments(random).By(s.Member)
+}
+
+// Teller makes one-shot payments in a seat's strand.
+func (p *Part) Teller(s *Seat) load.Teller {
+	return p.Plan.Strands[s.Index].Economy.Teller(load.OneShot)
+}
+
+// Pay makes and notes one payment, waking the device if need be.
+func (p *Part) Pay(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
+	release, woke := s.Node.Hold()
+	r := p.Teller(s).Pay(ctx, s.DB(), payment, start)
+	time.AfterFunc(linger, release)
+	if woke {
+		r.Class = Woken
+	}
+	p.Note(s.Index, r)
+	return r
+}
+
+// Select returns the records for which keep is true.
+func (o Outcome) Select(keep func(strand int, r load.Record) bool) (kept []load.Record) {
+	for strand, records := range o.Records {
+		for _, r := range records {
+			if keep(strand, r) {
+				kept = append(kept, r)
+			}
+		}
+	}
+	return kept
+}
