@@ -191,7 +191,7 @@ func watchAsPayee(ctx context.Context, bed *testbed.Bed, device *devnet.Process,
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for result, err := range testbed.Client(device).Strand(bed.Strand()).Watch(watching, "SELECT coalesce(max(rowid), 0) FROM ledger") {
+		for result, err := range device.Client().Strand(bed.Strand()).Watch(watching, "SELECT coalesce(max(rowid), 0) FROM ledger") {
 			if err != nil && watching.Err() == nil {
 				view.err = err
 			}

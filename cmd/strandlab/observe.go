@@ -12,7 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
-	"github.com/strandline/strandline/internal/lab/testbed"
 )
 
 // observer measures what processes cost during a window, and saves their CPU profiles if given a folder.
@@ -53,7 +52,7 @@ func (o observer) nameOf(p *devnet.Process) string {
 }
 
 func (o observer) profileNode(ctx context.Context, w load.Window, p *devnet.Process) error {
-	profile, err := testbed.Client(p).Profile(ctx, fmt.Sprintf("profile?seconds=%d", max(int(w.Seconds()), 1)))
+	profile, err := p.Client().Profile(ctx, fmt.Sprintf("profile?seconds=%d", max(int(w.Seconds()), 1)))
 	if err != nil {
 		return err
 	}

@@ -16,14 +16,11 @@ import (
 
 const joinsAtOnce = 20
 
-// Client returns a new connection to a node's API.
-func Client(p *devnet.Process) *client.Client { return client.New(p.URL, p.Token) }
-
 // DBs reaches the strand over HTTP on each of the nodes.
 func (b *Bed) DBs(nodes ...*devnet.Process) []load.DB {
 	dbs := make([]load.DB, len(nodes))
 	for i, p := range nodes {
-		dbs[i] = load.HTTP{DB: Client(p).DB(b.Strand(), client.Fresh)}
+		dbs[i] = load.HTTP{DB: p.Client().DB(b.Strand(), client.Fresh)}
 	}
 	return dbs
 }
@@ -36,7 +33,7 @@ func (b *Bed) Embed(ctx context.Context, count int, nat netlab.NAT) ([]load.DB, 
 			return nil, err
 		}
 	}
-	admin := Client(b.Admin()).Strand(b.Strand())
+	admin := b.StrandOn(b.Admin())
 	dbs := make([]load.DB, count)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(joinsAtOnce)
