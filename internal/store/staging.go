@@ -41,6 +41,13 @@ func (g *Staging) Write(n uint32, page *pages.Page) error {
 	})
 }
 
+// Extent returns a page number from which on neither the head nor the flushed pages hold anything.
+func (g *Staging) Extent() uint32 {
+	g.p.writer.Lock()
+	defer g.p.writer.Unlock()
+	return max(g.p.saved.head.count, g.p.saved.staged.count)
+}
+
 // Read copies page n of the staged state into dst.
 func (g *Staging) Read(n uint32, dst *pages.Page) error {
 	_, err := g.read(n, dst)
