@@ -39,9 +39,10 @@ type ticket struct {
 	returnAt    time.Time
 }
 
-// admit reports whether a receiver may take some pages now, given how many it says it still needs.
+// admit reports whether a receiver may take some pages now, given how many more it says it will ask for.
 func (s *seats) admit(t *ticket, pages int, remaining uint32, now time.Time) bool {
-	if remaining <= smallTransfer && t.standing+pages <= standingPages {
+	small := remaining == 0 || remaining <= smallTransfer && !t.seated
+	if small && t.standing+pages <= standingPages {
 		s.leave(t)
 		t.standing += pages
 		return true

@@ -88,7 +88,7 @@ func (t *transfer) run(ctx context.Context) error {
 
 	for t.pending > 0 || t.survey.hasMore() || len(t.wanted)+len(t.peersLack) > 0 {
 		now := time.Now()
-		t.remaining = t.survey.undiscovered() + len(t.wanted) + len(t.peersLack) + t.getting
+		t.remaining = t.unasked() + t.getting
 		t.meter.moving(max(1, t.remaining), now)
 		t.choosePeer(now)
 		t.judgePeers(now)
@@ -114,6 +114,9 @@ func (t *transfer) run(ctx context.Context) error {
 	}
 	return nil
 }
+
+// unasked estimates the pages that have yet to be requested.
+func (t *transfer) unasked() int { return t.survey.undiscovered() + len(t.wanted) + len(t.peersLack) }
 
 func (t *transfer) isAnchorBusy(now time.Time) bool {
 	return t.anchorBusy != nil && t.recordOf(t.anchor.device).notBefore.After(now)
@@ -168,7 +171,7 @@ func (t *transfer) sendOne(ctx context.Context, s *source, now time.Time) bool {
 	isPeer, busy := s == t.peer, t.isAnchorBusy(now)
 	switch {
 	case isPeer:
-		return t.get(ctx, s, &t.wanted, t.remaining, now)
+		return t.get(ctx, s, &t.wanted, t.unasked(), now)
 	case t.shouldCompare(busy):
 		t.compare(ctx, now)
 		return true
@@ -177,7 +180,7 @@ func (t *transfer) sendOne(ctx context.Context, s *source, now time.Time) bool {
 	case t.peer != nil && !t.peersSlow:
 		return t.get(ctx, s, &t.peersLack, len(t.peersLack), now)
 	}
-	return t.get(ctx, s, &t.peersLack, t.remaining, now) || t.get(ctx, s, &t.wanted, t.remaining, now)
+	return t.get(ctx, s, &t.peersLack, t.unasked(), now) || t.get(ctx, s, &t.wanted, t.unasked(), now)
 }
 
 // shouldCompare keeps a few windows' worth of pages queued.
@@ -239,7 +242,7 @@ func (t *transfer) compare(ctx context.Context, now time.Time) {
 	})
 }
 
-// get asks s for the first pages of a queue, unless it is empty.
+// get asks s for the first pages of a queue, unless it is empty. They count among the remaining ones.
 func (t *transfer) get(ctx context.Context, s *source, queue *[]want, remaining int, now time.Time) bool {
 	n := min(len(*queue), s.chunk())
 	if n == 0 {
@@ -251,7 +254,7 @@ func (t *transfer) get(ctx context.Context, s *source, queue *[]want, remaining 
 	}
 	t.getting += n
 	t.start(ctx, outcome{from: s, weight: n, sent: now, asked: asked}, func(ask asker) ([]want, error) {
-		return getPages(ask, staging, state, asked, remaining)
+		return getPages(ask, staging, state, asked, remaining-n)
 	})
 	return true
 }

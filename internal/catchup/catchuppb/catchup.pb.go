@@ -84,7 +84,7 @@ func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
 type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// How many pages the receiver expects still to need from this donor. A large transfer needs a seat.
+	// How many pages the receiver expects to ask this donor for later. A large transfer needs a seat.
 	Remaining uint32 `protobuf:"varint,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// The offered state that Compare or Get is about. A Get without it is about the donor's head.
 	State *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
