@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -63,5 +64,5 @@ func (j *Journal) Add(records ...Record) {
 func (j *Journal) Records() []Record {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.records[:len(j.records):len(j.records)]
+	return slices.Clip(j.records)
 }

@@ -12,16 +12,14 @@ import (
 
 const (
 	// wireCount threads share the hosts. Each carries what its own hosts send, which keeps packets in order.
-	wireCount = 4
-	// A busy wire naps between rounds, so that one wake-up serves many packets.
-	busyRound = 8
-	napTime   = 150 * time.Microsecond
+	// The number is prime, so that no pattern in the order of hosts puts all the busy ones on a few.
+	wireCount = 7
 	// headStart sends packets a little early, to offset the time that it takes to wake.
 	headStart = 100 * time.Microsecond
 	// idleTime bounds how long a wire takes to notice that it should stop.
 	idleTime = 50 * time.Millisecond
 
-	readsPerRound = 256
+	readsPerRound = 64
 	maxInFlight   = 256 << 20 // bytes a wire holds
 	// A frame is the TUN device's offload header, passed on untouched, and then an IP packet.
 	frameHeader = 10
@@ -102,24 +100,21 @@ func (w *wire) run() {
 		if len(w.flying) > 0 {
 			wait = min(wait, w.flying[0].due-time.Since(epoch))
 		}
-		moved, backlog := 0, false
 		for t := range w.poller.wait(wait) {
 			source, _ := w.sources.Load(t)
-			n := w.collect(source.(*Host))
-			moved, backlog = moved+n, backlog || n == readsPerRound
+			w.collect(source.(*Host))
+			w.deliver()
 		}
-		if moved += w.deliver(); moved >= busyRound && !backlog {
-			nap(napTime)
-		}
+		w.deliver()
 	}
 }
 
-// collect takes in what a host has sent, and returns the number of packets.
-func (w *wire) collect(from *Host) int {
-	for i := range readsPerRound {
+// collect takes in what a host has sent.
+func (w *wire) collect(from *Host) {
+	for range readsPerRound {
 		n, ok := from.tun.read(w.buffer[:])
 		if !ok {
-			return i
+			return
 		}
 		frame := w.buffer[:n]
 		if to, due, ok := w.plan(from, frame[frameHeader:]); ok && w.inFlight < maxInFlight {
@@ -130,7 +125,6 @@ func (w *wire) collect(from *Host) int {
 			w.inFlight += n
 		}
 	}
-	return readsPerRound
 }
 
 // plan decides where a packet goes and when it arrives, or that it is lost.
@@ -158,9 +152,9 @@ func (w *wire) plan(from *Host, packet []byte) (to *Host, due time.Duration, ok 
 	return to, max(left, arrived) + from.link.Delay + to.link.Delay, ok
 }
 
-// deliver writes the packets that are due, and returns their number.
-func (w *wire) deliver() (n int) {
-	for now := time.Since(epoch); len(w.flying) > 0 && w.flying[0].due <= now; n++ {
+// deliver writes the packets that are due.
+func (w *wire) deliver() {
+	for now := time.Since(epoch); len(w.flying) > 0 && w.flying[0].due <= now; {
 		f := heap.Pop(&w.flying).(*flight)
 		w.inFlight -= len(f.frame)
 		f.to.receivedBytes.Add(int64(len(f.frame) - frameHeader))
@@ -168,5 +162,4 @@ func (w *wire) deliver() (n int) {
 		f.to.tun.write(f.frame)
 		spare.Put(f)
 	}
-	return n
 }
