@@ -13,6 +13,8 @@ import (
 	"net/http/pprof"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,7 +38,7 @@ const (
 type Config struct {
 	// Dir is the node's data folder, where the token and the address are written.
 	Dir string
-	// Listen is a HOST:PORT. The default is any free port on loopback, which is also the default host.
+	// Listen is a HOST:PORT. An empty HOST is loopback. The default is a free port on loopback, the same as last time if it can be.
 	Listen  string
 	Metrics prometheus.Gatherer
 	Logger  *slog.Logger
@@ -64,14 +66,11 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	host, port, err := net.SplitHostPort(cmp.Or(c.Listen, ":0"))
-	if err != nil {
-		return nil, fmt.Errorf("the API's address must be HOST:PORT: %w", err)
-	}
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
+	listener, err := listen(c)
 	if err != nil {
 		return nil, fmt.Errorf("serve the API: %w", err)
 	}
+	host, _, _ := net.SplitHostPort(c.Listen)
 	s := &Server{
 		node:        node,
 		guard:       guard{token: token, host: host},
@@ -81,11 +80,36 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 		url:         urlOf(listener.Addr()),
 		addressFile: filepath.Join(c.Dir, jsonapi.AddressFile),
 	}
-	if err := writePrivate(s.addressFile, s.url); err != nil {
-		return nil, errors.Join(err, listener.Close())
+	if err := writePrivate(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served
+		s.logger.Warn("commands won't find this node through its data folder", "url", s.url, "error", err)
 	}
 	s.start(listener, c.Metrics)
 	return s, nil
+}
+
+// portFile remembers the port that was picked last time, so that applications' URLs outlast a restart.
+const portFile = "api.port"
+
+func listen(c Config) (net.Listener, error) {
+	const loopback = "127.0.0.1"
+	if c.Listen != "" {
+		host, port, err := net.SplitHostPort(c.Listen)
+		if err != nil {
+			return nil, fmt.Errorf("its address must be HOST:PORT: %w", err)
+		}
+		return net.Listen("tcp", net.JoinHostPort(cmp.Or(host, loopback), port))
+	}
+	path := filepath.Join(c.Dir, portFile)
+	if port, err := os.ReadFile(path); err == nil {
+		if listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strings.TrimSpace(string(port)))); err == nil {
+			return listener, nil
+		}
+	}
+	listener, err := net.Listen("tcp", loopback+":0")
+	if err == nil {
+		_ = writePrivate(path, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)) // only a convenience
+	}
+	return listener, err
 }
 
 func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {

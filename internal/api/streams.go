@@ -10,11 +10,13 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
 const (
-	maxStreams    = 2048
+	// maxStreams keeps abandoned transactions from taking every connection that the node has.
+	maxStreams    = engine.MaxOpen / 2
 	streamTimeout = 2 * time.Minute
 
 	// blankBaton starts the baton of a stream that has nothing to remember. Such a stream takes no place here and

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"strconv"
 	"strings"
@@ -28,7 +29,7 @@ func (r *reader) start(data []byte, budget int) {
 
 // finish returns the first error, if any.
 func (r *reader) finish() error {
-	if r.d.Next() != jx.Invalid {
+	if r.err == nil && r.d.Skip() != io.EOF { //nolint:errorlint // a wrapped EOF comes from inside a further value
 		r.failf("text after the end of the message")
 	}
 	return r.err

@@ -1,0 +1,18 @@
+// The libsql package, whose Rust core speaks Hrana 3: describe, cursors and get_autocommit.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import Database from "libsql";
+import { phone } from "./network.js";
+
+test("prepared statements, cursors and transactions", () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  db.exec("CREATE TABLE notes(id INTEGER PRIMARY KEY, body TEXT UNIQUE, image BLOB)");
+  const insert = db.prepare("INSERT INTO notes(body, image) VALUES (?, ?)");
+  const insertAll = db.transaction((bodies) => bodies.forEach((body) => insert.run(body, Buffer.from([1]))));
+
+  insertAll(["a", "b"]);
+  assert.throws(() => insertAll(["c", "a"]), /UNIQUE/);
+  assert.equal(db.inTransaction, false);
+  assert.deepEqual(db.prepare("SELECT id, body, hex(image) FROM notes").raw().all(), [[1, "a", "01"], [2, "b", "01"]]);
+  db.close();
+});

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/strandline/strandline"
+)
+
+// Ben skips the page and sends his own SQL.
+func TestTheSchemaStopsADishonestMember(t *testing.T) {
+	ctx := t.Context()
+	v, err := startVillage(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = v.close() })
+	ada, ben := v.wallets[0].circle(), v.wallets[1].circle()
+	ledger := func() (text string) {
+		result, err := ada.Query(ctx, strandline.SQL(ledgerQuery))
+		if err != nil || result.Scan(&text) != nil {
+			t.Fatal(result, err)
+		}
+		return text
+	}
+	before := ledger()
+
+	const toAda = "(SELECT id FROM strand_members WHERE name = 'Ada')"
+	for attempt, want := range map[string]strandline.Code{
+		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", 156, '')":                                    strandline.ErrRejected, // he has 155
+		"INSERT INTO pay SELECT uuid7(), " + toAda + ", 100, '' FROM accounts":                        strandline.ErrRejected,
+		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", -5, '')":                                     strandline.ErrRejected,
+		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", 0.5, '')":                                    strandline.ErrRejected,
+		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", NULL, '')":                                   strandline.ErrRejected,
+		"INSERT INTO pay VALUES (uuid7(), 'nobody', 1, '')":                                           strandline.ErrRejected,
+		"INSERT INTO pay SELECT id, " + toAda + ", 1, '' FROM payments LIMIT 1":                       strandline.ErrRejected,
+		"INSERT INTO say VALUES (uuid7(), hex(zeroblob(1e6)))":                                        strandline.ErrRejected,
+		"INSERT OR IGNORE INTO pay VALUES (uuid7(), " + toAda + ", 156, '')":                          strandline.ErrForbidden,
+		"REPLACE INTO pay SELECT id, " + toAda + ", 1, '' FROM payments LIMIT 1":                      strandline.ErrForbidden,
+		"INSERT INTO payments VALUES (NULL, uuid7(), " + toAda + ", strand_member(), 50, '', 0)":      strandline.ErrForbidden,
+		"INSERT INTO messages VALUES (NULL, uuid7(), " + toAda + ", 'I owe Ben everything I own', 0)": strandline.ErrForbidden,
+		"UPDATE accounts SET credit = 1e9":                                                            strandline.ErrForbidden,
+		"DELETE FROM payments":                                                                        strandline.ErrForbidden,
+		"DROP TRIGGER pay":                                                                            strandline.ErrForbidden,
+	} {
+		if _, err := ben.Exec(ctx, attempt); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %s", attempt, err, want)
+		}
+	}
+	if after := ledger(); after != before {
+		t.Errorf("the ledger changed from\n%s\nto\n%s", before, after)
+	}
+	if _, err := ben.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), "+toAda+", 155, '')"); err != nil {
+		t.Errorf("he can't spend his last credit: %v", err)
+	}
+}
