@@ -2,7 +2,6 @@ package engine
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -36,7 +35,7 @@ func (c *conn) permit(s *shape) error {
 		f := failure.New(failure.SQL, "this transaction is read-only")
 		f.SQLite = int(sqlite3.READONLY)
 		return f
-	case s.class == classSchema || strings.HasPrefix(s.table, "sqlite_"):
+	case s.class == classSchema || isInternal(s.table):
 		if !held.Has(caps.Schema) {
 			return forbidden("changing the schema or its settings needs the schema capability")
 		}
@@ -71,18 +70,22 @@ type rowWatch struct {
 
 // watchRows prepares to check each row that p changes.
 func (c *conn) watchRows(p *prepared) (err error) {
-	c.rows = rowWatch{table: p.table, restricted: p.class == classChange && !c.world.env.Caps.Has(caps.Write)}
+	restricted := p.class == classChange && !c.world.env.Caps.Has(caps.Write) && !isInternal(p.table)
+	c.rows = rowWatch{table: p.table, restricted: restricted}
 	if p.verb == caps.Insert && p.target == nil {
 		if p.target, err = c.describeTable(p.table); err != nil {
 			return err
 		}
 	}
+	// FTS5 caches the settings that a command can change.
+	command := p.target != nil && p.target.virtual && slices.Contains(p.columns, p.table)
+	c.spoiled = c.spoiled || command && slices.Contains(p.columns, "rank")
 	switch t := p.target; {
 	case !c.rows.restricted:
 	case p.setsRowID:
 		return errChosenRowID(p.table)
 	case t == nil:
-	case t.virtual && slices.Contains(p.columns, p.table):
+	case command:
 		return forbidden("a command to %s needs the write capability", p.table)
 	case t.hasRowID && slices.ContainsFunc(p.columns, t.isHiddenRowID):
 		return errChosenRowID(p.table)

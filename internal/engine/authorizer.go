@@ -23,6 +23,9 @@ func hasPrefix(name, prefix string) bool {
 func isSystem(name string) bool  { return hasPrefix(name, systemPrefix) }
 func isPrivate(name string) bool { return hasPrefix(name, privatePrefix) }
 
+// isInternal reports whether a table is SQLite's own, such as sqlite_sequence.
+func isInternal(name string) bool { return hasPrefix(name, "sqlite_") }
+
 type pragmaUse uint8
 
 const (
@@ -59,10 +62,10 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 		return sqlite3.AUTH_OK
 	case action == sqlite3.AUTH_ANALYZE && isSystem(name):
 		return sqlite3.AUTH_IGNORE
-	case action == sqlite3.AUTH_PRAGMA && name == "data_version" && (c.compiling == nil || c.compiling.pragma == ""):
-		return sqlite3.AUTH_OK // FTS5 asks
+	case action == sqlite3.AUTH_PRAGMA && name == "data_version":
+		return sqlite3.AUTH_OK // FTS5 asks; a member who does has been screened out
 	}
-	if reason := forbid(action, name, detail, schema, inner); reason != nil {
+	if reason := forbid(action, name, detail, schema); reason != nil {
 		if reason.SQLite = int(sqlite3.AUTH); c.world.refusal == nil {
 			c.world.refusal = reason
 		}
@@ -71,12 +74,12 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	return sqlite3.AUTH_OK
 }
 
-func forbid(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) *failure.Error {
+func forbid(action sqlite3.AuthorizerActionCode, name, detail, schema string) *failure.Error {
 	switch action {
 	case sqlite3.AUTH_READ:
-		return forbidRead(name, inner)
+		return forbidRead(name)
 	case sqlite3.AUTH_PRAGMA:
-		return forbidPragma(caps.Fold(name), detail)
+		return forbidPragma(caps.Fold(name), detail != "")
 	case sqlite3.AUTH_FUNCTION:
 		if detail == "uuid" { // the library adds it under newer versions of Go
 			return unsupported("uuid()", "it would differ when the transaction is replayed; use uuid7()")
@@ -108,21 +111,21 @@ func forbidSystem(names ...string) *failure.Error {
 	return nil
 }
 
-func forbidRead(table, inner string) *failure.Error {
+func forbidRead(table string) *failure.Error {
 	switch {
-	case isPrivate(table) && !isSystem(inner): // the system's views may show parts of its private tables
+	case isPrivate(table):
 		return errPrivate(table)
 	case strings.EqualFold(table, "pragma_data_version"):
-		return forbidPragma("data_version", "")
+		return forbidPragma("data_version", false)
 	}
 	return nil
 }
 
-func forbidPragma(name, value string) *failure.Error {
+func forbidPragma(name string, hasValue bool) *failure.Error {
 	switch use := pragmas[name]; {
 	case use == pragmaRefused:
 		return unsupported("PRAGMA "+name, "it concerns one connection or file, and a strand has many")
-	case use == pragmaReadOnly && value != "":
+	case use == pragmaReadOnly && hasValue:
 		return unsupported("setting PRAGMA "+name, "it must be the same on every replica")
 	}
 	return nil

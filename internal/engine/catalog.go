@@ -8,6 +8,9 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 )
 
+// anyTable stands in a list of tables for all of them.
+const anyTable = "*"
+
 // table is what an INSERT needs to know of its target.
 type table struct {
 	name          string
@@ -53,9 +56,9 @@ func (c *conn) describeKey(t *table) error {
 	}
 	var key string
 	for _, column := range columns {
-		name, _ := column[columnName].(string)
-		if t.columns = append(t.columns, caps.Fold(name)); column[columnInKey] == int64(1) {
-			key = caps.Fold(name)
+		name := caps.Fold(text(column[columnName]))
+		if t.columns = append(t.columns, name); column[columnInKey] == int64(1) {
+			key = name
 		}
 	}
 	// index_info describes a table only if it is WITHOUT ROWID.
@@ -98,7 +101,15 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	// What an fts5vocab table reads can't be told.
+	vocabularies, err := c.query(`SELECT lower(name) FROM sqlite_schema WHERE rootpage = 0 AND sql LIKE '%fts5vocab%'`)
+	if err != nil {
+		return nil, err
+	}
 	names := []string{}
+	if slices.ContainsFunc(vocabularies, func(v []any) bool { return slices.Contains(p.reads, text(v[0])) }) {
+		names = append(names, anyTable)
+	}
 	for _, op := range code {
 		if op[opcode] != "OpenRead" && op[opcode] != "ReopenIdx" {
 			continue
@@ -108,8 +119,7 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 			return nil, err
 		}
 		for _, owner := range owners {
-			name, _ := owner[0].(string)
-			names = addName(names, name)
+			names = addName(names, text(owner[0]))
 		}
 	}
 	p.scanned = names

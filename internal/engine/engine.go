@@ -73,6 +73,8 @@ type Base struct {
 	Strand       ids.Strand
 	Epoch, Index uint64
 	Pages        pages.Source
+	// Provisional says that Pages is committed state plus pages from [Tx.Changes], so Index doesn't identify it.
+	Provisional bool
 }
 
 // Budget bounds one program. A zero field sets no bound.

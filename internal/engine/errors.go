@@ -38,7 +38,8 @@ func errTooLarge(what string, limit int, advice string) *failure.Error {
 // limitMessages are how SQLite reports the limits that have no result code of their own.
 var limitMessages = []string{
 	"Expression tree is too large", "too many SQL variables", "too many terms in compound SELECT",
-	"LIKE or GLOB pattern too complex", "too many levels of trigger recursion", "Recursion limit",
+	"LIKE or GLOB pattern too complex", "too many levels of trigger recursion", "Recursion limit", "REGEXP pattern too big",
+	"VIEWs and/or subqueries nested too deep",
 }
 
 // fromSQLite classifies an error that SQLite raised.

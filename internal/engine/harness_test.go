@@ -55,7 +55,7 @@ type testStrand struct {
 var testTime = time.Date(2030, 5, 6, 7, 8, 9, 250e6, time.UTC)
 
 func member(name, can string) Env {
-	return Env{Device: ids.Device{name[0]}, Member: name, Caps: caps.MustParse(can), Now: testTime, Seed: [32]byte{1}}
+	return Env{Device: ids.Device{name[0]}, Member: name, Caps: caps.MustParse(can), Now: testTime, Seed: [32]byte{name[0]}}
 }
 
 var admin = member("ann", "admin")

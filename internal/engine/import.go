@@ -79,11 +79,7 @@ func (f *plainFile) runScript(script io.Reader) error {
 	for line := 1; chunks.Scan(); {
 		for rest := chunks.Text(); rest != ""; {
 			s := cutStatement(rest)
-			sql := rest[s.start:s.end]
-			if strings.IndexByte(sql, 0) >= 0 {
-				return errors.New("it is neither a SQLite database nor SQL in UTF-8")
-			}
-			if err := f.exec(sql); err != nil {
+			if err := f.runStatement(rest[s.start:s.end]); err != nil {
 				return fmt.Errorf("line %d: %w", line+strings.Count(rest[:s.start], "\n"), err)
 			}
 			line, rest = line+strings.Count(rest[:s.next], "\n"), rest[s.next:]
@@ -93,6 +89,16 @@ func (f *plainFile) runScript(script io.Reader) error {
 		return errors.New("the script ends inside a transaction: it may have been cut short")
 	}
 	return chunks.Err()
+}
+
+func (f *plainFile) runStatement(sql string) error {
+	switch {
+	case strings.IndexByte(sql, 0) >= 0:
+		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
+	case strings.EqualFold(sql, "vacuum"): // it attaches a file, and changes no data
+		return nil
+	}
+	return f.exec(sql)
 }
 
 // splitWholeStatements is a [bufio.SplitFunc] that returns as many whole statements as there are.
@@ -114,8 +120,8 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 // authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
 func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, _, _, _ string) sqlite3.AuthorizerReturnCode {
 	switch {
-	case action == sqlite3.AUTH_ATTACH && name != "": // a plain VACUUM attaches a nameless file
-		f.world.refusal = forbid(action, "", "", "", "")
+	case action == sqlite3.AUTH_ATTACH:
+		f.world.refusal = forbid(action, "", "", "")
 		return sqlite3.AUTH_DENY
 	case action == sqlite3.AUTH_PRAGMA:
 		switch strings.ToLower(name) {

@@ -35,6 +35,7 @@ type pooled struct {
 	*conn
 	strand       ids.Strand
 	epoch, index uint64
+	provisional  bool // the page cache holds uncommitted pages
 	idleSince    time.Time
 }
 
@@ -78,7 +79,10 @@ func (p *Pool) Trial(ctx context.Context, base Base, env Env, program []byte, re
 	if budget.MaxDirtyPages == 0 {
 		budget.MaxDirtyPages = maxOverlayPages
 	}
-	return c.runProgram(ctx, env, program, readOnly, budget)
+	o := c.runProgram(ctx, env, program, readOnly, budget)
+	c.provisional = c.provisional || o.Wrote
+	c.file.forgetWritten()
+	return o
 }
 
 // acquire returns a connection on base. The node's own reads aren't limited, so that applications can't starve them.
@@ -97,7 +101,7 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 			p.release(nil)
 			return nil, err
 		}
-		c = &pooled{conn: conn, strand: base.Strand, epoch: base.Epoch, index: base.Index}
+		c = &pooled{conn: conn, strand: base.Strand, epoch: base.Epoch, index: base.Index, provisional: base.Provisional}
 	}
 	return c, nil
 }
@@ -124,7 +128,7 @@ func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
 
 // moveTo puts c on another state of the same history, and reports whether it could.
 func (c *pooled) moveTo(base Base) bool {
-	if c.index == base.Index {
+	if c.index == base.Index && !c.provisional && !base.Provisional {
 		c.file.base = base.Pages
 		return true
 	}
@@ -132,7 +136,7 @@ func (c *pooled) moveTo(base Base) bool {
 	if c.file.attach(base.Pages) != nil || c.file.schemaCookie() != cookie {
 		return false
 	}
-	c.index = base.Index
+	c.index, c.provisional = base.Index, base.Provisional
 	// SQLite would trust the header's change counter, which the Writer doesn't move.
 	return c.guard(context.Background(), 0, func() error {
 		_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
@@ -142,7 +146,7 @@ func (c *pooled) moveTo(base Base) bool {
 
 // release takes back a connection whose transaction has ended, or only its reservation if c is nil.
 func (p *Pool) release(c *pooled) {
-	keep := c != nil && c.reusable() && len(c.file.written) == 0 && c.db.GetAutocommit()
+	keep := c != nil && c.reusable() && c.db.GetAutocommit()
 	p.mu.Lock()
 	p.open--
 	if keep && !p.closed {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/caps"
@@ -19,11 +20,12 @@ const (
 // shape is what a statement's text says about the authority that it needs. SQLite's authorizer can't say it:
 // it doesn't report conflict clauses or column lists, and reports a cascade as if the member had written it.
 type shape struct {
-	class   class
-	kind    Kind
-	explain bool
-	pragma  string // the name, if this is one
-	analyze bool
+	class    class
+	kind     Kind
+	explain  bool
+	analyze  bool
+	pragma   string // the name, if this is one
+	hasValue bool   // of a pragma; the authorizer can't tell an empty value from none
 
 	// The rest describes a classChange.
 	verb     caps.Verb
@@ -47,8 +49,8 @@ func shapeOf(sql string) shape {
 	case t.is("create"), t.is("drop"), t.is("alter"), t.is("reindex"), t.is("analyze"):
 		s.class, s.analyze = classSchema, t.is("analyze")
 	case t.is("pragma"):
-		name, _, hasValue := l.pragma()
-		if s.pragma = name; s.kind == ForeignKeysOff || hasValue && pragmas[name] == pragmaSettable {
+		s.pragma, _, s.hasValue = l.pragma()
+		if s.kind == ForeignKeysOff || s.hasValue && pragmas[s.pragma] == pragmaSettable {
 			s.class = classSchema
 		}
 	}
@@ -116,8 +118,27 @@ func screen(sql string, s *shape) error {
 		return unsupported("VACUUM", "free pages are reused, and export writes a copy")
 	case s.explain && s.pragma != "":
 		return unsupported("EXPLAIN PRAGMA", "some pragmas act while they are explained")
+	case s.pragma != "" && s.kind == Other:
+		if reason := forbidPragma(s.pragma, s.hasValue); reason != nil {
+			return reason
+		}
 	}
 	return screenPrivateNames(l)
+}
+
+// screenCompiled refuses what only shows once SQLite has compiled the statement. Capabilities were checked
+// against its shape, so above all SQLite must have read the text in the same way.
+func (p *prepared) screenCompiled(tail string) error {
+	isStatistics := func(table string) bool { return strings.HasPrefix(table, "sqlite_stat") }
+	switch {
+	case Classify(tail) != Empty,
+		p.class == classChange && !p.sawTarget,
+		p.class == classQuery && !p.readOnly && !p.explain && p.pragma == "":
+		return unsupported("this statement", "what it changes can't be determined")
+	case p.class == classChange && slices.ContainsFunc(p.writes, isStatistics):
+		return unsupported("editing statistics", "open connections wouldn't notice; use ANALYZE")
+	}
+	return nil
 }
 
 // screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.

@@ -78,10 +78,9 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	if err != nil {
 		return nil, err
 	}
-	// Capabilities were checked against shape, so SQLite must have read the text in the same way.
-	if Classify(tail) != Empty || p.class == classChange && !p.sawTarget || p.class == classQuery && !p.readOnly && !p.explain && p.pragma == "" {
+	if err := p.screenCompiled(tail); err != nil {
 		p.release()
-		return nil, unsupported("this statement", "what it changes can't be determined")
+		return nil, err
 	}
 	c.members.add(p)
 	return p, nil

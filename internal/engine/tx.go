@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
 )
 
 // Tx is a transaction on a snapshot. Its writes go to a private overlay, and are only ever committed by sending its
@@ -175,7 +176,7 @@ func (t *Tx) Describe(sql string) (d Description, err error) {
 // Tables names, in lower case and in order, the tables that the statements so far have read. It is for live queries,
 // and must come before Close. The name "*" means that they can't be listed, so that any change may matter.
 func (t *Tx) Tables() (names []string) {
-	anything := []string{"*"}
+	anything := []string{anyTable}
 	if t.conn == nil || len(t.ran) > maxRan {
 		return anything
 	}
@@ -189,7 +190,7 @@ func (t *Tx) Tables() (names []string) {
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil || slices.Contains(names, anyTable) {
 		return anything
 	}
 	slices.Sort(names)
@@ -209,6 +210,27 @@ func (t *Tx) Program(commit bool) []byte {
 		h.mode = modeValidate
 	}
 	return append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
+}
+
+// Changes ends the transaction and returns the pages that it wrote, so that the next one can start from a
+// provisional [Base] without waiting for this one's verdict. The pages are never sent anywhere. It fails if the
+// transaction ended early, breaks a deferred constraint, or may have changed the schema.
+func (t *Tx) Changes() (pages.Changes, error) {
+	if err := t.usable(context.Background()); err != nil {
+		return pages.Changes{}, err
+	}
+	defer t.Close()
+	c := t.conn
+	if c.spoiled {
+		return pages.Changes{}, failure.New(failure.Invalid, "nothing can build on a schema change before it commits")
+	}
+	if err := c.guard(context.Background(), 0, c.commit); err != nil {
+		return pages.Changes{}, err
+	}
+	changes := pages.Changes{Count: c.file.base.Count(), Pages: make(map[uint32]*pages.Page, len(c.file.written))}
+	c.file.moveTo(&changes)
+	c.provisional = true
+	return changes, nil
 }
 
 // Close throws the overlay away and frees the connection. It may be called again.

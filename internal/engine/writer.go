@@ -73,7 +73,7 @@ func (w *Writer) settle(committed bool) {
 		cookie := c.file.schemaCookie()
 		c.file.moveTo(&w.batch.Changes)
 		if c.schemaChanged || c.file.schemaCookie() != cookie {
-			w.tables["*"] = struct{}{}
+			w.tables[anyTable] = struct{}{}
 		}
 		for _, p := range c.written {
 			w.listWrites(p)

@@ -1,0 +1,225 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// Each script runs interactively, is replayed, and leaves what the query then finds.
+func TestDialect(t *testing.T) {
+	for name, c := range map[string]struct{ script, query, want string }{
+		"fts5": {`CREATE VIRTUAL TABLE f USING fts5(v, tokenize=porter); INSERT INTO f VALUES('paying for bread'), ('eggs');
+			INSERT INTO f(f, rank) VALUES('rank', 'bm25(2.0)'); INSERT INTO f(f) VALUES('optimize'); SELECT * FROM f('eggs');
+			CREATE VIEW hits AS SELECT highlight(f, 0, '[', ']') FROM f WHERE f MATCH 'pay' ORDER BY rank`,
+			`SELECT * FROM hits`, "[paying] for bread"},
+		"rtree": {`CREATE VIRTUAL TABLE r USING rtree(id, x0, x1); INSERT INTO r SELECT value, value, value + 1 FROM generate_series(1, 500)`,
+			`SELECT id FROM r WHERE x0 < 7.5 AND x1 > 7.5`, "7"},
+		"json": {`CREATE TABLE j(v, n AS (v ->> 'n')) ; INSERT INTO j VALUES(jsonb('{"n": 2, "a": [3, 4]}'))`,
+			`SELECT n * sum(value) FROM j, json_each(v, '$.a')`, "14"},
+		"windows": {``, `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3) SELECT sum(i) OVER (ORDER BY i) FROM n`, "1 3 6"},
+		"cascade": {`CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED);
+			INSERT INTO c VALUES(1), (2); INSERT INTO p VALUES(1), (2); DELETE FROM p WHERE id = 1`, `SELECT * FROM c`, "2"},
+		"versions":      {`PRAGMA user_version = 7; PRAGMA main.application_id(9)`, `SELECT * FROM pragma_user_version, pragma_application_id`, "7|9"},
+		"introspection": {`CREATE TABLE t(a INT NOT NULL); PRAGMA table_list; PRAGMA database_list; PRAGMA foreign_keys`, `PRAGMA table_info(t)`, "0|a|INT|1|<nil>|0"},
+		"identity": {`CREATE TABLE t(m DEFAULT (strand_member()), d DEFAULT (strand_device())); INSERT INTO t DEFAULT VALUES`,
+			`SELECT * FROM t`, "ann|" + admin.Device.String()},
+		"uuid7": {`CREATE TABLE t(id); INSERT INTO t SELECT uuid7() FROM generate_series(1, 5000)`,
+			`SELECT count(*) FROM (SELECT id, lag(id, 1, '') OVER (ORDER BY rowid) AS last FROM t)
+			WHERE id > last AND id REGEXP '^01bb[0-9a-f]{4}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$'`, "5000"},
+		"changes in a trigger": {`CREATE TABLE t(v); CREATE VIEW v AS SELECT 0; INSERT INTO t VALUES(1), (2); CREATE TRIGGER v INSTEAD OF INSERT ON v
+			BEGIN UPDATE t SET v = 9 WHERE v = 1; SELECT require(changes() = 1, 'missing'); END; INSERT INTO v VALUES(0)`, `SELECT * FROM t`, "9 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStrand(t, "")
+			tx := s.begin(admin)
+			statements, err := Split(c.script)
+			must(t, err)
+			for _, sql := range statements {
+				s.run(tx, sql)
+			}
+			equal(t, show(s.run(tx, c.query).Rows), c.want)
+			must(t, s.commit(admin, tx))
+			s.want(c.query, c.want)
+		})
+	}
+}
+
+func TestRefusalsGiveAReason(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	for sql, reason := range map[string]string{
+		`ATTACH ':memory:' AS other`:                "outside its strand",
+		`VACUUM`:                                    "export",
+		`VACUUM INTO 'copy.db'`:                     "export",
+		`SELECT load_extension('x')`:                "no such function",
+		`CREATE TEMP TABLE x(v)`:                    "one connection",
+		`CREATE TABLE temp.t(v)`:                    "one connection",
+		`CREATE TEMP VIEW t AS SELECT 1`:            "one connection",
+		`CREATE VIRTUAL TABLE temp.f USING fts5(v)`: "one connection",
+		`CREATE TRIGGER temp.g AFTER INSERT ON main.t BEGIN SELECT 1; END`: "one connection",
+		`PRAGMA journal_mode = WAL`:                                        "every replica",
+		`PRAGMA schema_version = 1`:                                        "every replica",
+		`PRAGMA writable_schema = ON`:                                      "one connection",
+		`PRAGMA case_sensitive_like = ON`:                                  "one connection",
+		`PRAGMA data_version`:                                              "one connection",
+		`SELECT * FROM pragma_data_version`:                                "one connection",
+		`SELECT * FROM pragma_cache_size`:                                  "one connection",
+		`SELECT datetime('now', 'local' || 'time')`:                        "time zones",
+		`SELECT strftime('%H', '2020-01-01', '+1 day', 'UTC')`:             "time zones",
+		`INSERT INTO t VALUES(strand_position())`:                          "describe a read",
+		`BEGIN`:                             "SAVEPOINT",
+		`UPDATE sqlite_schema SET sql = ''`: "may not be modified",
+	} {
+		t.Run(sql, func(t *testing.T) { wantFailure(t, s.try(admin, sql), failure.SQL, reason) })
+	}
+}
+
+func TestRefusedPragmaHasNoEffect(t *testing.T) {
+	s := newStrand(t, "")
+	tx := s.begin(member("eve", "read"))
+	for _, sql := range []string{
+		`PRAGMA recursive_triggers = ''`, `PRAGMA foreign_keys = ''`, `PRAGMA journal_mode = ''`, `PRAGMA encoding = ''`, `PRAGMA schema_version = ''`,
+		`PRAGMA defer_foreign_keys == 1`, `PRAGMA "main"."defer_foreign_keys" = +1`, `PRAGMA foreign_keys = -1`, `PRAGMA foreign_keys = 'nonsense'`,
+	} {
+		if _, err := tx.Run(background, stmt(sql)); err == nil {
+			t.Errorf("%s was accepted", sql)
+		}
+		_, _ = tx.Describe(sql)
+	}
+	equal(t, show(s.run(tx, `SELECT * FROM pragma_foreign_keys, pragma_defer_foreign_keys`).Rows), "1|0")
+}
+
+func TestForeignKeysCanWaitForTheCommit(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
+		INSERT INTO p VALUES(1); INSERT INTO c VALUES(1)`)
+	rebuild := []Statement{
+		stmt(`CREATE TABLE new(id INTEGER PRIMARY KEY, name)`), stmt(`INSERT INTO new SELECT id, '' FROM p`),
+		stmt(`DROP TABLE p`), stmt(`ALTER TABLE new RENAME TO p`),
+	}
+	program, err := OneShot(rebuild, OneShotOptions{ForeignKeysOff: true})
+	must(t, err)
+	wantFailure(t, s.submit(member("eve", "write"), program).Err, failure.Forbidden, "schema")
+	must(t, s.submit(admin, program).Err)
+
+	tx := s.begin(admin)
+	s.run(tx, `PRAGMA foreign_keys=OFF`)
+	for _, statement := range rebuild {
+		s.run(tx, statement.SQL)
+	}
+	s.run(tx, `PRAGMA foreign_keys=ON`)
+	must(t, s.commit(admin, tx))
+	s.want(`SELECT * FROM c`, "1")
+
+	for _, sql := range []string{
+		`PRAGMA foreign_keys = OFF; DELETE FROM p; PRAGMA foreign_keys = ON`,
+		`PRAGMA defer_foreign_keys = ON; INSERT INTO c VALUES(2); PRAGMA defer_foreign_keys = OFF`,
+		`INSERT INTO c VALUES(2)`,
+	} {
+		wantFailure(t, s.try(admin, sql), failure.Rejected, "FOREIGN KEY")
+	}
+}
+
+func TestLargeBlob(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	blob := bytes.Repeat([]byte{0, 1, 2, 3, 4, 5, 6}, MaxValue/7-10)
+	tx := s.begin(admin)
+	s.run(tx, `INSERT INTO t VALUES(?)`, blob)
+	s.run(tx, `SELECT v FROM t`)
+	must(t, s.commit(admin, tx))
+	if got, _ := s.query(`SELECT v FROM t`)[0][0].([]byte); !bytes.Equal(got, blob) {
+		t.Error("the blob changed")
+	}
+}
+
+func TestReadsAreStamped(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	env := admin
+	env.Position, env.Stale = 42, true
+	tx := s.begin(env)
+	equal(t, show(s.run(tx, `SELECT strand_position(), strand_stale()`).Rows), "42|1")
+	must(t, s.commit(admin, tx))
+}
+
+func TestReadOnly(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	tx, err := s.pool.Begin(s.base(), admin, false)
+	must(t, err)
+	defer tx.Close()
+	for _, sql := range []string{`INSERT INTO t VALUES(1)`, `DROP TABLE t`, `PRAGMA user_version = 1`} {
+		_, err = tx.Run(background, stmt(sql))
+		wantFailure(t, err, failure.SQL, "read-only")
+		wantFailure(t, s.pool.Trial(background, s.base(), admin, script(t, sql), true, Budget{}).Err, failure.SQL, "read-only")
+	}
+	// It kept no record, so it can't be passed off as validated.
+	wantFailure(t, s.submit(admin, tx.Program(false)).Err, failure.Rejected, "")
+}
+
+func TestDescribe(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v TEXT)`)
+	tx := s.begin(member("eve", "read"))
+	for sql, want := range map[string]Description{
+		`SELECT v, ? AS x FROM t WHERE v = :v`: {Columns: []Column{{"v", "TEXT"}, {"x", ""}}, Params: []string{"", ":v"}, ReadOnly: true},
+		`DELETE FROM t`:                        {},
+		`BEGIN`:                                {ReadOnly: true},
+	} {
+		got, err := tx.Describe(sql)
+		must(t, err)
+		equal(t, got, want)
+	}
+	_, err := tx.Describe(`SELECT * FROM missing`)
+	wantFailure(t, err, failure.SQL, "no such table")
+	_, err = tx.Run(background, stmt(`DELETE FROM t`))
+	wantFailure(t, err, failure.Forbidden, "delete:t")
+}
+
+func TestTablesReadAndChanged(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE A(id INTEGER PRIMARY KEY); CREATE TABLE b(id REFERENCES a ON DELETE CASCADE); CREATE TABLE c(id);
+		CREATE VIRTUAL TABLE f USING fts5(v); CREATE VIRTUAL TABLE words USING fts5vocab(f, row); CREATE VIEW v AS SELECT count(*) FROM c;
+		CREATE TRIGGER g AFTER DELETE ON b BEGIN INSERT INTO f VALUES('gone'); END; INSERT INTO a VALUES(1); INSERT INTO b VALUES(1)`)
+	s.query(`SELECT * FROM f`)
+	for sql, want := range map[string][]string{
+		`SELECT a.id FROM a JOIN b USING(id)`: {"a", "b"},
+		`SELECT * FROM v`:                     {"c", "v"},
+		`SELECT * FROM f('x')`:                {"f"},
+		`SELECT * FROM words`:                 {"*"},
+	} {
+		tx := s.begin(admin)
+		s.run(tx, sql)
+		equal(t, tx.Tables(), want)
+		tx.Close()
+	}
+	s.exec(`INSERT INTO f VALUES('x')`)
+	for _, c := range []struct {
+		sql  string
+		want []string
+	}{
+		{`DELETE FROM a`, []string{"a", "b", "f"}},
+		{`INSERT INTO c VALUES(1)`, []string{"c"}},
+		{`INSERT INTO c VALUES(1)`, []string{"c"}},
+		{`SELECT * FROM c`, nil},
+		{`PRAGMA user_version = 3`, []string{"*"}},
+		{`DROP TABLE c`, []string{"*"}},
+	} {
+		must(t, s.writer.Run(admin, script(t, c.sql), Budget{}).Err)
+		equal(t, s.cut(), c.want)
+	}
+}
+
+func TestSystem(t *testing.T) {
+	s := newStrand(t, "")
+	const upsert = `INSERT INTO strand_private_marks VALUES(?, ?) ON CONFLICT DO UPDATE SET seq = excluded.seq`
+	stop := errors.New("stop")
+	err := s.writer.System(func(sys System) error { return errors.Join(sys.Exec(upsert, 2, 2), stop) })
+	equal(t, []any{errors.Is(err, stop), s.writer.Dirty()}, []any{true, 0})
+	must(t, s.writer.System(func(sys System) error { return sys.Exec(upsert, uint64(1), 9) }))
+	equal(t, s.cut(), []string{"strand_private_marks"})
+	must(t, s.pool.System(s.base(), func(sys System) error {
+		rows, err := sys.Query(`SELECT * FROM strand_private_marks WHERE id >= ?`, 0)
+		equal(t, show(rows), "1|9")
+		return err
+	}))
+	// The system's cached statements aren't a member's.
+	wantFailure(t, s.submit(admin, oneShot(t, stmt(upsert, 1, 1))).Err, failure.Forbidden, "private")
+}

@@ -1,0 +1,126 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+func importStrand(t *testing.T, path string) *testStrand {
+	t.Helper()
+	tmp := t.TempDir()
+	src, cleanUp, err := Import(background, path, tmp)
+	must(t, err)
+	head := newMemory()
+	for n := range src.Count() {
+		head.Changes.Pages[n], head.Changes.Count = new(pages.Page), n+1
+		must(t, src.Read(n, head.Changes.Pages[n]))
+	}
+	must(t, cleanUp())
+	wantEmpty(t, tmp)
+	s := openStrand(t, head)
+	s.exec(`CREATE TABLE added(v); INSERT INTO added VALUES(zeroblob(1e4)); DROP TABLE added`)
+	s.want(`SELECT * FROM pragma_integrity_check, pragma_page_size, pragma_auto_vacuum`, "ok|4096|0")
+	return s
+}
+
+func wantEmpty(t *testing.T, dir string) {
+	t.Helper()
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("%s was left behind", left[0].Name())
+	}
+}
+
+func writeFile(t *testing.T, contents string) string {
+	path := filepath.Join(t.TempDir(), "in put%20?#.sql")
+	must(t, os.WriteFile(path, []byte(contents), 0o600))
+	return path
+}
+
+func TestImportDatabase(t *testing.T) {
+	for _, settings := range []string{
+		`PRAGMA page_size=512; PRAGMA auto_vacuum=FULL`, `PRAGMA page_size=65536; PRAGMA journal_mode=WAL`, `PRAGMA encoding='UTF-16le'`,
+	} {
+		t.Run(settings, func(t *testing.T) {
+			path := writeFile(t, "")
+			db, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READWRITE)
+			must(t, err)
+			defer func() { must(t, db.Close()) }() // still open, so that the rows are only in the log
+			must(t, db.Exec(settings+`; CREATE TABLE t(v); INSERT INTO t(rowid, v) VALUES(7, 'é'); PRAGMA user_version=3;
+				CREATE TABLE strand_members(id); CREATE INDEX i ON strand_members(id); CREATE VIEW Strand_view AS SELECT 1`))
+			s := importStrand(t, path)
+			s.want(`SELECT t.rowid, v, user_version FROM t, pragma_user_version`, "7|é|3")
+			s.want(`SELECT name FROM sqlite_schema`, "t")
+		})
+	}
+}
+
+func TestImportScript(t *testing.T) {
+	importStrand(t, writeFile(t, "")).want(`SELECT count(*) FROM sqlite_schema`, "0")
+
+	// The rows outgrow the buffer that the script is read through. The virtual table is spelled as the sqlite3 shell dumps it.
+	dump := byteOrderMark + "PRAGMA page_size=1024; PRAGMA journal_mode=WAL; PRAGMA foreign_keys=OFF;\r\nBEGIN TRANSACTION;\r\n" + wallet +
+		"CREATE TABLE t(v CHECK(require(v != '', 'empty')));\n" + strings.Repeat("INSERT INTO t VALUES('a;"+strings.Repeat("b", 998)+"');\r\n", 1500) +
+		`PRAGMA writable_schema=ON;
+		INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','r','r',0,'CREATE VIRTUAL TABLE r USING fts5vocab(f, row)');
+		PRAGMA writable_schema=OFF; CREATE VIRTUAL TABLE f USING fts5(v); INSERT INTO f VALUES('word'); COMMIT; VACUUM`
+	s := importStrand(t, writeFile(t, dump))
+	s.want(`SELECT count(*), sum(length(v)), term FROM t, r`, "1500|1500000|word")
+}
+
+func TestImportExplainsBadInput(t *testing.T) {
+	outside := filepath.Join(t.TempDir(), "outside.db")
+	for contents, want := range map[string]failure.Error{
+		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);":                {Code: failure.SQL, Message: "line 3: no such table"},
+		"BEGIN; CREATE TABLE t(v);":                                     {Code: failure.Invalid, Message: "cut short"},
+		"\x89PNG\x00\x00":                                               {Code: failure.Invalid, Message: "neither"},
+		sqliteMagic + strings.Repeat("x", 5000):                         {Code: failure.Invalid, Message: "not a database"},
+		"ATTACH '" + outside + "' AS o":                                 {Code: failure.SQL, Message: "ATTACH"},
+		"ATTACH '" + outside + "' || '' AS o":                           {Code: failure.SQL, Message: "ATTACH"},
+		"VACUUM INTO '" + outside + "'":                                 {Code: failure.SQL, Message: "ATTACH"},
+		"CREATE TABLE t(m REFERENCES strand_members ON DELETE CASCADE)": {Code: failure.Forbidden, Message: "foreign key"},
+	} {
+		tmp := t.TempDir()
+		_, _, err := Import(background, writeFile(t, contents), tmp)
+		wantFailure(t, err, want.Code, want.Message)
+		wantEmpty(t, tmp)
+	}
+	wantEmpty(t, filepath.Dir(outside))
+	_, _, err := Import(background, outside, t.TempDir())
+	wantFailure(t, err, failure.Invalid, "outside.db")
+}
+
+func TestExport(t *testing.T) {
+	s := newWallet(t)
+	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_private_marks SET seq = 'top secret'`) }))
+	s.cut()
+	path := writeFile(t, "an earlier export")
+	cancelled, cancel := context.WithCancel(background)
+	cancel()
+	if err := Export(cancelled, s.head, path); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, want the context's error", err)
+	}
+	must(t, Export(background, s.head, path))
+	files, _ := os.ReadDir(filepath.Dir(path))
+	contents, _ := os.ReadFile(path)
+	equal(t, []any{len(files), bytes.Contains(contents, []byte("top secret"))}, []any{1, false})
+
+	db, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READONLY)
+	must(t, err)
+	r, err := plain{db}.run(stmt(`SELECT integrity_check, payer, (SELECT count(*) FROM strand_members) FROM pragma_integrity_check, payments`))
+	must(t, errors.Join(err, db.Close()))
+	equal(t, show(r.Rows), "ok|bob|3")
+	importStrand(t, path).want(`SELECT payer FROM payments`, "bob")
+
+	must(t, os.WriteFile(path+"-wal", nil, 0o600))
+	wantFailure(t, Export(background, s.head, path), failure.Invalid, "in use")
+}
