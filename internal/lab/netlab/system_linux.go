@@ -182,6 +182,11 @@ func (p *poller) wait(timeout time.Duration) iter.Seq[tun] {
 
 func (p *poller) close() { _ = unix.Close(p.fd) }
 
+func nap(d time.Duration) {
+	limit := unix.NsecToTimespec(int64(d))
+	_ = unix.Nanosleep(&limit, nil)
+}
+
 // takeUrgentThread gives the calling goroutine a thread that runs ahead of the load it is timing.
 func takeUrgentThread() (release func()) {
 	runtime.LockOSThread()

@@ -18,6 +18,7 @@ func isolated() bool                           { return false }
 func newNamespace() (*os.File, error)          { return nil, errNeedsLinux }
 func inNamespace(*os.File, func() error) error { return errNeedsLinux }
 func flushConntrack() error                    { return errNeedsLinux }
+func nap(time.Duration)                        {}
 func takeUrgentThread() func()                 { return func() {} }
 
 type tun int

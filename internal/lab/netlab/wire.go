@@ -14,8 +14,11 @@ const (
 	// wireCount threads share the hosts. Each carries what its own hosts send, which keeps packets in order.
 	// The number is prime, so that no pattern in the order of hosts puts all the busy ones on a few.
 	wireCount = 7
-	// headStart sends packets a little early, to offset the time that it takes to wake.
-	headStart = 100 * time.Microsecond
+	// Waking costs more than moving a packet. So a wire that holds many naps, and then serves all that came meanwhile.
+	busyFlights = 100
+	napTime     = 150 * time.Microsecond
+	// headStart sends packets a little early, to offset naps and the time that it takes to wake.
+	headStart = 200 * time.Microsecond
 	// idleTime bounds how long a wire takes to notice that it should stop.
 	idleTime = 50 * time.Millisecond
 
@@ -40,6 +43,7 @@ type wire struct {
 	flying   flights
 	inFlight int // bytes
 	count    uint64
+	behind   bool // a host has more to read
 	buffer   [maxFrame]byte
 }
 
@@ -100,10 +104,14 @@ func (w *wire) run() {
 		if len(w.flying) > 0 {
 			wait = min(wait, w.flying[0].due-time.Since(epoch))
 		}
+		if len(w.flying) >= busyFlights && !w.behind {
+			nap(napTime)
+			wait = 0
+		}
+		w.behind = false
 		for t := range w.poller.wait(wait) {
 			source, _ := w.sources.Load(t)
 			w.collect(source.(*Host))
-			w.deliver()
 		}
 		w.deliver()
 	}
@@ -125,6 +133,7 @@ func (w *wire) collect(from *Host) {
 			w.inFlight += n
 		}
 	}
+	w.behind = true
 }
 
 // plan decides where a packet goes and when it arrives, or that it is lost.
