@@ -65,6 +65,7 @@ func After(chain []*wire.Council, known *wire.Council) []*wire.Council {
 func statement(strand ids.Strand, c *wire.Council) []byte {
 	b := append([]byte("strandline council 1\x00"), strand[:]...)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, c.GetEpoch()), c.GetNumber())
+	b = binary.BigEndian.AppendUint64(b, c.GetAdopted())
 	for _, d := range c.GetDevices() {
 		b = append(append(b, byte(len(d))), d...)
 	}

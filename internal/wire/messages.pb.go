@@ -392,11 +392,13 @@ func (x *Failure) GetStatement() int32 {
 // Council is one set of voting devices, signed by a majority of the set before it.
 // The first council of an epoch is signed by the admin who recovered the strand.
 type Council struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Devices       [][]byte               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
-	Signatures    []*Signature           `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number     uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Devices    [][]byte               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
+	Signatures []*Signature           `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// In the first council of an epoch: the log index from which the recovery went on.
+	Adopted       uint64 `protobuf:"varint,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *Council) GetSignatures() []*Signature {
 		return x.Signatures
 	}
 	return nil
+}
+
+func (x *Council) GetAdopted() uint64 {
+	if x != nil {
+		return x.Adopted
+	}
+	return 0
 }
 
 type Signature struct {
@@ -583,9 +592,9 @@ type Standing struct {
 	// The councils after the one in the Probe.
 	Councils []*Council `protobuf:"bytes,4,rep,name=councils,proto3" json:"councils,omitempty"`
 	TimeMs   int64      `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// The asker has been removed. It is then told nothing of the strand's progress.
-	Removed bool   `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
-	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The position at which the asker was removed. It is then told nothing of the strand's progress.
+	RemovedAt uint64 `protobuf:"varint,6,opt,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
+	Applied   uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The asker's Raft ids as of applied.
 	Seats         []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -657,11 +666,11 @@ func (x *Standing) GetTimeMs() int64 {
 	return 0
 }
 
-func (x *Standing) GetRemoved() bool {
+func (x *Standing) GetRemovedAt() uint64 {
 	if x != nil {
-		return x.Removed
+		return x.RemovedAt
 	}
-	return false
+	return 0
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -1845,6 +1854,7 @@ type Ticket struct {
 	Council *Council               `protobuf:"bytes,3,opt,name=council,proto3" json:"council,omitempty"`
 	// The device's own signature, made when it joined.
 	Consent       []byte `protobuf:"bytes,4,opt,name=consent,proto3" json:"consent,omitempty"`
+	JoinedAt      uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1905,6 +1915,13 @@ func (x *Ticket) GetConsent() []byte {
 		return x.Consent
 	}
 	return nil
+}
+
+func (x *Ticket) GetJoinedAt() uint64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return 0
 }
 
 // Whereabouts is the rendezvous record of a storage member.
@@ -1982,28 +1999,30 @@ const file_messages_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
-	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\x8d\x01\n" +
+	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\xa7\x01\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\adevices\x18\x03 \x03(\fR\adevices\x12:\n" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1a.strandline.wire.SignatureR\n" +
-	"signatures\"A\n" +
+	"signatures\x12\x18\n" +
+	"\aadopted\x18\x05 \x01(\x04R\aadopted\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"O\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\apassive\x18\x03 \x01(\bR\apassive\"\xe9\x01\n" +
+	"\apassive\x18\x03 \x01(\bR\apassive\"\xee\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06voting\x18\x03 \x01(\bR\x06voting\x124\n" +
 	"\bcouncils\x18\x04 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aremoved\x18\x06 \x01(\bR\aremoved\x12\x18\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"removed_at\x18\x06 \x01(\x04R\tremovedAt\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05seats\x18\b \x03(\x06R\x05seats\"\t\n" +
 	"\aSummons\"\x9c\x01\n" +
@@ -2084,12 +2103,13 @@ const file_messages_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x122\n" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\"\t\n" +
-	"\aUnknown\"\x82\x01\n" +
+	"\aUnknown\"\x9f\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relays\x122\n" +
 	"\acouncil\x18\x03 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x18\n" +
-	"\aconsent\x18\x04 \x01(\fR\aconsent\"%\n" +
+	"\aconsent\x18\x04 \x01(\fR\aconsent\x12\x1b\n" +
+	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\"%\n" +
 	"\vWhereabouts\x12\x16\n" +
 	"\x06relays\x18\x01 \x03(\tR\x06relaysB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 

@@ -442,15 +442,18 @@ type Membership struct {
 	SeatDisk     uint64 `protobuf:"fixed64,5,opt,name=seat_disk,json=seatDisk,proto3" json:"seat_disk,omitempty"`
 	VerifiedDisk uint64 `protobuf:"fixed64,6,opt,name=verified_disk,json=verifiedDisk,proto3" json:"verified_disk,omitempty"`
 	Removed      bool   `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"`
-	// Set until the invitation has been redeemed and the database copied.
+	// Kept until the database has been copied.
 	Link       string `protobuf:"bytes,8,opt,name=link,proto3" json:"link,omitempty"`
 	MemberName string `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
-	Redeemed   bool   `protobuf:"varint,10,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
+	// The position at which the invitation was redeemed, or 0 until it has been.
+	JoinedAt uint64 `protobuf:"varint,10,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	// The strand was left. Only this mark remains, so that no Ticket brings it back.
 	Forgotten bool `protobuf:"varint,11,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// A file with commits that a recovery left behind.
 	AbandonedCopy string `protobuf:"bytes,12,opt,name=abandoned_copy,json=abandonedCopy,proto3" json:"abandoned_copy,omitempty"`
 	Member        string `protobuf:"bytes,13,opt,name=member,proto3" json:"member,omitempty"`
+	// The log index from which a recovery went on, until this replica has followed it.
+	Adopted       uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,11 +551,11 @@ func (x *Membership) GetMemberName() string {
 	return ""
 }
 
-func (x *Membership) GetRedeemed() bool {
+func (x *Membership) GetJoinedAt() uint64 {
 	if x != nil {
-		return x.Redeemed
+		return x.JoinedAt
 	}
-	return false
+	return 0
 }
 
 func (x *Membership) GetForgotten() bool {
@@ -574,6 +577,13 @@ func (x *Membership) GetMember() string {
 		return x.Member
 	}
 	return ""
+}
+
+func (x *Membership) GetAdopted() uint64 {
+	if x != nil {
+		return x.Adopted
+	}
+	return 0
 }
 
 // Session is what the leader remembers of one incarnation.
@@ -638,13 +648,16 @@ func (x *Session) GetOutcomes() []*Outcome {
 	return nil
 }
 
+// Outcome is a verdict as it is stored. One that is kept for ever covers every number from its sequence to its row's.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Digest        uint32                 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	HasResults    bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest     uint32                 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	HasResults bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	// It has no position of its own, under which its results could be found.
+	ReadOnly      bool `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +723,13 @@ func (x *Outcome) GetFailure() *Failure {
 func (x *Outcome) GetHasResults() bool {
 	if x != nil {
 		return x.HasResults
+	}
+	return false
+}
+
+func (x *Outcome) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
 	}
 	return false
 }
@@ -827,7 +847,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\x8a\x03\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\xa5\x03\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -839,23 +859,25 @@ const file_records_proto_rawDesc = "" +
 	"\aremoved\x18\a \x01(\bR\aremoved\x12\x12\n" +
 	"\x04link\x18\b \x01(\tR\x04link\x12\x1f\n" +
 	"\vmember_name\x18\t \x01(\tR\n" +
-	"memberName\x12\x1a\n" +
-	"\bredeemed\x18\n" +
-	" \x01(\bR\bredeemed\x12\x1c\n" +
+	"memberName\x12\x1b\n" +
+	"\tjoined_at\x18\n" +
+	" \x01(\x04R\bjoinedAt\x12\x1c\n" +
 	"\tforgotten\x18\v \x01(\bR\tforgotten\x12%\n" +
 	"\x0eabandoned_copy\x18\f \x01(\tR\rabandonedCopy\x12\x16\n" +
-	"\x06member\x18\r \x01(\tR\x06member\"o\n" +
+	"\x06member\x18\r \x01(\tR\x06member\x12\x18\n" +
+	"\aadopted\x18\x0e \x01(\x04R\aadopted\"o\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\"\xae\x01\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\"\xcb\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
-	"hasResults\"\xda\x01\n" +
+	"hasResults\x12\x1b\n" +
+	"\tread_only\x18\x06 \x01(\bR\breadOnly\"\xda\x01\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +

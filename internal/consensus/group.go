@@ -1,0 +1,378 @@
+// Package consensus runs one strand's Raft group on one storage member. It knows nothing of SQL.
+//
+// A Group has no loop of its own. Each message, proposal or tick is stepped under a mutex, and what Raft wants done is
+// sent at once or handed to two workers, one for the disk and one for applying. An idle group has no timer.
+package consensus
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// ErrNotLeading means that this member doesn't lead, or no longer in the tenure that the caller named.
+var ErrNotLeading = errors.New("not the leader")
+
+// Log is the group's durable log.
+type Log interface {
+	State() *wire.LogState
+	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
+	Term(index uint64) (uint64, error)
+	Append(entries []*raftpb.Entry, hard *raftpb.HardState) error
+	Sync() error
+}
+
+// Host is the node around a Group. Except for Apply, its methods are called under the group's lock:
+// they must not block or call the Group.
+type Host interface {
+	Send(to ids.Device, lane link.Lane, m *wire.Peer)
+	// Apply applies committed entries and returns the configuration after them.
+	Apply(entries []*raftpb.Entry) (*wire.Config, error)
+	// Lead begins a tenure: this member leads, and has applied everything in its log. Yield ends it.
+	Lead(Tenure)
+	Yield()
+	// Lonely is called about once a second while the group wants a leader and has none.
+	Lonely()
+	// Halt says that the group has stopped for good, and why.
+	Halt(Trouble, error)
+	// DiskFull reports whether new entries must be refused.
+	DiskFull() bool
+}
+
+// Trouble is why a group halts.
+type Trouble int
+
+// The troubles.
+const (
+	// Behind means that the leader's log no longer reaches back to this member, which must copy pages.
+	Behind Trouble = iota
+	// Forgetful means that this member has lost entries that it acknowledged, and must give up its seat.
+	Forgetful
+	// Failed means that the disk or the replica returned an error.
+	Failed
+)
+
+// Tenure is an unbroken run of one leader's proposals. Once one is dropped, so are all later ones of that tenure.
+type Tenure struct {
+	Term   uint64
+	serial uint64
+}
+
+// Options configure a Group.
+type Options struct {
+	Strand ids.Strand
+	Key    ed25519.PrivateKey
+	Seat   uint64
+	// Applied is the index that the replica has reached, and Config the configuration there.
+	Applied uint64
+	Config  *wire.Config
+	Log     Log
+	Host    Host
+	Logger  *slog.Logger
+}
+
+// Group is one member's part in a Raft group. It is safe for concurrent use.
+type Group struct {
+	Options
+	appender, applier, reader *task.Worker
+
+	mu      sync.Mutex
+	node    *raft.RawNode
+	halted  bool
+	role    raft.SoftState
+	term    uint64
+	last    uint64 // the last index, on disk or not
+	commit  uint64
+	devices map[uint64]ids.Device // by seat
+	heard   map[uint64]time.Time  // by seat
+
+	toAppend, toApply []*raftpb.Message
+	appendDeadline    time.Time // zero unless a write is under way
+	unsavedCommit     uint64    // belongs to the appender
+
+	tenure  Tenure
+	leading bool
+	barrier uint64 // a tenure begins once this index is applied
+
+	pulse
+	reads
+	seating
+}
+
+// Open starts a group asleep.
+func Open(o Options) (*Group, error) {
+	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
+	g.appender, g.applier = task.NewWorker(g.appendQueued), task.NewWorker(g.applyQueued)
+	g.reader = task.NewWorker(func() { g.do(g.askQuorum) })
+	g.noteSeats()
+	err := guarded(func() (err error) {
+		g.node, err = raft.NewRawNode(&raft.Config{
+			ID:                        o.Seat,
+			ElectionTick:              electionTicks,
+			HeartbeatTick:             heartbeatTicks,
+			Storage:                   storage{g},
+			Applied:                   o.Applied,
+			AsyncStorageWrites:        true,
+			MaxSizePerMsg:             256 << 10,
+			MaxCommittedSizePerReady:  8 << 20,
+			MaxInflightMsgs:           512,
+			MaxInflightBytes:          8 << 20,
+			CheckQuorum:               true,
+			PreVote:                   true,
+			StepDownOnRemoval:         true,
+			DisableProposalForwarding: true,
+			Logger:                    raftLogger{o.Logger},
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	status := g.node.BasicStatus()
+	g.term, g.commit, g.last = status.GetTerm(), status.GetCommit(), o.Log.State().GetLastIndex()
+	return g, nil
+}
+
+// guarded turns Raft's panics, which mean that its log is not what it was promised, into errors.
+// One strand's damage must not stop the thousands of others on the node.
+func guarded(fn func() error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%w: %v", errBrokenLog, p)
+		}
+	}()
+	return fn()
+}
+
+var errBrokenLog = errors.New("the Raft log is inconsistent")
+
+// do runs fn under the lock and then carries out what Raft asks. It reports false if the group has halted.
+func (g *Group) do(fn func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.halted {
+		return false
+	}
+	if err := guarded(func() error { fn(); g.flush(); return nil }); err != nil {
+		g.halt(Forgetful, err)
+	}
+	return true
+}
+
+func (g *Group) halt(why Trouble, err error) {
+	if !g.halted {
+		g.stop()
+		g.Host.Halt(why, err)
+	}
+}
+
+func (g *Group) stop() {
+	g.halted = true
+	g.sleep()
+	g.endTenure()
+}
+
+// Close stops the group and waits for its workers.
+func (g *Group) Close() {
+	g.mu.Lock()
+	g.stop()
+	g.mu.Unlock()
+	g.appender.Close()
+	g.applier.Close()
+	g.reader.Close()
+}
+
+func (g *Group) flush() {
+	for !g.halted && g.node.HasReady() {
+		ready := g.node.Ready()
+		if n := len(ready.Entries); n > 0 {
+			g.last = ready.Entries[n-1].GetIndex()
+		}
+		if ready.HardState != nil {
+			g.term, g.commit = ready.GetTerm(), ready.GetCommit()
+		}
+		if ready.SoftState != nil {
+			g.changeRole(*ready.SoftState)
+		}
+		for _, m := range ready.Messages {
+			g.route(m)
+		}
+		g.answerReads(ready.ReadStates)
+	}
+}
+
+func (g *Group) changeRole(role raft.SoftState) {
+	if role.Lead != g.role.Lead && role.Lead != raft.None {
+		g.Logger.Info("new leader", "leader", g.devices[role.Lead].Short(), "term", g.term)
+	}
+	g.role = role
+	g.endTenure()
+	g.roleChanged()
+}
+
+func (g *Group) isLeader() bool { return g.role.RaftState == raft.StateLeader }
+
+func (g *Group) endTenure() {
+	g.barrier, g.endorsing = g.last, nil
+	if g.leading {
+		g.leading = false
+		g.failReads()
+		g.Host.Yield()
+	}
+}
+
+func (g *Group) maybeBeginTenure() {
+	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.node.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	g.leading, g.tenure = true, Tenure{Term: g.term, serial: g.tenure.serial + 1}
+	g.Host.Lead(g.tenure)
+}
+
+// Propose appends data to the log and returns its index. The entry there is this one if it has the tenure's term.
+func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
+	err = ErrNotLeading
+	g.do(func() {
+		if !g.leading || g.tenure != t {
+			return
+		}
+		g.wake()
+		if g.node.Propose(data) != nil {
+			g.endTenure()
+			return
+		}
+		index, err = g.last+1, nil
+	})
+	return index, err
+}
+
+// Abandon ends a tenure whose proposer can't go on. Another begins once the log has been applied.
+func (g *Group) Abandon(t Tenure) {
+	g.do(func() {
+		if g.tenure == t {
+			g.endTenure()
+			g.wake()
+		}
+	})
+}
+
+// Receive takes a message from a device that the caller knows to be a storage member.
+func (g *Group) Receive(from ids.Device, m *wire.Peer) {
+	var message *raftpb.Message
+	if len(m.GetRaft()) > 0 {
+		if message = new(raftpb.Message); proto.Unmarshal(m.GetRaft(), message) != nil || !acceptable(message) {
+			return
+		}
+	}
+	g.do(func() {
+		switch {
+		case message != nil:
+			g.step(from, message, m.GetRestAt())
+		case m.GetEndorse() != nil:
+			g.endorse(from, m.GetEndorse())
+		case m.GetNudge() && g.isLeader():
+			g.wake()
+		}
+	})
+}
+
+func acceptable(m *raftpb.Message) bool {
+	if m.GetTerm() == 0 || m.GetFrom() == raft.None || raft.IsLocalMsgTarget(m.GetFrom()) {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgHeartbeatResp:
+		return len(m.GetContext()) == 0 || len(m.GetContext()) == 8
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *Group) step(from ids.Device, m *raftpb.Message, restAt uint64) {
+	if owner, known := g.devices[m.GetFrom()]; m.GetTo() != g.Seat || known && owner != from {
+		return
+	}
+	g.devices[m.GetFrom()], g.heard[m.GetFrom()] = from, time.Now()
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgSnap:
+		// Pages travel outside Raft, from whichever peer has time. The group opens again on the new state.
+		if m.GetSnapshot().GetMetadata().GetIndex() > g.commit {
+			g.halt(Behind, errors.New("the leader's log starts after this member's ends"))
+		}
+		return
+	case kind == raftpb.MsgHeartbeat && m.GetCommit() > g.last:
+		g.halt(Forgetful, fmt.Errorf("this member acknowledged entry %d but its log ends at %d", m.GetCommit(), g.last))
+		return
+	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (g.Host.DiskFull() || len(g.toAppend) > maxQueuedAppends):
+		return
+	}
+	g.beforeStep(m)
+	_ = g.node.Step(m) // fails only for a response from outside the configuration
+	g.flush()
+	g.afterStep(from, m, restAt)
+}
+
+func (g *Group) route(m *raftpb.Message) {
+	switch to := m.GetTo(); to {
+	case raft.LocalAppendThread:
+		g.toAppend = append(g.toAppend, m)
+		g.appender.Kick()
+	case raft.LocalApplyThread:
+		g.toApply = append(g.toApply, m)
+		g.applier.Kick()
+	case g.Seat:
+		_ = g.node.Step(m) // local responses can't fail
+	default:
+		g.send(m)
+	}
+}
+
+func (g *Group) send(m *raftpb.Message) {
+	device, known := g.devices[m.GetTo()]
+	if !known {
+		return
+	}
+	out, lane := &wire.Peer{Raft: wire.Append(nil, m)}, link.Urgent
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		lane = link.Steady
+	case raftpb.MsgHeartbeat:
+		out.RestAt, lane = g.restAt, link.Early
+	case raftpb.MsgPreVote:
+		lane = link.Early
+	case raftpb.MsgSnap:
+		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // go on probing until the member is back
+	default:
+	}
+	g.Host.Send(device, lane, out)
+}
+
+// Status is a member's own view of the group.
+type Status struct {
+	Term    uint64
+	Leader  ids.Device // zero if unknown
+	Leading bool
+	Awake   bool
+}
+
+// Status returns the member's view. An idle member may name a leader that has since died.
+func (g *Group) Status() Status {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Status{Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake}
+}

@@ -1,0 +1,186 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// askAgainAfter paces requests for signatures.
+const askAgainAfter = 300 * time.Millisecond
+
+// seating is the leader's work of making Raft's configuration match the roster, one seat at a time.
+type seating struct {
+	wantedSeats map[ids.Device]uint64
+	changeIndex uint64 // of the last change proposed
+	endorsing   *wire.Council
+	askedAt     time.Time
+	lastCommit  uint64 // as of the second before
+	thisCommit  uint64
+}
+
+// SetStorage gives the storage devices and the seat that each has announced, or 0 if none yet.
+func (g *Group) SetStorage(seats map[ids.Device]uint64) {
+	g.do(func() {
+		changed := !maps.Equal(seats, g.wantedSeats)
+		if g.wantedSeats = seats; changed && g.isLeader() {
+			g.wake()
+		}
+	})
+}
+
+// Seated reports whether a device may get entries through Raft, now or by a change already under way.
+func (g *Group) Seated(d ids.Device) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_, wanted := g.wantedSeats[d]
+	return wanted || g.changeIndex > g.Applied ||
+		slices.ContainsFunc(g.Config.GetSeats(), func(s *wire.Seat) bool { return g.devices[s.GetId()] == d })
+}
+
+func (g *Group) noteSeats() {
+	for _, seat := range g.Config.GetSeats() {
+		g.devices[seat.GetId()], _ = ids.DeviceFrom(seat.GetDevice())
+	}
+}
+
+func (g *Group) council() *wire.Council {
+	chain := g.Config.GetCouncils()
+	return chain[len(chain)-1]
+}
+
+func (g *Group) voters() int { return len(g.council().GetDevices()) }
+
+func (g *Group) presentVoters(except uint64) (n int) {
+	for _, seat := range g.Config.GetSeats() {
+		if seat.GetVoting() && seat.GetId() != except && g.present(seat.GetId()) {
+			n++
+		}
+	}
+	return n
+}
+
+// caughtUp reports whether a learner is here and within a second or two of the leader.
+func (g *Group) caughtUp(seat uint64) (is bool) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		is = is || id == seat && g.present(id) && p.State == tracker.StateReplicate && p.Match >= max(g.lastCommit, g.changeIndex)
+	})
+	return is
+}
+
+type seatChange struct {
+	kind   raftpb.ConfChangeType
+	seat   uint64
+	device ids.Device
+	voters []ids.Device // afterwards, if they change
+}
+
+// nextChange picks the next step towards the wanted seats. No step leaves the group without a majority that is here.
+// A device with a new seat keeps its old one until the new has caught up, so the voters never shrink by themselves.
+func (g *Group) nextChange() *seatChange {
+	voters := council.Devices(g.council())
+	seated := map[uint64]bool{}
+	for _, seat := range g.Config.GetSeats() {
+		id, device := seat.GetId(), g.devices[seat.GetId()]
+		wanted, storage := g.wantedSeats[device]
+		seated[id] = true
+		switch {
+		case id == wanted:
+			if !seat.GetVoting() && !slices.Contains(voters, device) && len(voters) < council.MaxVoters && g.caughtUp(id) {
+				return &seatChange{raftpb.ConfChangeAddNode, id, device, append(voters, device)}
+			}
+		case !seat.GetVoting():
+			return &seatChange{raftpb.ConfChangeRemoveNode, id, device, nil}
+		case (!storage || g.caughtUp(wanted)) && g.presentVoters(id) > (len(voters)-1)/2:
+			return &seatChange{raftpb.ConfChangeRemoveNode, id, device, slices.DeleteFunc(voters, func(d ids.Device) bool { return d == device })}
+		}
+	}
+	for _, device := range slices.SortedFunc(maps.Keys(g.wantedSeats), ids.Device.Compare) {
+		if seat := g.wantedSeats[device]; seat != raft.None && !seated[seat] && !raft.IsLocalMsgTarget(seat) {
+			return &seatChange{raftpb.ConfChangeAddLearnerNode, seat, device, nil}
+		}
+	}
+	return nil
+}
+
+func (g *Group) arrangeSeats() {
+	if g.ticks%ticksPerSecond == 1 {
+		g.lastCommit, g.thisCommit = g.thisCommit, g.commit
+	}
+	if !g.leading || g.wantedSeats == nil || g.changeIndex > g.Applied {
+		return
+	}
+	change := g.nextChange()
+	if change == nil {
+		return
+	}
+	if change.seat == g.Seat {
+		g.handOver() // the next leader removes this one
+		return
+	}
+	detail := &wire.SeatChange{Device: change.device[:]}
+	if change.voters != nil {
+		if detail.Council = g.endorsed(change.voters); detail.GetCouncil() == nil {
+			return
+		}
+	}
+	g.Logger.Info("changing the storage members", "change", change.kind, "device", change.device.Short())
+	g.wake()
+	if g.node.ProposeConfChange(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.seat, Context: wire.Marshal(detail)}) == nil {
+		g.changeIndex, g.endorsing = g.last+1, nil
+	}
+}
+
+// endorsed returns the next council once a majority has signed it, and until then asks them to.
+// The signatures come first, since a voter that has been removed may never be heard from again.
+func (g *Group) endorsed(voters []ids.Device) *wire.Council {
+	current := g.council()
+	next := council.New(current.GetEpoch(), current.GetNumber()+1, voters...)
+	if g.endorsing == nil || !sameCouncil(g.endorsing, next) {
+		g.endorsing, g.askedAt = next, time.Time{}
+		next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
+	}
+	if len(g.endorsing.GetSignatures()) >= council.Majority(current) {
+		return g.endorsing
+	}
+	if time.Since(g.askedAt) > askAgainAfter {
+		g.askedAt = time.Now()
+		for _, d := range council.Devices(current) {
+			if d != g.devices[g.Seat] {
+				g.Host.Send(d, link.Urgent, &wire.Peer{Endorse: council.New(next.GetEpoch(), next.GetNumber(), voters...)})
+			}
+		}
+	}
+	return nil
+}
+
+func sameCouncil(a, b *wire.Council) bool {
+	return council.Compare(a, b) == 0 && slices.Equal(council.Devices(a), council.Devices(b))
+}
+
+// endorse signs the leader's next council or, on the leader, collects a signature.
+func (g *Group) endorse(from ids.Device, next *wire.Council) {
+	current := g.council()
+	switch {
+	case next.GetEpoch() != current.GetEpoch() || next.GetNumber() != current.GetNumber()+1 || !council.Has(current, from):
+	case len(next.GetSignatures()) == 0:
+		if from == g.devices[g.role.Lead] {
+			next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
+			g.Host.Send(from, link.Urgent, &wire.Peer{Endorse: next})
+		}
+	case g.endorsing != nil && sameCouncil(g.endorsing, next) && len(next.GetSignatures()) == 1:
+		isSender := func(d ids.Device) bool { return d == from }
+		if council.Signers(g.Strand, next, isSender) == 1 && council.Signers(g.Strand, g.endorsing, isSender) == 0 {
+			g.endorsing.Signatures = append(g.endorsing.Signatures, next.GetSignatures()...)
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// maxQueuedAppends bounds what waits for a slow disk. Raft resends whatever is dropped.
+	maxQueuedAppends = 4096
+	// A write is taken to have hung after hungAfter, plus the time that a slow disk needs for its bytes.
+	hungAfter         = 1500 * time.Millisecond
+	slowDiskBytesPerS = 10 << 20
+)
+
+// storage is the Log as Raft wants it. Raft calls it under the group's lock.
+type storage struct{ g *Group }
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	saved := s.g.Log.State()
+	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote()), Commit: new(max(saved.GetCommit(), s.g.Applied))}
+	if saved.GetLastTerm() > saved.GetTerm() {
+		// The log came from a feed or a copy, so this seat has cast no vote in its last term.
+		hard.Term, hard.Vote = new(saved.GetLastTerm()), new(raft.None)
+	}
+	return hard, s.confState(), nil
+}
+
+func (s storage) confState() *raftpb.ConfState {
+	state := new(raftpb.ConfState)
+	for _, seat := range s.g.Config.GetSeats() {
+		if seat.GetVoting() {
+			state.Voters = append(state.Voters, seat.GetId())
+		} else {
+			state.Learners = append(state.Learners, seat.GetId())
+		}
+	}
+	return state
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	return s.g.Log.Entries(lo, hi, maxBytes)
+}
+func (s storage) Term(index uint64) (uint64, error) { return s.g.Log.Term(index) }
+func (s storage) LastIndex() (uint64, error)        { return s.g.Log.State().GetLastIndex(), nil }
+func (s storage) FirstIndex() (uint64, error)       { return s.g.Log.State().GetBaseIndex() + 1, nil }
+
+// Snapshot only says where the log starts. Its receiver never steps it.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	saved := s.g.Log.State()
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(saved.GetBaseIndex()), Term: new(saved.GetBaseTerm()), ConfState: s.confState(),
+	}}, nil
+}
+
+// appendQueued writes everything that is waiting with one sync, and only then releases votes and acknowledgements.
+func (g *Group) appendQueued() {
+	var queued []*raftpb.Message
+	g.do(func() {
+		queued, g.toAppend = g.toAppend, nil
+		var size time.Duration
+		for _, m := range queued {
+			for _, e := range m.GetEntries() {
+				size += time.Duration(len(e.GetData()))
+			}
+		}
+		g.appendDeadline = time.Now().Add(hungAfter + size*time.Second/slowDiskBytesPerS)
+	})
+	err := g.write(queued)
+	g.do(func() {
+		g.appendDeadline = time.Time{}
+		if err != nil {
+			g.halt(Failed, err)
+			return
+		}
+		g.deliver(queued)
+	})
+}
+
+func (g *Group) write(queued []*raftpb.Message) error {
+	saved := g.Log.State()
+	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote())}
+	var entries []*raftpb.Entry
+	for _, m := range queued {
+		if m.Term != nil {
+			hard = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+		}
+		if added := m.GetEntries(); len(added) > 0 {
+			for len(entries) > 0 && entries[len(entries)-1].GetIndex() >= added[0].GetIndex() {
+				entries = entries[:len(entries)-1]
+			}
+			entries = append(entries, added...)
+		}
+	}
+	if hard.Commit != nil {
+		g.unsavedCommit = hard.GetCommit()
+	}
+	if len(entries) == 0 && hard.GetTerm() == saved.GetTerm() && hard.GetVote() == saved.GetVote() {
+		return nil // a commit index alone can wait for the next entries
+	}
+	hard.Commit = new(g.unsavedCommit)
+	if err := g.Log.Append(entries, hard); err != nil {
+		return err
+	}
+	return g.Log.Sync()
+}
+
+func (g *Group) deliver(done []*raftpb.Message) {
+	for _, m := range done {
+		for _, response := range m.GetResponses() {
+			g.route(response)
+		}
+	}
+}
+
+func (g *Group) applyQueued() {
+	var queued []*raftpb.Message
+	g.do(func() { queued, g.toApply = g.toApply, nil })
+	var entries []*raftpb.Entry
+	for _, m := range queued {
+		entries = append(entries, m.GetEntries()...)
+	}
+	if len(entries) == 0 {
+		return
+	}
+	config, err := g.Host.Apply(entries)
+	g.do(func() {
+		if err == nil {
+			err = g.applied(entries, config)
+		}
+		if err != nil {
+			g.halt(Failed, err)
+			return
+		}
+		g.deliver(queued)
+		g.flush()
+		g.maybeBeginTenure()
+	})
+}
+
+func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
+	g.Applied = entries[len(entries)-1].GetIndex()
+	if config == g.Config {
+		return nil
+	}
+	g.Config = config
+	g.noteSeats()
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryConfChange {
+			change := new(raftpb.ConfChange)
+			if err := proto.Unmarshal(e.GetData(), change); err != nil {
+				return err
+			}
+			g.node.ApplyConfChange(change)
+		}
+	}
+	g.wake() // a new voter must be ready to campaign, and a leader to go on with the next change
+	return nil
+}
+
+// raftLogger keeps Raft's chatter at the debug level.
+type raftLogger struct{ log *slog.Logger }
+
+func (l raftLogger) printf(level slog.Level, format string, v []any) {
+	if ctx := context.Background(); l.log.Enabled(ctx, level) {
+		l.log.Log(ctx, level, "raft", "detail", fmt.Sprintf(format, v...))
+	}
+}
+
+func (raftLogger) Debug(...any)                       {}
+func (raftLogger) Debugf(string, ...any)              {}
+func (l raftLogger) Info(v ...any)                    { l.Infof("%v", v) }
+func (l raftLogger) Infof(format string, v ...any)    { l.printf(slog.LevelDebug, format, v) }
+func (l raftLogger) Warning(v ...any)                 { l.Warningf("%v", v) }
+func (l raftLogger) Warningf(format string, v ...any) { l.printf(slog.LevelInfo, format, v) }
+func (l raftLogger) Error(v ...any)                   { l.Errorf("%v", v) }
+func (l raftLogger) Errorf(format string, v ...any)   { l.printf(slog.LevelError, format, v) }
+func (l raftLogger) Fatal(v ...any)                   { l.Panic(v...) }
+func (l raftLogger) Fatalf(format string, v ...any)   { l.Panicf(format, v...) }
+func (raftLogger) Panic(v ...any)                     { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(format string, v ...any)     { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,332 @@
+// Package courier is a device's side of a commit: it finds the leader, sends transactions until they have verdicts,
+// and knows whether one that has none can still commit.
+package courier
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// GiveUpAfter is how long a device looks for a quorum before it says that there is none.
+	GiveUpAfter = 4 * time.Second
+	// A transaction is sent only to a leader heard from within freshFor. Otherwise the voters are probed first, which
+	// costs a round trip but commits nothing, so that the answer can be a final no_quorum.
+	freshFor = time.Second
+	// A majority must have vouched for the leader within trustedFor, or an ex-voter could go on answering.
+	trustedFor = time.Minute
+	// A voter's answer counts towards a majority for answerLife.
+	answerLife = 1500 * time.Millisecond
+
+	firstProbeGap, lastProbeGap = 150 * time.Millisecond, 500 * time.Millisecond
+	// lookUpAfter is how long a search runs before it also asks the relays where the voters are.
+	lookUpAfter = 700 * time.Millisecond
+)
+
+// Options configure a Courier. Its callbacks are called without its lock.
+type Options struct {
+	Strand ids.Strand
+	Send   wire.Sender
+	// Council is the newest set of voters known so far.
+	Council *wire.Council
+	// MayRecover reports whether a device may start a new epoch.
+	MayRecover func(ids.Device) bool
+	// Learned is called with each newer council that voters prove, and the chain that proved it.
+	Learned func(newest *wire.Council, chain []*wire.Council)
+	// Heard is called with each answer from a voter.
+	Heard func(from ids.Device, s *wire.Standing)
+	// LookUp asks the relays for the strand's storage members, and passes them to Introduce. It must not block.
+	LookUp func()
+}
+
+type answer struct {
+	standing *wire.Standing
+	at       time.Time
+}
+
+// route is a leader that a majority has vouched for.
+type route struct {
+	leader ids.Device
+	term   uint64
+}
+
+// Courier serves one device in one strand. It is safe for concurrent use, and has no timer while nobody waits on it.
+type Courier struct {
+	Options
+	clock   atomic.Pointer[reading]
+	changed task.Signal // of the route
+
+	mu        sync.Mutex
+	answers   map[ids.Device]answer
+	strangers []ids.Device // found at relays; probed, but believed only for what they prove
+	route     route
+	heard     time.Time // from the leader
+	vouched   time.Time
+	searching time.Time // when the present search began
+	probed    time.Time
+	trip      time.Duration // of a request to the leader, smoothed
+	parcels   map[parcelID]*parcel
+	reads     map[uint64]*indexRequest
+}
+
+// reading is the leader's clock at a moment of the local, monotonic one.
+type reading struct{ leader, local time.Time }
+
+// New returns a courier that knows no leader yet.
+func New(o Options) *Courier {
+	return &Courier{
+		Options: o, answers: map[ids.Device]answer{},
+		parcels: map[parcelID]*parcel{}, reads: map[uint64]*indexRequest{},
+	}
+}
+
+// LeaderTime estimates the leader's clock, if it has been heard lately.
+func (c *Courier) LeaderTime() (time.Time, bool) {
+	r := c.clock.Load()
+	if r == nil {
+		return time.Time{}, false
+	}
+	elapsed := time.Since(r.local)
+	return r.leader.Add(elapsed), elapsed < time.Hour
+}
+
+// Voters returns the newest council known.
+func (c *Courier) Voters() *wire.Council {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.Council
+}
+
+// Adopt takes a council from the device's own replica, if it is news, and reports whether it was.
+func (c *Courier) Adopt(next *wire.Council) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.adopt(next)
+}
+
+func (c *Courier) adopt(next *wire.Council) bool {
+	if next == nil || c.Council != nil && council.Compare(next, c.Council) <= 0 {
+		return false
+	}
+	if next.GetEpoch() != c.Council.GetEpoch() || !council.Has(next, c.route.leader) {
+		c.setRoute(route{})
+	}
+	c.Council = next
+	for d := range c.answers {
+		if !council.Has(next, d) {
+			delete(c.answers, d)
+		}
+	}
+	return true
+}
+
+func (c *Courier) setRoute(r route) {
+	c.route = r
+	c.changed.Broadcast()
+}
+
+// Forget drops what is known of the leader, after the device has slept or changed networks.
+func (c *Courier) Forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.answers)
+	c.clock.Store(nil)
+	c.heard, c.vouched, c.searching, c.probed = time.Time{}, time.Time{}, time.Time{}, time.Time{}
+}
+
+// Leader returns the device last known to lead, or zero.
+func (c *Courier) Leader() ids.Device {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.route.leader
+}
+
+// Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
+func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recent := map[ids.Device]*wire.Standing{}
+	for device, a := range c.answers {
+		if time.Since(a.at) < trustedFor {
+			recent[device] = a.standing
+		}
+	}
+	if len(recent) < council.Majority(c.Council) {
+		return nil
+	}
+	return recent
+}
+
+// Introduce probes a device that may know of newer voters.
+func (c *Courier) Introduce(d ids.Device) {
+	c.mu.Lock()
+	if len(c.strangers) >= council.MaxVoters {
+		c.strangers = c.strangers[1:]
+	}
+	c.strangers = append(c.strangers, d)
+	probe := c.probe(false)
+	c.mu.Unlock()
+	c.Send(d, link.Early, probe)
+}
+
+func (c *Courier) probe(passive bool) *wire.Envelope {
+	return &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{
+		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Passive: passive,
+	}}}
+}
+
+// Probe asks every voter who leads, unless that was just done. A passive probe wakes nobody.
+func (c *Courier) Probe(passive bool) {
+	c.mu.Lock()
+	now := time.Now()
+	if c.searching.IsZero() {
+		c.searching = now
+	}
+	searched := now.Sub(c.searching)
+	if now.Sub(c.probed) < min(firstProbeGap+searched/8, lastProbeGap) {
+		c.mu.Unlock()
+		return
+	}
+	if !passive {
+		c.probed = now
+	}
+	targets, probe := council.Devices(c.Council), c.probe(passive)
+	lost := searched > lookUpAfter && c.answering() < council.Majority(c.Council)
+	if lost {
+		targets, c.strangers = append(targets, c.strangers...), nil
+	}
+	c.mu.Unlock()
+	for _, d := range targets {
+		c.Send(d, link.Early, probe)
+	}
+	if lost {
+		c.LookUp()
+	}
+}
+
+// answering counts the voters whose answers are still fresh.
+func (c *Courier) answering() (n int) {
+	for _, a := range c.answers {
+		if time.Since(a.at) < answerLife && a.standing.GetVoting() {
+			n++
+		}
+	}
+	return n
+}
+
+// Standing takes an answer to a probe.
+func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
+	known := c.Voters()
+	newest := council.Advance(c.Strand, known, s.GetCouncils(), c.MayRecover)
+	c.mu.Lock()
+	learned := c.adopt(newest)
+	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()
+	if voter {
+		c.answers[from] = answer{s, time.Now()}
+		c.elect()
+	}
+	if learned {
+		c.probed = time.Time{}
+	}
+	c.mu.Unlock()
+	if learned {
+		c.Learned(newest, s.GetCouncils())
+		c.Probe(false)
+	}
+	if voter {
+		c.Heard(from, s)
+	}
+}
+
+// elect takes as leader the voter that claims to lead in the highest term that a majority reports.
+func (c *Courier) elect() {
+	if c.answering() < council.Majority(c.Council) {
+		return
+	}
+	c.searching = time.Time{}
+	var best route
+	var claim answer
+	for device, a := range c.answers {
+		term, leading := a.standing.GetTerm(), a.standing.GetLeading()
+		if time.Since(a.at) < answerLife && (term > best.term || term == best.term && leading) {
+			best, claim = route{device, term}, a
+		}
+	}
+	if !claim.standing.GetLeading() {
+		if best.term > c.route.term || c.answers[c.route.leader].at.After(c.heard) {
+			c.setRoute(route{})
+		}
+		return
+	}
+	c.vouched = time.Now()
+	if claim.at.After(c.heard) || best != c.route {
+		c.hear(claim.at, claim.standing.GetTimeMs())
+	}
+	c.setRoute(best)
+}
+
+func (c *Courier) hear(at time.Time, leaderTimeMs int64) {
+	c.heard = at
+	if leaderTimeMs != 0 {
+		c.clock.Store(&reading{time.UnixMilli(leaderTimeMs), at})
+	}
+}
+
+// usableRoute returns the route if its leader has been heard within d.
+func (c *Courier) usableRoute(d time.Duration) (r route, usable bool) {
+	c.mu.Lock()
+	r, sinceVouched := c.route, time.Since(c.vouched)
+	usable = !r.leader.IsZero() && time.Since(c.heard) < d && sinceVouched < trustedFor
+	c.mu.Unlock()
+	if !usable || sinceVouched > trustedFor/2 {
+		c.Probe(false)
+	}
+	return r, usable
+}
+
+// Warm starts looking for the leader while the application is still working on a transaction.
+func (c *Courier) Warm() { c.usableRoute(freshFor) }
+
+// findRoute waits for a leader that has been heard within d.
+func (c *Courier) findRoute(ctx context.Context, d time.Duration, deadline time.Time) (route, error) {
+	for {
+		changed := c.changed.Next()
+		if r, ok := c.usableRoute(d); ok {
+			return r, nil
+		}
+		if time.Now().After(deadline) {
+			return route{}, c.noQuorum()
+		}
+		select {
+		case <-changed:
+		case <-time.After(firstProbeGap / 2):
+		case <-ctx.Done():
+			return route{}, context.Cause(ctx)
+		}
+	}
+}
+
+// Find waits until a majority has vouched for a leader.
+func (c *Courier) Find(ctx context.Context) error {
+	_, err := c.findRoute(ctx, trustedFor, time.Now().Add(GiveUpAfter))
+	return err
+}
+
+func (c *Courier) noQuorum() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answering, voters := c.answering(), len(c.Council.GetDevices())
+	if answering >= council.Majority(c.Council) {
+		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them can lead", answering, voters)
+	}
+	return failure.New(failure.NoQuorum, "%d of %d storage members answered, and %d are needed", answering, voters, council.Majority(c.Council))
+}

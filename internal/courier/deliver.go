@@ -1,0 +1,251 @@
+package courier
+
+import (
+	"context"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// maxUrgentBytes is the largest submission that may overtake other traffic.
+	maxUrgentBytes = 32 << 10
+	// A leader that has been silent for minSuspicion, or twice the usual wait, is checked on.
+	minSuspicion = 200 * time.Millisecond
+	// slowLinkBytesPerS gives a large transaction time to arrive before it is sent again.
+	slowLinkBytesPerS = 256 << 10
+	lastResend        = 8 * time.Second
+	// maxWait is how long a leader that answers probes may take over a verdict. It covers the longest change of schema.
+	maxWait = 5 * time.Minute
+)
+
+type parcelID struct{ incarnation, sequence uint64 }
+
+// parcel is one transaction on its way.
+type parcel struct {
+	Answer
+	tx     *wire.Transaction
+	signal chan struct{}
+	// copies counts those that were sent and not refused. While it is 0, the transaction can't commit.
+	copies  int
+	refusal error
+}
+
+// Answer is what became of one transaction.
+type Answer struct {
+	// Verdict is nil if none came.
+	Verdict *wire.Verdict
+	// Index is the log index at which the verdict holds.
+	Index uint64
+	// InDoubt says that there is no verdict, and that a copy may have reached a log.
+	InDoubt bool
+}
+
+// Deliver sends transactions, in order, until each has a verdict. Otherwise it returns why it gave up.
+// No two calls may carry the same transaction at once.
+func (c *Courier) Deliver(ctx context.Context, m *wire.Submit) ([]Answer, error) {
+	signal := make(chan struct{}, 1)
+	parcels := make([]parcel, len(m.GetTransactions()))
+	c.mu.Lock()
+	for i, tx := range m.GetTransactions() {
+		parcels[i] = parcel{tx: tx, signal: signal}
+		c.parcels[parcelID{m.GetIncarnation(), tx.GetSequence()}] = &parcels[i]
+	}
+	c.mu.Unlock()
+
+	err := c.insist(ctx, signal, func(to ids.Device) int { return c.sendParcels(to, m, parcels) },
+		func() (bool, error) { return progress(parcels) })
+
+	answers := make([]Answer, len(parcels))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, p := range parcels {
+		delete(c.parcels, parcelID{m.GetIncarnation(), p.tx.GetSequence()})
+		answers[i] = Answer{p.Verdict, p.Index, p.Verdict == nil && p.copies > 0}
+	}
+	return answers, err
+}
+
+func (c *Courier) sendParcels(to ids.Device, m *wire.Submit, parcels []parcel) (size int) {
+	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered()}
+	c.mu.Lock()
+	for i := range parcels {
+		if p := &parcels[i]; p.Verdict == nil {
+			p.copies, p.refusal = p.copies+1, nil
+			out.Transactions = append(out.Transactions, p.tx)
+			size += len(p.tx.GetProgram())
+		}
+	}
+	c.mu.Unlock()
+	lane := link.Urgent
+	if size > maxUrgentBytes {
+		lane = link.Steady
+	}
+	c.Send(to, lane, &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}})
+	return size
+}
+
+// progress reports whether the delivery is over, and the refusal that ended it or that calls for another try.
+func progress(parcels []parcel) (done bool, refusal error) {
+	for i := range parcels {
+		if p := &parcels[i]; p.Verdict == nil {
+			return p.refusal != nil && p.copies == 0 && failure.From(p.refusal).Code != failure.NoQuorum, p.refusal
+		}
+	}
+	return true, nil
+}
+
+// Verdicts takes the leader's answers.
+func (c *Courier) Verdicts(from ids.Device, m *wire.Verdicts) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, voter := c.answers[from]; !voter && from != c.route.leader {
+		return
+	}
+	if from == c.route.leader && m.GetIndex() != 0 {
+		c.hear(time.Now(), m.GetTimeMs())
+	}
+	for _, v := range m.GetVerdicts() {
+		p := c.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}]
+		switch {
+		case p == nil || p.Verdict != nil:
+			continue
+		case v.GetRefused():
+			p.copies, p.refusal = p.copies-1, v.GetFailure().Err()
+			c.noteRefusal(from, v.GetFailure())
+		case v.GetCancel() || !p.tx.GetCancel():
+			p.Verdict, p.Index = v, m.GetIndex()
+		}
+		task.Notify(p.signal)
+	}
+}
+
+func (c *Courier) noteRefusal(from ids.Device, reason *wire.Failure) {
+	if from == c.route.leader && reason.Is(failure.NoQuorum) {
+		delete(c.answers, from)
+		c.probed = time.Time{}
+		c.setRoute(route{})
+	}
+}
+
+// ReadIndex returns a log index that covers every commit acknowledged, to anyone, before the call.
+func (c *Courier) ReadIndex(ctx context.Context) (uint64, error) {
+	id, signal := ids.Nonce(), make(chan struct{}, 1)
+	read := &indexRequest{signal: signal}
+	c.mu.Lock()
+	c.reads[id] = read
+	c.mu.Unlock()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.reads, id)
+	}()
+	var index uint64
+	err := c.insistWithin(ctx, trustedFor, signal, func(to ids.Device) int {
+		c.Send(to, link.Early, &wire.Envelope{Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{Id: id}}})
+		return 0
+	}, func() (bool, error) {
+		reply := read.reply
+		read.reply, index = nil, reply.GetIndex()
+		return reply != nil && !reply.GetFailure().Is(failure.NoQuorum), reply.GetFailure().Err()
+	})
+	return index, err
+}
+
+type indexRequest struct {
+	signal chan struct{}
+	reply  *wire.ReadIndexReply
+}
+
+// ReadIndexReply takes the leader's answer.
+func (c *Courier) ReadIndexReply(from ids.Device, m *wire.ReadIndexReply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	read := c.reads[m.GetId()]
+	if read == nil {
+		return
+	}
+	if m.GetFailure() == nil && from == c.route.leader {
+		c.hear(time.Now(), 0)
+	}
+	c.noteRefusal(from, m.GetFailure())
+	read.reply = m
+	task.Notify(read.signal)
+}
+
+func (c *Courier) insist(ctx context.Context, signal <-chan struct{}, send func(ids.Device) int, check func() (bool, error)) error {
+	return c.insistWithin(ctx, freshFor, signal, send, check)
+}
+
+// insistWithin sends a request to a leader heard within the given time, and again after a change of leader, a refusal
+// or a long silence, until check, which runs under the lock after each signal, says that it is done.
+func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, signal <-chan struct{},
+	send func(to ids.Device) (size int), check func() (done bool, refusal error),
+) error {
+	began := time.Now()
+	deadline := began.Add(GiveUpAfter)
+	for attempt := 1; ; attempt++ {
+		r, err := c.findRoute(ctx, heardWithin, deadline)
+		if err != nil {
+			return err
+		}
+		sent := time.Now()
+		size := send(r.leader)
+		resendAt := sent.Add(task.Backoff(attempt, 3*c.suspicion(), lastResend) + time.Duration(size)*time.Second/slowLinkBytesPerS)
+		done, err := c.await(ctx, r, resendAt, signal, check)
+		c.mu.Lock()
+		if done && attempt == 1 {
+			c.trip += (min(time.Since(sent), freshFor) - c.trip) / 8
+		}
+		if err == nil && c.heard.After(sent) {
+			deadline = c.heard.Add(GiveUpAfter) // the leader is there, and working on it
+		}
+		c.mu.Unlock()
+		switch {
+		case done:
+			return err
+		case time.Since(began) > maxWait || time.Now().After(deadline) && err != nil:
+			return c.noQuorum()
+		case err != nil && !task.Sleep(ctx, task.Backoff(attempt, 5*time.Millisecond, lastProbeGap)):
+			return context.Cause(ctx)
+		}
+		heardWithin = freshFor
+	}
+}
+
+func (c *Courier) suspicion() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(minSuspicion, 2*c.trip)
+}
+
+// await waits for one attempt. It returns early if the leader changes or falls silent.
+func (c *Courier) await(ctx context.Context, r route, resendAt time.Time, signal <-chan struct{}, check func() (bool, error)) (bool, error) {
+	timer := time.NewTimer(c.suspicion())
+	defer timer.Stop()
+	for sent := time.Now(); ; {
+		changed := c.changed.Next()
+		c.mu.Lock()
+		done, refusal := check()
+		moved, silence := c.route != r && !c.route.leader.IsZero(), min(time.Since(c.heard), time.Since(sent))
+		c.mu.Unlock()
+		if done || refusal != nil || moved || time.Now().After(resendAt) || silence > GiveUpAfter {
+			return done, refusal
+		}
+		if silence >= minSuspicion {
+			c.Probe(false)
+		}
+		select {
+		case <-signal:
+		case <-changed:
+		case <-timer.C:
+			timer.Reset(firstProbeGap / 2)
+		case <-ctx.Done():
+			return true, context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// A follower that knows of newer entries, and gets none for stalledAfter, asks again and then asks elsewhere.
+	stalledAfter = 300 * time.Millisecond
+	// A strand in use checks its subscription after livelyCheck of silence, and stays in use for livelyFor.
+	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
+	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
+	IdleCheck = 20 * time.Minute
+	// lastRetry is the longest pause between attempts to find a source, for a strand in use.
+	lastRetry = 3 * time.Second
+	// maxInbox bounds the messages that wait to be applied. A source that keeps to its window never fills it.
+	maxInbox = 4096
+)
+
+// FollowerOptions configure a Follower.
+type FollowerOptions struct {
+	Replica *replica.Replica
+	Send    wire.Sender
+	// Sources returns the voters that can be trusted to feed this device now, best first. If there are none,
+	// or the present one has failed, it starts looking, and Poke is called when it has found some.
+	Sources func(failed bool) []ids.Device
+	// Applied is called after entries have been applied.
+	Applied func()
+	// TooFarBehind is called when only copying pages can help.
+	TooFarBehind func()
+}
+
+// Follower keeps a replica current from a voter's feed. It is safe for concurrent use.
+type Follower struct {
+	FollowerOptions
+	worker *task.Worker
+	timer  *time.Timer
+
+	mu       sync.Mutex
+	inbox    []*wire.Feed
+	source   ids.Device
+	wanted   uint64    // an index known to be committed
+	wantedAt time.Time // since when the replica has been behind it without progress
+	heard    time.Time
+	asked    time.Time // zero unless an answer is awaited
+	used     time.Time
+	failures int
+	paused   bool
+}
+
+// NewFollower starts following.
+func NewFollower(o FollowerOptions) *Follower {
+	f := &Follower{FollowerOptions: o, used: time.Now().Add(livelyCheck*4 - livelyFor)}
+	f.worker = task.NewWorker(f.work)
+	f.timer = time.AfterFunc(IdleCheck, f.worker.Kick)
+	f.worker.Kick()
+	return f
+}
+
+// Close returns once the follower has let go of the replica.
+func (f *Follower) Close() {
+	f.worker.Close()
+	f.timer.Stop()
+}
+
+// Need says that the strand is in use, and that index is committed.
+func (f *Follower) Need(index uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now, applied := time.Now(), f.Replica.State().Index
+	fallsBehind, wasIdle := index > applied && f.wanted <= applied, now.Sub(f.used) > livelyFor
+	f.used, f.wanted = now, max(f.wanted, index)
+	if fallsBehind {
+		f.wantedAt = now
+	}
+	if wasIdle || f.source.IsZero() && fallsBehind {
+		f.failures = 0
+		f.worker.Kick()
+	} else if fallsBehind {
+		f.timer.Reset(stalledAfter)
+	}
+}
+
+// Poke says that there may be new sources.
+func (f *Follower) Poke() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.source.IsZero() {
+		f.worker.Kick()
+	}
+}
+
+// Pause stops all traffic, or with false subscribes afresh.
+func (f *Follower) Pause(paused bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
+	f.worker.Kick()
+}
+
+// Feed takes a message, and reports whether it came from the present source.
+func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if from != f.source || len(f.inbox) >= maxInbox {
+		return false
+	}
+	f.inbox = append(f.inbox, m)
+	f.worker.Kick()
+	return true
+}
+
+func (f *Follower) work() {
+	f.mu.Lock()
+	inbox := f.inbox
+	f.inbox = nil
+	f.mu.Unlock()
+	r := f.absorb(inbox)
+	if r.tooFar {
+		f.TooFarBehind()
+		return
+	}
+	f.mu.Lock()
+	step := f.plan(r)
+	source := f.source
+	f.mu.Unlock()
+	if step == lookAround || step == moveOn {
+		source = f.choose(step == moveOn)
+	}
+	if step != wait && !source.IsZero() {
+		follow := &wire.Follow{Applied: f.Replica.State().Index, Restart: step != acknowledge}
+		f.Send(source, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: follow}})
+	}
+}
+
+// report sums up a run of messages.
+type report struct {
+	heard, advanced, gap, acknowledge, declined, tooFar bool
+	sourceApplied                                       uint64
+}
+
+func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
+	next := f.Replica.State().Index + 1
+	var entries []*raftpb.Entry
+	for _, m := range inbox {
+		r.heard, r.acknowledge, r.declined = true, r.acknowledge || m.GetAcknowledge(), r.declined || m.GetDeclined()
+		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
+		for _, e := range m.GetEntries() {
+			if r.gap = e.GetIndex() > next; e.GetIndex() == next {
+				entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: raftpb.EntryType(e.GetType()).Enum(), Data: e.GetData()})
+				next++
+			}
+		}
+	}
+	if len(entries) == 0 || f.Replica.Disk.Full() {
+		return r
+	}
+	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.
+	if err := f.Replica.Log().Append(entries, &raftpb.HardState{Commit: new(next - 1)}); err != nil {
+		f.Replica.Logger.Warn("the feed could not be stored", "error", err)
+	} else if r.advanced = f.Replica.Apply(entries) == nil; r.advanced {
+		f.Applied()
+	}
+	return r
+}
+
+type step int
+
+const (
+	wait        step = iota
+	acknowledge      // tell the source how far the replica is
+	askAgain         // have the source start again from there
+	lookAround       // find a source
+	moveOn           // find another
+)
+
+// plan decides what to send, and sets the timer for the next look.
+func (f *Follower) plan(r report) step {
+	now, applied := time.Now(), f.Replica.State().Index
+	if r.heard && !r.declined {
+		f.heard = now
+		// A source that answers but lags behind what is known to be committed is still a poor one.
+		if r.advanced || r.sourceApplied >= f.wanted && !r.gap {
+			f.asked, f.failures = time.Time{}, 0
+		}
+	}
+	if r.advanced || f.wanted <= applied {
+		f.wantedAt = now
+	}
+	f.wanted = max(f.wanted, r.sourceApplied)
+	if f.paused {
+		f.timer.Stop()
+		return wait
+	}
+	lively := now.Sub(f.used) < livelyFor || f.Replica.Watched()
+	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry)
+	due := f.heard.Truncate(IdleCheck).Add(IdleCheck)
+	switch {
+	case !lively && f.failures > 2:
+		patience = task.Backoff(f.failures, time.Second, IdleCheck)
+	case f.wanted > applied:
+		due = f.wantedAt.Add(stalledAfter)
+	case lively:
+		due = f.heard.Add(livelyCheck)
+	}
+	next := wait
+	switch timedOut := !f.asked.IsZero() && now.Sub(f.asked) >= patience; {
+	case r.declined || timedOut:
+		f.failures++
+		next = moveOn
+	case f.source.IsZero():
+		next = lookAround
+	case f.asked.IsZero() && (r.gap || !now.Before(due)):
+		next = askAgain
+	case r.acknowledge:
+		next = acknowledge
+	}
+	if next == moveOn || next > acknowledge && f.asked.IsZero() {
+		f.asked = now
+	}
+	if !f.asked.IsZero() {
+		due = f.asked.Add(patience)
+	}
+	f.timer.Reset(due.Sub(now))
+	return next
+}
+
+// choose picks a source: the best, or after a failure the next in turn.
+func (f *Follower) choose(failed bool) ids.Device {
+	sources := f.Sources(failed)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	previous := f.source
+	f.source = ids.Device{}
+	for i := range sources {
+		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {
+			f.source = candidate
+			break
+		}
+	}
+	return f.source
+}

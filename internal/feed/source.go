@@ -1,0 +1,177 @@
+// Package feed carries committed entries from a storage member to the devices that don't vote.
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// pace is the least time between two messages to a subscriber. It bounds a busy strand's cost at the relays.
+	pace         = 10 * time.Millisecond
+	messageBytes = 128 << 10
+	// window bounds what a subscriber has been sent and has not acknowledged.
+	window = 1 << 20
+	// An acknowledgement is asked for after a quarter of the window or after ackEvery, and must come within dropAfter.
+	ackEvery  = 3 * time.Second
+	dropAfter = 20 * time.Second
+	// A subscriber further behind than bulkEntries is catching up, and yields to live traffic.
+	bulkEntries = 500
+)
+
+type subscriber struct {
+	sent     uint64 // index
+	inFlight int    // bytes
+	// The outstanding request for an acknowledgement: when it was sent, and what it covers.
+	asked      time.Time
+	askedIndex uint64
+	askedBytes int
+	acked      time.Time
+	bulk       bool
+	// owed is set when the subscriber should hear something even if there is nothing new.
+	owed bool
+}
+
+// Source feeds one strand's subscribers from the local replica. It is safe for concurrent use.
+type Source struct {
+	replica *replica.Replica
+	send    wire.Sender
+	pump    *task.Worker
+
+	mu          sync.Mutex
+	subscribers map[ids.Device]*subscriber
+}
+
+// NewSource returns a Source with no subscribers.
+func NewSource(r *replica.Replica, send wire.Sender) *Source {
+	s := &Source{replica: r, send: send, subscribers: map[ids.Device]*subscriber{}}
+	s.pump = task.NewWorker(func() {
+		if s.push() {
+			time.Sleep(pace)
+		}
+	})
+	return s
+}
+
+// Close stops the feed.
+func (s *Source) Close() { s.pump.Close() }
+
+// Follow starts or renews a member's subscription.
+func (s *Source) Follow(from ids.Device, m *wire.Follow) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sub := s.subscribers[from]
+	if sub == nil || m.GetRestart() {
+		sub = &subscriber{sent: m.GetApplied(), owed: true, bulk: s.replica.State().Index > m.GetApplied()+bulkEntries}
+		s.subscribers[from] = sub
+	}
+	if sub.acked = time.Now(); !sub.asked.IsZero() && m.GetApplied() >= sub.askedIndex {
+		sub.asked, sub.inFlight = time.Time{}, sub.inFlight-sub.askedBytes
+	}
+	s.pump.Kick()
+}
+
+// Applied says that the replica has advanced.
+func (s *Source) Applied() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.subscribers) > 0 {
+		s.pump.Kick()
+	}
+}
+
+// Unsubscribe stops feeding a device.
+func (s *Source) Unsubscribe(d ids.Device) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.subscribers, d)
+}
+
+// push sends each subscriber its next message, and reports whether any entries went out.
+func (s *Source) push() (sent bool) {
+	// One state decides both who is a member and how far the feed goes, so nothing after a removal reaches the removed.
+	state := s.replica.State()
+	chunks := map[uint64]chunk{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for device, sub := range s.subscribers {
+		if !state.Admits(device) || !state.Usable() {
+			s.drop(device, &wire.Feed{Declined: true})
+			continue
+		}
+		if !sub.asked.IsZero() && time.Since(sub.asked) > dropAfter+time.Duration(sub.inFlight)*time.Second/(64<<10) {
+			delete(s.subscribers, device)
+			continue
+		}
+		if !sub.owed && (sub.sent >= state.Index || sub.inFlight >= window) {
+			continue
+		}
+		c, ok := chunks[sub.sent]
+		if !ok {
+			c = s.read(sub.sent, state.Index)
+			chunks[sub.sent] = c
+		}
+		if c.gone {
+			s.drop(device, &wire.Feed{TooFarBehind: true, Applied: state.Index})
+			continue
+		}
+		s.feed(device, sub, c, state.Index)
+		sent = sent || len(c.entries) > 0
+	}
+	return sent
+}
+
+func (s *Source) drop(device ids.Device, notice *wire.Feed) {
+	delete(s.subscribers, device)
+	s.send(device, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})
+}
+
+func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64) {
+	m := &wire.Feed{Entries: c.entries, Applied: applied}
+	sub.sent, sub.inFlight, sub.owed = sub.sent+uint64(len(c.entries)), sub.inFlight+c.bytes, false
+	due := sub.inFlight >= window/4 || len(c.entries) > 0 && time.Since(sub.acked) > ackEvery
+	if due && sub.asked.IsZero() {
+		m.Acknowledge, sub.asked, sub.askedIndex, sub.askedBytes = true, time.Now(), sub.sent, sub.inFlight
+	}
+	lane := link.Steady
+	if sub.bulk {
+		lane = link.Bulk
+	}
+	s.send(device, lane, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
+	if sub.sent < applied {
+		s.pump.Kick()
+	} else {
+		sub.bulk = false
+	}
+}
+
+type chunk struct {
+	entries []*wire.Entry
+	bytes   int
+	gone    bool
+}
+
+func (s *Source) read(after, upTo uint64) (c chunk) {
+	if after >= upTo {
+		return c
+	}
+	entries, err := s.replica.Log().Entries(after+1, upTo+1, messageBytes)
+	c.gone = err != nil
+	for _, e := range entries {
+		data := e.GetData()
+		if e.GetType() == raftpb.EntryNormal {
+			data = wire.WithoutResults(data)
+		}
+		c.entries = append(c.entries, &wire.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: data})
+		c.bytes += len(data) + 16
+	}
+	return c
+}

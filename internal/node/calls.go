@@ -1,0 +1,118 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// Calls being served are bounded for each device and in all.
+	maxCallsPerDevice, maxCalls = 256, 4096
+	serveTimeout                = time.Minute
+)
+
+type callID struct {
+	peer ids.Device
+	id   uint64
+}
+
+// calls are the requests under way, in both directions.
+type calls struct {
+	mu      *sync.Mutex
+	waiting map[callID]chan *wire.Reply
+	serving map[ids.Device]int
+	total   int
+}
+
+func newCalls() calls {
+	return calls{mu: new(sync.Mutex), waiting: map[callID]chan *wire.Reply{}, serving: map[ids.Device]int{}}
+}
+
+func (c *calls) answer(from ids.Device, reply *wire.Reply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := callID{from, reply.GetId()}
+	if waiter := c.waiting[key]; waiter != nil {
+		delete(c.waiting, key)
+		waiter <- reply
+	}
+}
+
+// call sends a request once, and waits for the reply until ctx ends.
+func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call) (*wire.Reply, error) {
+	if slot := n.slotOf(id); to == n.device.Self && slot != nil {
+		s, err := n.open(slot)
+		if err != nil {
+			return nil, err
+		}
+		return s.Serve(ctx, to, call)
+	}
+	call.Id = ids.Nonce()
+	key, waiter := callID{to, call.GetId()}, make(chan *wire.Reply, 1)
+	n.calls.mu.Lock()
+	n.calls.waiting[key] = waiter
+	n.calls.mu.Unlock()
+	n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Call{Call: call}})
+	select {
+	case reply := <-waiter:
+		return reply, reply.GetFailure().Err()
+	case <-ctx.Done():
+		n.calls.answer(to, &wire.Reply{Id: key.id})
+		return nil, context.Cause(ctx)
+	}
+}
+
+// limited runs work that a peer has caused in the background, and reports false if the peer already has too much.
+func (n *Node) limited(peer ids.Device, work func()) bool {
+	c := &n.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.serving[peer] >= maxCallsPerDevice || c.total >= maxCalls {
+		return false
+	}
+	c.serving[peer]++
+	c.total++
+	n.spawn(func() {
+		work()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.total--
+		if c.serving[peer]--; c.serving[peer] == 0 {
+			delete(c.serving, peer)
+		}
+	})
+	return true
+}
+
+func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
+	respond := func(reply *wire.Reply, err error) {
+		if err != nil {
+			reply = &wire.Reply{Failure: wire.FailureOf(err)}
+		}
+		reply.Id = call.GetId()
+		n.send(from, lane, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+	}
+	if call.GetEnlist() == nil && s == nil {
+		respond(nil, failure.New(failure.CatchingUp, "this device doesn't hold the strand"))
+		return
+	}
+	started := n.limited(from, func() {
+		ctx, cancel := context.WithTimeout(n.ctx, serveTimeout)
+		defer cancel()
+		if enlist := call.GetEnlist(); enlist != nil {
+			respond(new(wire.Reply), n.beEnlisted(ctx, enlist))
+		} else {
+			respond(s.Serve(ctx, from, call))
+		}
+	})
+	if !started {
+		respond(nil, failure.New(failure.Overloaded, "the device has too many requests to serve"))
+	}
+}

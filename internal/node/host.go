@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	hostScheme     = "host:"
+	enlistAttempts = 3
+	enlistTimeout  = 6 * time.Second
+)
+
+// HostQuota bounds what a host takes on.
+type HostQuota struct {
+	// MaxStrands is 10,000 if zero.
+	MaxStrands int
+}
+
+// hostToken is the secret part of the host address. It follows from the key, so the address never changes.
+func (n *Node) hostToken() []byte {
+	mac := hmac.New(sha256.New, n.device.Key.Seed())
+	mac.Write([]byte("strandline host token 1"))
+	return mac.Sum(nil)[:16]
+}
+
+// HostAddress returns the address with which others make this node a storage member, or "" if it is no host.
+// It is "host:DEVICE/TOKEN" and then the node's relays, each after a comma.
+func (n *Node) HostAddress() string {
+	if n.config.Host == nil {
+		return ""
+	}
+	address := hostScheme + n.device.Self.String() + "/" + ids.Encoding.EncodeToString(n.hostToken())
+	return strings.Join(append([]string{address}, n.config.Relays...), ",")
+}
+
+// HostAddress is a parsed [Node.HostAddress].
+type HostAddress struct {
+	Device ids.Device
+	Relays []string
+	token  []byte
+}
+
+// ParseHostAddress reads an address as it was pasted.
+func ParseHostAddress(text string) (a HostAddress, err error) {
+	parts := strings.Split(strings.Join(strings.Fields(strings.TrimPrefix(text, "\uFEFF")), ""), ",")
+	rest, isHost := strings.CutPrefix(parts[0], hostScheme)
+	device, token, _ := strings.Cut(rest, "/")
+	var tokenErr error
+	a.Device, err = ids.ParseDevice(device)
+	a.token, tokenErr = ids.Encoding.DecodeString(token)
+	if a.Relays = parts[1:]; !isHost || err != nil || tokenErr != nil || len(a.token) == 0 {
+		return a, failure.New(failure.Invalid, "that is not a host address: copy the whole line that `strandline node --host` prints")
+	}
+	return a, nil
+}
+
+// Enlist asks a host to redeem an invitation, and returns once it has.
+func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link) error {
+	host, err := ParseHostAddress(hostAddress)
+	if err != nil {
+		return err
+	}
+	errand := ids.NewStrand()
+	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: []ids.Device{host.Device}})
+	defer n.device.Network.DropCircle(errand)
+	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
+	for range enlistAttempts {
+		attempt, cancel := context.WithTimeoutCause(ctx, enlistTimeout, silent)
+		_, err = n.call(attempt, host.Device, link.Urgent, errand, &wire.Call{
+			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String()}},
+		})
+		cancel()
+		if !errors.Is(err, failure.NoQuorum) {
+			break
+		}
+	}
+	return err
+}
+
+func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
+	quota := n.config.Host
+	if quota == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
+		return failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
+	}
+	l, err := invite.Parse(request.GetLink())
+	if err != nil {
+		return err
+	}
+	limit := quota.MaxStrands
+	if limit == 0 {
+		limit = 10_000
+	}
+	n.mu.RLock()
+	full := len(n.slots) >= limit && n.slots[l.Strand] == nil
+	n.mu.RUnlock()
+	if full || n.device.Disk.Full() {
+		return failure.New(failure.Overloaded, "the host is full")
+	}
+	_, err = n.Join(ctx, l, "")
+	return err
+}

@@ -1,0 +1,171 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// validName keeps a strand's name fit for a URL, a file name and a command line.
+var validName = regexp.MustCompile(`^[\pL\pN][\pL\pN_.-]{0,63}$`)
+
+// CreateOptions describe a new strand.
+type CreateOptions struct {
+	// From is the database to start from, or nil for an empty one.
+	From        pages.Source
+	DefaultCaps caps.Set
+	MemberName  string
+}
+
+// Create starts a strand with this device as its admin and only voter.
+func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*strand.Strand, error) {
+	if !validName.MatchString(name) {
+		return nil, failure.New(failure.Invalid, "%q can't name a strand: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
+	}
+	taken := failure.New(failure.Invalid, "this device is already in a strand called %q", name)
+	if n.freeName(name) != name {
+		return nil, taken
+	}
+	id := ids.NewStrand()
+	founding := roster.Founding{Strand: id, Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, Relays: n.config.Relays}
+	m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}))
+	if err != nil {
+		return nil, err
+	}
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	if n.freeName(name) != name {
+		return nil, errors.Join(taken, n.device.Disk.DropPages(id))
+	}
+	return n.add(id, m)
+}
+
+// add saves and opens a strand. The caller holds n.changing.
+func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
+	if n.ctx.Err() != nil {
+		return nil, strand.ErrClosed
+	}
+	if err := strand.SaveMembership(n.device.Disk, id, m); err != nil {
+		return nil, err
+	}
+	n.device.Network.SetCircle(id, strand.CircleOf(m, n.device.Self))
+	s := &slot{id: id, membership: m}
+	n.insert(s)
+	return n.open(s)
+}
+
+// freeName returns a valid name that is as close as it can be to one that came from another device.
+func (n *Node) freeName(wanted string) string {
+	if !validName.MatchString(wanted) {
+		wanted = "strand"
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	name := wanted
+	for i := 2; n.names[name] != nil; i++ {
+		name = fmt.Sprintf("%s-%d", wanted, i)
+	}
+	return name
+}
+
+// Join redeems an invitation, and returns once the device is a member. The copy follows in the background.
+// After unknown_outcome the node keeps trying by itself, also across a restart.
+func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
+	s, isNew, err := n.invited(l, strings.TrimSpace(memberName))
+	if err != nil {
+		return nil, err
+	}
+	err = s.Redeem(ctx, l)
+	if err == nil {
+		return s, nil
+	}
+	if isNew && !s.Joined() && !errors.Is(err, failure.UnknownOutcome) {
+		n.changing.Lock()
+		defer n.changing.Unlock()
+		if dropErr := n.drop(s); dropErr != nil {
+			n.device.Logger.Warn("a strand that was not joined could not be dropped", "error", dropErr)
+		}
+	}
+	return nil, err
+}
+
+func (n *Node) invited(l invite.Link, memberName string) (s *strand.Strand, isNew bool, err error) {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	if slot := n.slotOf(l.Strand); slot != nil {
+		if s, err = n.open(slot); err != nil || !s.Removed() {
+			return s, false, err
+		}
+		if err := n.forget(s); err != nil {
+			return nil, false, err
+		}
+	}
+	m, err := strand.Invited(l, n.freeName(l.Name), memberName)
+	if err != nil {
+		return nil, false, err
+	}
+	s, err = n.add(l.Strand, m)
+	return s, true, err
+}
+
+// Forget deletes a strand from this device. It refuses while queued writes have no outcome.
+func (n *Node) Forget(s *strand.Strand) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	return n.forget(s)
+}
+
+func (n *Node) forget(s *strand.Strand) error {
+	if waiting := s.Outbox().Waiting(); waiting > 0 {
+		return failure.New(failure.Invalid, "%d queued writes of %q have no outcome yet; try again once the outbox has settled", waiting, s.Name())
+	}
+	return n.drop(s)
+}
+
+func (n *Node) drop(s *strand.Strand) error {
+	n.mu.Lock()
+	held := n.slots[s.ID()] != nil && n.ctx.Err() == nil
+	if held {
+		delete(n.slots, s.ID())
+		delete(n.names, s.Name())
+		n.left[s.ID()] = true
+	}
+	n.mu.Unlock()
+	if !held {
+		return nil
+	}
+	return errors.Join(s.Erase(), strand.SaveMembership(n.device.Disk, s.ID(), &wire.Membership{Forgotten: true}))
+}
+
+// restore takes back a strand that this device joined before it lost its disk. Its own signature proves that it did.
+func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
+	if !council.Has(t.GetCouncil(), from) || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
+		return
+	}
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	n.mu.RLock()
+	known := n.slots[id] != nil || n.left[id]
+	n.mu.RUnlock()
+	if known {
+		return
+	}
+	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", t.GetName())
+	m := &wire.Membership{Name: n.freeName(t.GetName()), Relays: t.GetRelays(), Council: t.GetCouncil(), JoinedAt: max(t.GetJoinedAt(), 1)}
+	if _, err := n.add(id, m); err != nil {
+		n.device.Logger.Error("the strand could not be restored", "error", err)
+	}
+}

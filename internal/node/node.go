@@ -1,0 +1,312 @@
+// Package node is one device: a key, a data folder and a network, shared by all its strands.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+const (
+	// sweepPause spaces out work on every strand, so that a server with thousands doesn't stampede itself or its peers.
+	sweepPause = 2 * time.Millisecond
+	// handOverTime is how long a node that stops gives its busy strands to find new leaders.
+	handOverTime = 300 * time.Millisecond
+)
+
+// Config configures a Node.
+type Config struct {
+	Dir string
+	// FS is nil for the real disk.
+	FS vfs.FS
+	// Relays are given to the strands that this node creates.
+	Relays []string
+	// Connect starts the network.
+	Connect func(key ed25519.PrivateKey, h link.Handler) (link.Network, error)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Host, if set, lets holders of the node's host address make it a storage member.
+	Host *HostQuota
+	// Now is the wall clock. Timers don't use it.
+	Now func() time.Time
+}
+
+// Node is safe for concurrent use.
+type Node struct {
+	config Config
+	device *strand.Device
+	ctx    context.Context //nolint:containedctx // the node's lifetime
+	cancel context.CancelFunc
+	ready  chan struct{}
+	busy   sync.WaitGroup
+	calls  calls
+	// changing is held while a strand is added or dropped, which keeps names unique.
+	changing sync.Mutex
+
+	mu       sync.RWMutex
+	slots    map[ids.Strand]*slot
+	names    map[string]*slot
+	left     map[ids.Strand]bool
+	ticketed map[ids.Device]time.Time
+}
+
+// slot holds a strand, which is opened when first needed.
+type slot struct {
+	id         ids.Strand
+	membership *wire.Membership // as it was when the slot was made
+
+	once   sync.Once
+	strand *strand.Strand
+	err    error
+}
+
+// Open starts a node. Its strands open in the background, or sooner when they are used.
+func Open(c Config) (*Node, error) {
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, Salvage: func(key []byte) bool {
+		return key[0] == strand.MembershipPrefix || key[0] == outbox.KeyPrefix
+	}})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: c, ready: make(chan struct{}), calls: newCalls(),
+		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.device = &strand.Device{
+		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(), Donor: catchup.NewDonor(),
+		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call,
+	}
+	if err := n.start(); err != nil {
+		n.cancel()
+		return nil, errors.Join(err, disk.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) start() (err error) {
+	d := n.device
+	if d.Witness, err = witness.Open(d.Disk, d.Now, d.Logger); err != nil {
+		return err
+	}
+	if err := n.loadMemberships(); err != nil {
+		return err
+	}
+	if d.Network, err = n.config.Connect(d.Key, n); err != nil {
+		return err
+	}
+	for id, s := range n.slots {
+		d.Network.SetCircle(id, strand.CircleOf(s.membership, d.Self))
+	}
+	close(n.ready)
+	n.sweep(func(*strand.Strand) {})
+	return nil
+}
+
+func (n *Node) loadMemberships() error {
+	var damaged error
+	err := n.device.Disk.Scan([]byte{strand.MembershipPrefix}, []byte{strand.MembershipPrefix + 1}, func(key, value []byte) bool {
+		id, _ := ids.StrandFrom(key[1:])
+		m := new(wire.Membership)
+		if damaged = wire.Unmarshal(value, m); damaged != nil {
+			return false
+		}
+		if m.GetForgotten() {
+			n.left[id] = true
+		} else {
+			n.insert(&slot{id: id, membership: m})
+		}
+		return true
+	})
+	if err = errors.Join(err, damaged); err != nil {
+		return fmt.Errorf("read the list of strands: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) insert(s *slot) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.slots[s.id], n.names[s.membership.GetName()] = s, s
+	delete(n.left, s.id)
+}
+
+func (n *Node) open(s *slot) (*strand.Strand, error) {
+	opened := false
+	s.once.Do(func() {
+		if s.strand, s.err = strand.Open(n.device, s.id, s.membership); s.err != nil {
+			n.device.Logger.Error("a strand could not be opened", "strand", s.membership.GetName(), "error", s.err)
+		}
+		opened = s.err == nil
+	})
+	if opened {
+		s.strand.Start()
+	}
+	return s.strand, s.err
+}
+
+// shut keeps a slot from opening, and returns its strand if it already has.
+func (s *slot) shut() *strand.Strand {
+	s.once.Do(func() { s.err = strand.ErrClosed })
+	return s.strand
+}
+
+func (n *Node) allSlots() []*slot {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(n.slots), func(a, b *slot) int { return cmp.Compare(a.membership.GetName(), b.membership.GetName()) })
+}
+
+// spawn runs fn in the background, unless the node is closed.
+func (n *Node) spawn(fn func()) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if n.ctx.Err() == nil {
+		n.busy.Go(fn)
+	}
+}
+
+// sweep visits every strand in the background, at a steady pace.
+func (n *Node) sweep(visit func(*strand.Strand)) {
+	n.spawn(func() {
+		for _, slot := range n.allSlots() {
+			if s, err := n.open(slot); err == nil {
+				visit(s)
+			}
+			if !task.Sleep(n.ctx, sweepPause) {
+				return
+			}
+		}
+	})
+}
+
+// Close hands over the strands that this node leads, and stops it.
+func (n *Node) Close() error {
+	n.mu.Lock()
+	closed := n.ctx.Err() != nil
+	n.cancel()
+	n.mu.Unlock()
+	if closed {
+		return nil
+	}
+	d := n.device
+	d.Disk.StopWaiting()
+	var open []*strand.Strand
+	resigned := false
+	for _, slot := range n.allSlots() {
+		if s := slot.shut(); s != nil {
+			open, resigned = append(open, s), s.Resign() || resigned
+		}
+	}
+	if resigned {
+		time.Sleep(handOverTime)
+	}
+	var closing errgroup.Group
+	closing.SetLimit(16)
+	for _, s := range open {
+		closing.Go(s.Close)
+	}
+	err := errors.Join(closing.Wait(), d.Network.Close())
+	n.busy.Wait()
+	d.Donor.Close()
+	d.Witness.Close()
+	d.Pool.Close()
+	return errors.Join(err, d.Disk.Close())
+}
+
+// Device returns the node's identity.
+func (n *Node) Device() ids.Device { return n.device.Self }
+
+// Network returns the node's network.
+func (n *Node) Network() link.Network { return n.device.Network }
+
+// Pool returns the node's SQLite connections.
+func (n *Node) Pool() *engine.Pool { return n.device.Pool }
+
+// Strands returns the strands that can be opened, by name.
+func (n *Node) Strands() (strands []*strand.Strand) {
+	for _, slot := range n.allSlots() {
+		if s, err := n.open(slot); err == nil {
+			strands = append(strands, s)
+		}
+	}
+	return strands
+}
+
+// Strand finds a strand by its name on this device, or by its id.
+func (n *Node) Strand(name string) (*strand.Strand, error) {
+	n.mu.RLock()
+	slot := n.names[name]
+	n.mu.RUnlock()
+	if slot == nil {
+		id, _ := ids.ParseStrand(name) // the zero id names no strand
+		if slot = n.slotOf(id); slot == nil {
+			return nil, failure.New(failure.NotFound, "this device is in no strand called %q", name)
+		}
+	}
+	return n.open(slot)
+}
+
+func (n *Node) slotOf(id ids.Strand) *slot {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.slots[id]
+}
+
+// Suspended reports whether the node is between Suspend and Resume.
+func (n *Node) Suspended() bool { return n.device.Suspended.Load() }
+
+// Suspend closes every socket. Stale reads and queued writes still work.
+func (n *Node) Suspend() {
+	n.device.Suspended.Store(true)
+	n.rouse()
+	n.device.Network.Suspend()
+}
+
+// Resume reverses Suspend.
+func (n *Node) Resume() {
+	n.device.Network.Resume()
+	n.device.Suspended.Store(false)
+	n.rouse()
+}
+
+// NetworkChanged says that the device has moved to another network. A metered one holds large copies back.
+func (n *Node) NetworkChanged(metered bool) {
+	n.device.Metered.Store(metered)
+	n.device.Network.Changed()
+	n.rouse()
+}
+
+func (n *Node) rouse() {
+	n.device.NetworkChanged.Broadcast()
+	for _, s := range n.Strands() {
+		s.Rouse()
+	}
+}

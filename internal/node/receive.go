@@ -1,0 +1,94 @@
+package node
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// ticketPause is the least time between two rounds of tickets to one device.
+const ticketPause = 30 * time.Second
+
+// Receive implements [link.Handler].
+func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
+	select {
+	case <-n.ready:
+	default:
+		return
+	}
+	e := new(wire.Envelope)
+	if err := wire.Unmarshal(message, e); err != nil {
+		n.device.Logger.Debug("a malformed message was dropped", "from", from.Short(), "error", err)
+		return
+	}
+	if lane == link.Early && !replayable(e) {
+		return
+	}
+	id, _ := ids.StrandFrom(e.GetStrand()) // the zero id names no strand
+	var s *strand.Strand
+	slot := n.slotOf(id)
+	if slot != nil {
+		s, _ = n.open(slot) // open has logged it
+	}
+	switch body := e.GetBody().(type) {
+	case *wire.Envelope_Reply:
+		n.calls.answer(from, body.Reply)
+	case *wire.Envelope_Call:
+		n.serve(from, lane, s, body.Call)
+	case *wire.Envelope_Ticket:
+		n.limited(from, func() { n.restore(from, id, body.Ticket) })
+	case *wire.Envelope_Unknown:
+		if s != nil && s.Knows(from) {
+			n.sendTickets(from, s)
+		}
+	case *wire.Envelope_StaleDisk:
+		if s != nil && s.Knows(from) {
+			n.limited(from, func() { n.disown(from, body.StaleDisk) })
+		}
+	default:
+		if s != nil {
+			s.Receive(from, e)
+		} else if slot == nil && (e.GetPeer() != nil || e.GetFeed() != nil || e.GetProbe() != nil) {
+			n.send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+		}
+	}
+}
+
+// replayable reports whether a message does no harm if a relay repeats it.
+func replayable(e *wire.Envelope) bool {
+	return e.GetProbe() != nil || e.GetPeer() != nil || e.GetReadIndex() != nil
+}
+
+func (n *Node) send(to ids.Device, lane link.Lane, id ids.Strand, e *wire.Envelope) {
+	e.Strand = id[:]
+	n.device.Network.Send(to, lane, wire.Marshal(e))
+}
+
+// sendTickets helps a device that has lost one strand, and so probably all that it shares with this one.
+func (n *Node) sendTickets(to ids.Device, missed *strand.Strand) {
+	missed.SendTicket(to)
+	n.mu.Lock()
+	due := time.Since(n.ticketed[to]) > ticketPause
+	if due {
+		n.ticketed[to] = time.Now()
+	}
+	n.mu.Unlock()
+	if due {
+		n.sweep(func(s *strand.Strand) { s.SendTicket(to) })
+	}
+}
+
+func (n *Node) disown(accuser ids.Device, m *wire.StaleDisk) {
+	disowned, err := n.device.Witness.Disown(m)
+	if !disowned {
+		return
+	}
+	n.device.Logger.Error("this device's disk is older than a peer has seen it; it will catch up before it votes or answers",
+		"peer", accuser.Short(), "error", err)
+	for _, s := range n.Strands() {
+		s.Distrust()
+	}
+}

@@ -1,0 +1,361 @@
+// Package outbox keeps a device's queued writes until each has been committed exactly once or rejected with a reason.
+// It also settles transactions whose outcome the device never heard.
+package outbox
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// MaxQueued bounds the writes that wait in one strand's outbox.
+const MaxQueued = 100_000
+
+// ID names a transaction among those of its device.
+type ID struct{ Incarnation, Sequence uint64 }
+
+func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Incarnation, id.Sequence) }
+
+// State is how far a write has got.
+type State string
+
+// The states.
+const (
+	Queued    State = "queued"
+	Committed State = "committed"
+	Rejected  State = "rejected"
+)
+
+// Write is an entry of the outbox.
+type Write struct {
+	ID    string
+	State State
+	// Position is 0 unless it committed, and also if a restored device asks long after it did.
+	Position uint64
+	// Reason is a *failure.Error if it was rejected.
+	Reason error
+	// Program is nil for a transaction that was not queued, but whose outcome was unknown.
+	Program           []byte
+	Key               string
+	QueuedAt, Expires time.Time
+	Cancelling        bool
+}
+
+// Options configure an Outbox.
+type Options struct {
+	Strand  ids.Strand
+	Disk    *store.Store
+	Courier *courier.Courier
+	Now     func() time.Time
+	Logger  *slog.Logger
+	// Settled is called with each verdict, once it is on disk.
+	Settled func(ID, courier.Answer)
+}
+
+// Outbox is safe for concurrent use.
+type Outbox struct {
+	Options
+	ctx     context.Context //nolint:containedctx // the outbox's lifetime
+	cancel  context.CancelFunc
+	sender  *task.Worker
+	retry   *time.Timer
+	changed task.Signal
+
+	mu sync.Mutex
+	// last is the newest id given out. Each run has its own incarnation, so no copy of the device can repeat one.
+	last     ID
+	ordinal  uint64   // of the newest entry
+	waiting  []uint64 // the ordinals of entries with no verdict, in order
+	failures int
+}
+
+// Entries are stored by ordinal, and found by id or by key through an index.
+const (
+	byOrdinal = 'w'
+	byID      = 'i'
+	byKey     = 'k'
+)
+
+// KeyPrefix starts every key that an outbox stores.
+const KeyPrefix = 'o'
+
+func storeKey(strand ids.Strand, kind byte, parts ...uint64) []byte {
+	key := append(append([]byte{KeyPrefix}, strand[:]...), kind)
+	for _, part := range parts {
+		key = binary.BigEndian.AppendUint64(key, part)
+	}
+	return key
+}
+
+// indexKeys returns the keys that point to an entry.
+func (o *Outbox) indexKeys(w *wire.QueuedWrite) [][]byte {
+	keys := [][]byte{storeKey(o.Strand, byID, w.GetIncarnation(), w.GetTransaction().GetSequence())}
+	if key := w.GetTransaction().GetKey(); key != "" {
+		keys = append(keys, o.keyIndex(key))
+	}
+	return keys
+}
+
+func (o *Outbox) keyIndex(key string) []byte {
+	sum := sha256.Sum256([]byte(key))
+	return append(storeKey(o.Strand, byKey), sum[:]...)
+}
+
+// Open loads the outbox. It sends nothing until the first Kick or Add.
+func Open(options Options) (*Outbox, error) {
+	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}}
+	o.ctx, o.cancel = context.WithCancel(context.Background())
+	o.sender = task.NewWorker(o.send)
+	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
+	o.retry.Stop()
+	return o, o.each(func(ordinal uint64, w *wire.QueuedWrite) {
+		if o.ordinal = ordinal; w.GetVerdict() == nil {
+			o.waiting = append(o.waiting, ordinal)
+		}
+	})
+}
+
+// Close stops sending.
+func (o *Outbox) Close() {
+	o.cancel()
+	o.sender.Close()
+	o.retry.Stop()
+}
+
+// Erase deletes a closed outbox from the disk.
+func Erase(disk *store.Store, strand ids.Strand) error {
+	batch := disk.NewBatch()
+	batch.DeleteRange(storeKey(strand, 0), storeKey(strand, 0xff))
+	return batch.Commit(true)
+}
+
+func (o *Outbox) each(visit func(ordinal uint64, w *wire.QueuedWrite)) error {
+	var damaged error
+	err := o.Disk.Scan(storeKey(o.Strand, byOrdinal), storeKey(o.Strand, byOrdinal+1), func(key, value []byte) bool {
+		w := new(wire.QueuedWrite)
+		if damaged = wire.Unmarshal(value, w); damaged == nil {
+			visit(binary.BigEndian.Uint64(key[len(key)-8:]), w)
+		}
+		return damaged == nil
+	})
+	return errors.Join(err, damaged)
+}
+
+func (o *Outbox) load(ordinal uint64) (*wire.QueuedWrite, error) {
+	saved, err := o.Disk.Get(storeKey(o.Strand, byOrdinal, ordinal))
+	if err != nil {
+		return nil, err
+	}
+	w := new(wire.QueuedWrite)
+	return w, wire.Unmarshal(saved, w)
+}
+
+// lookUp follows an index key. It returns a nil entry if there is none.
+func (o *Outbox) lookUp(index []byte) (uint64, *wire.QueuedWrite, error) {
+	found, err := o.Disk.Get(index)
+	if found == nil || err != nil {
+		return 0, nil, err
+	}
+	ordinal := binary.BigEndian.Uint64(found)
+	w, err := o.load(ordinal)
+	return ordinal, w, err
+}
+
+func (o *Outbox) find(text string) (uint64, *wire.QueuedWrite, error) {
+	var id ID
+	if _, err := fmt.Sscanf(strings.TrimSpace(text), "%x-%d", &id.Incarnation, &id.Sequence); err == nil {
+		if ordinal, w, err := o.lookUp(storeKey(o.Strand, byID, id.Incarnation, id.Sequence)); w != nil || err != nil {
+			return ordinal, w, err
+		}
+	}
+	return 0, nil, failure.New(failure.NotFound, "the outbox has no write %q", text)
+}
+
+func idOf(w *wire.QueuedWrite) ID { return ID{w.GetIncarnation(), w.GetTransaction().GetSequence()} }
+
+// Add queues a one-shot program, and returns its id once it is on disk. With a key that is already in the outbox,
+// it returns that write's id.
+func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, error) {
+	tx := &wire.Transaction{Program: program, Key: wire.Text(key)}
+	if !expires.IsZero() {
+		tx.ExpiresMs = expires.UnixMilli()
+	}
+	id, err := o.enqueue(tx)
+	if err == nil {
+		err = o.announce()
+	}
+	return id.String(), err
+}
+
+func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if tx.GetKey() != "" {
+		_, earlier, err := o.lookUp(o.keyIndex(tx.GetKey()))
+		if earlier != nil && !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()) {
+			err = failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
+		}
+		if earlier != nil || err != nil {
+			return idOf(earlier), err
+		}
+	}
+	if o.Disk.Full() {
+		return ID{}, failure.New(failure.DiskFull, "this device's disk is full, so the write was not queued")
+	}
+	if len(o.waiting) >= MaxQueued {
+		return ID{}, failure.New(failure.Overloaded, "%d writes are already queued for this strand", MaxQueued)
+	}
+	tx.Sequence = o.last.Sequence + 1
+	if err := o.insert(&wire.QueuedWrite{Incarnation: o.last.Incarnation, Ordered: true, Transaction: tx}); err != nil {
+		return ID{}, err
+	}
+	o.last.Sequence++
+	return o.last, nil
+}
+
+// Settle takes over a transaction whose outcome is unknown. The leader will say that it committed, or see to it that
+// it never does.
+func (o *Outbox) Settle(id ID) error {
+	o.mu.Lock()
+	err := o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
+	o.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return o.announce()
+}
+
+func (o *Outbox) insert(w *wire.QueuedWrite) error {
+	w.QueuedMs = o.Now().UnixMilli()
+	ordinal, batch := o.ordinal+1, o.Disk.NewBatch()
+	batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
+	for _, key := range o.indexKeys(w) {
+		batch.Set(key, binary.BigEndian.AppendUint64(nil, ordinal))
+	}
+	if err := batch.Commit(false); err != nil {
+		return err
+	}
+	o.ordinal, o.waiting = ordinal, append(o.waiting, ordinal)
+	return nil
+}
+
+// announce syncs outside the lock, so that concurrent changes share one sync.
+func (o *Outbox) announce() error {
+	err := o.Disk.Sync()
+	o.changed.Broadcast()
+	o.sender.Kick()
+	return err
+}
+
+// List returns every write that has not been dismissed, oldest first.
+func (o *Outbox) List() (writes []Write, err error) {
+	err = o.each(func(_ uint64, w *wire.QueuedWrite) { writes = append(writes, describe(w)) })
+	return writes, err
+}
+
+// Get returns one write.
+func (o *Outbox) Get(id string) (Write, error) {
+	_, w, err := o.find(id)
+	return describe(w), err
+}
+
+func describe(w *wire.QueuedWrite) Write {
+	tx, verdict := w.GetTransaction(), w.GetVerdict()
+	write := Write{
+		ID: idOf(w).String(), State: Queued, Position: verdict.GetPosition(), Reason: verdict.GetFailure().Err(),
+		Program: tx.GetProgram(), Key: tx.GetKey(), QueuedAt: time.UnixMilli(w.GetQueuedMs()),
+		Cancelling: tx.GetCancel() && w.GetOrdered() && verdict == nil,
+	}
+	if tx.GetExpiresMs() != 0 {
+		write.Expires = time.UnixMilli(tx.GetExpiresMs())
+	}
+	if write.Reason != nil {
+		write.State = Rejected
+	} else if verdict != nil {
+		write.State = Committed
+	}
+	return write
+}
+
+// Waiting counts the writes with no verdict.
+func (o *Outbox) Waiting() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.waiting)
+}
+
+// Changed returns a channel that is closed at the next change.
+func (o *Outbox) Changed() <-chan struct{} { return o.changed.Next() }
+
+// Drain returns once every write has a verdict.
+func (o *Outbox) Drain(ctx context.Context) error {
+	o.Kick()
+	return o.changed.Until(ctx, func() bool { return o.Waiting() == 0 })
+}
+
+// Cancel asks for a write to be rejected, and waits a moment for the answer. It may be too late: only the leader knows
+// whether a copy has already committed, so the write stays queued until the leader has been asked.
+func (o *Outbox) Cancel(ctx context.Context, id string) (Write, error) {
+	err := o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
+		if w.GetVerdict() == nil {
+			w.Transaction.Cancel = true
+			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
+		}
+		return nil
+	})
+	if err != nil {
+		return Write{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var write Write
+	_ = o.changed.Until(ctx, func() bool { // running out of time leaves it marked
+		write, err = o.Get(id)
+		return err != nil || write.State != Queued
+	})
+	return write, err
+}
+
+// Dismiss drops a write that has its verdict.
+func (o *Outbox) Dismiss(id string) error {
+	return o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
+		if w.GetVerdict() == nil {
+			return failure.New(failure.Invalid, "write %s is still queued; cancel it or wait for its outcome", id)
+		}
+		for _, key := range append(o.indexKeys(w), storeKey(o.Strand, byOrdinal, ordinal)) {
+			batch.Delete(key)
+		}
+		return nil
+	})
+}
+
+func (o *Outbox) edit(id string, change func(uint64, *wire.QueuedWrite, *store.Batch) error) error {
+	err := func() error {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		ordinal, w, err := o.find(id)
+		if err != nil {
+			return err
+		}
+		batch := o.Disk.NewBatch()
+		return errors.Join(change(ordinal, w, batch), batch.Commit(false))
+	}()
+	if err != nil {
+		return err
+	}
+	return o.announce()
+}

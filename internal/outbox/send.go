@@ -1,0 +1,135 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// One message carries this many writes or bytes, whichever comes first.
+	writesPerMessage = 256
+	bytesPerMessage  = 512 << 10
+
+	firstRetry, lastRetry = 250 * time.Millisecond, time.Minute
+)
+
+// Kick tries again now, because the strand may have come within reach.
+func (o *Outbox) Kick() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.waiting) > 0 {
+		o.sender.Kick()
+	}
+}
+
+func (o *Outbox) send() {
+	err := o.sendOldest()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case err != nil:
+		o.failures++
+		o.retry.Reset(task.Backoff(o.failures, firstRetry, lastRetry))
+		o.Logger.Debug("queued writes stay queued", "reason", err)
+	case len(o.waiting) > 0:
+		o.failures = 0
+		o.sender.Kick()
+	}
+}
+
+// sendOldest delivers a run of writes of one incarnation. The next run waits for it, which keeps them in order.
+func (o *Outbox) sendOldest() error {
+	ordinals, m, err := o.oldest()
+	if err != nil || len(ordinals) == 0 {
+		return err
+	}
+	// A write that a power cut could still erase must not commit unrecorded.
+	if err := o.Disk.Sync(); err != nil {
+		return err
+	}
+	answers, undelivered := o.Courier.Deliver(o.ctx, m)
+	if err := o.record(ordinals, answers); err != nil {
+		return err
+	}
+	// The next message tells the leader to forget these verdicts, so they must be safe here first.
+	if err := o.Disk.Sync(); err != nil {
+		return err
+	}
+	for i, answer := range answers {
+		if answer.Verdict != nil {
+			o.Settled(ID{m.GetIncarnation(), m.GetTransactions()[i].GetSequence()}, answer)
+		}
+	}
+	o.changed.Broadcast()
+	return undelivered
+}
+
+func (o *Outbox) oldest() (ordinals []uint64, m *wire.Submit, err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	bytes := 0
+	for _, ordinal := range o.waiting[:min(len(o.waiting), writesPerMessage)] {
+		w, err := o.load(ordinal)
+		if err != nil {
+			return nil, nil, err
+		}
+		tx := w.GetTransaction()
+		if tx.GetCancel() {
+			tx.Program = nil
+		}
+		if bytes += len(tx.GetProgram()); m == nil {
+			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered()}
+			if w.GetOrdered() {
+				m.Floor = tx.GetSequence()
+			}
+		} else if w.GetIncarnation() != m.GetIncarnation() || bytes > bytesPerMessage || skips(m, tx) {
+			break
+		}
+		ordinals, m.Transactions = append(ordinals, ordinal), append(m.Transactions, tx)
+	}
+	return ordinals, m, nil
+}
+
+// skips reports a gap before a queued write, which only a damaged disk leaves.
+func skips(m *wire.Submit, tx *wire.Transaction) bool {
+	return m.GetOrdered() && tx.GetSequence() != m.GetFloor()+uint64(len(m.GetTransactions()))
+}
+
+func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var settled []*wire.QueuedWrite
+	var done []uint64
+	for i, answer := range answers {
+		if v := answer.Verdict; v != nil {
+			w, err := o.load(ordinals[i])
+			if err != nil {
+				return err
+			}
+			w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure()}
+			settled, done = append(settled, w), append(done, ordinals[i])
+		}
+	}
+	batch := o.Disk.NewBatch()
+	for i, w := range settled {
+		batch.Set(storeKey(o.Strand, byOrdinal, done[i]), wire.Marshal(w))
+	}
+	if err := batch.Commit(false); err != nil {
+		return err
+	}
+	left := slices.DeleteFunc(slices.Clone(ordinals), func(n uint64) bool { return slices.Contains(done, n) })
+	o.waiting = o.waiting[len(done):]
+	copy(o.waiting, left)
+	return nil
+}
+
+// Retry cuts short the pause after a failure, because a leader has been heard from.
+func (o *Outbox) Retry() {
+	if o.retry.Stop() {
+		o.retry.Reset(firstRetry)
+	}
+}

@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// tailBytes is how much of the log's end stays in memory while a strand is awake.
+const tailBytes = 1 << 20
+
+// Log is a strand's entries on disk. A voter's is its Raft log; any other device's holds only committed entries.
+type Log struct {
+	disk   *store.Store
+	strand ids.Strand
+
+	// writing is held across a write to the disk, and mu never is, so that a slow disk delays no reader.
+	writing sync.Mutex
+	mu      sync.Mutex
+	state   *wire.LogState // replaced, never changed
+	tail    []*raftpb.Entry
+	cached  int
+}
+
+func logStateKey(strand ids.Strand) []byte { return append([]byte{'h'}, strand[:]...) }
+
+func entryKey(strand ids.Strand, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, 25), 'l'), strand[:]...), index)
+}
+
+func openLog(disk *store.Store, strand ids.Strand) (*Log, error) {
+	l := &Log{disk: disk, strand: strand, state: new(wire.LogState)}
+	saved, err := disk.Get(logStateKey(strand))
+	if err == nil && saved != nil {
+		err = wire.Unmarshal(saved, l.state)
+	}
+	return l, err
+}
+
+// State returns the log's bounds and Raft's durable variables. The caller must not change it.
+func (l *Log) State() *wire.LogState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state
+}
+
+// update writes a change without syncing it, and then shows it, with any added entries, to readers.
+func (l *Log) update(added []*raftpb.Entry, change func(*wire.LogState, *store.Batch)) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	next, batch := proto.CloneOf(l.State()), l.disk.NewBatch()
+	change(next, batch)
+	batch.Set(logStateKey(l.strand), wire.Marshal(next))
+	if err := batch.Commit(false); err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(added) > 0 && added[0].GetIndex() != l.state.GetLastIndex()+1 || len(added) == 0 && next.GetLastIndex() != l.state.GetLastIndex() {
+		l.tail, l.cached = nil, 0
+	}
+	l.state, l.tail = next, append(l.tail, added...)
+	for _, e := range added {
+		l.cached += entrySize(e)
+	}
+	for len(l.tail) > 0 && (l.cached > tailBytes || l.tail[0].GetIndex() <= next.GetBaseIndex()) {
+		l.cached -= entrySize(l.tail[0])
+		l.tail[0], l.tail = nil, l.tail[1:]
+	}
+	return nil
+}
+
+func entrySize(e *raftpb.Entry) int {
+	const overhead = 48
+	return overhead + len(e.GetData())
+}
+
+// Append adds entries, replacing any from the first one's index on, and records Raft's state unless it is nil.
+// Nothing is durable until [Log.Sync].
+func (l *Log) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
+	return l.update(entries, func(s *wire.LogState, batch *store.Batch) {
+		if len(entries) > 0 && entries[0].GetIndex() <= s.GetLastIndex() {
+			batch.DeleteRange(entryKey(l.strand, entries[0].GetIndex()), entryKey(l.strand, s.GetLastIndex()+1))
+		}
+		for _, e := range entries {
+			batch.Set(entryKey(l.strand, e.GetIndex()), wire.Marshal(e))
+			s.LastIndex, s.LastTerm = e.GetIndex(), e.GetTerm()
+			s.Bytes += uint64(entrySize(e))
+		}
+		if hard != nil {
+			if hard.GetTerm() >= s.GetTerm() && hard.Vote != nil {
+				s.Term, s.Vote = hard.GetTerm(), hard.GetVote()
+			}
+			s.Commit = max(s.GetCommit(), hard.GetCommit())
+		}
+	})
+}
+
+// Sync makes every write so far durable.
+func (l *Log) Sync() error { return l.disk.Sync() }
+
+// restartAt makes the log continue from a state of the pages. It keeps later entries if they follow from that state,
+// since a voter may have acknowledged them.
+func (l *Log) restartAt(index, term uint64) error {
+	if have, err := l.Term(index); err == nil && have == term {
+		if l.State().GetCommit() >= index {
+			return nil
+		}
+		return l.Append(nil, &raftpb.HardState{Commit: &index})
+	}
+	return l.update(nil, func(s *wire.LogState, batch *store.Batch) {
+		batch.DeleteRange(entryKey(l.strand, 0), entryKey(l.strand, s.GetLastIndex()+1))
+		s.BaseIndex, s.BaseTerm, s.LastIndex, s.LastTerm, s.Commit, s.Bytes = index, term, index, term, index, 0
+	})
+}
+
+// trim drops the oldest entries until keepBytes remain, but none after upTo.
+func (l *Log) trim(upTo, keepBytes uint64) error {
+	before := l.State()
+	if before.GetBytes() <= keepBytes+keepBytes/4 {
+		return nil
+	}
+	var last *raftpb.Entry
+	var freed uint64
+	err := l.scan(before.GetBaseIndex()+1, upTo+1, func(e *raftpb.Entry) bool {
+		last, freed = e, freed+uint64(entrySize(e))
+		return freed+keepBytes < before.GetBytes()
+	})
+	if err != nil || last == nil {
+		return err
+	}
+	return l.update(nil, func(s *wire.LogState, batch *store.Batch) {
+		if last.GetIndex() > s.GetBaseIndex() {
+			batch.DeleteRange(entryKey(l.strand, s.GetBaseIndex()), entryKey(l.strand, last.GetIndex()+1))
+			s.BaseIndex, s.BaseTerm, s.Bytes = last.GetIndex(), last.GetTerm(), s.GetBytes()-min(freed, s.GetBytes())
+			s.Commit = max(s.GetCommit(), last.GetIndex())
+		}
+	})
+}
+
+func (l *Log) scan(lo, hi uint64, each func(*raftpb.Entry) bool) error {
+	if lo >= hi {
+		return nil
+	}
+	var damaged error
+	err := l.disk.Scan(entryKey(l.strand, lo), entryKey(l.strand, hi), func(_, value []byte) bool {
+		e := new(raftpb.Entry)
+		damaged = wire.Unmarshal(value, e)
+		return damaged == nil && each(e)
+	})
+	if err != nil {
+		return err
+	}
+	return damaged
+}
+
+// Entries returns entries from lo up to hi, at least one and otherwise at most maxBytes, with [raft.Storage]'s errors.
+func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	var entries []*raftpb.Entry
+	var size uint64
+	take := func(e *raftpb.Entry) bool {
+		if size += uint64(entrySize(e)); size > maxBytes && len(entries) > 0 {
+			return false
+		}
+		entries = append(entries, e)
+		return true
+	}
+	if done, err := l.fromTail(lo, hi, take); done || err != nil {
+		return slices.Clip(entries), err
+	}
+	if err := l.scan(lo, hi, take); err != nil {
+		return nil, err
+	}
+	if len(entries) == 0 || entries[0].GetIndex() != lo {
+		return nil, raft.ErrCompacted // trimmed meanwhile
+	}
+	return slices.Clip(entries), nil
+}
+
+func (l *Log) fromTail(lo, hi uint64, take func(*raftpb.Entry) bool) (done bool, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case lo <= l.state.GetBaseIndex():
+		return false, raft.ErrCompacted
+	case hi > l.state.GetLastIndex()+1:
+		return false, raft.ErrUnavailable
+	case len(l.tail) == 0 || lo < l.tail[0].GetIndex():
+		return lo >= hi, nil
+	}
+	first := l.tail[0].GetIndex()
+	for _, e := range l.tail[lo-first : hi-first] {
+		if !take(e) {
+			break
+		}
+	}
+	return true, nil
+}
+
+// Term returns the term of an entry, with [raft.Storage]'s errors.
+func (l *Log) Term(index uint64) (uint64, error) {
+	switch s := l.State(); index {
+	case s.GetBaseIndex():
+		return s.GetBaseTerm(), nil
+	case s.GetLastIndex():
+		return s.GetLastTerm(), nil
+	}
+	entries, err := l.Entries(index, index+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return entries[0].GetTerm(), nil
+}
+
+func (l *Log) rest() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tail, l.cached = nil, 0
+}

@@ -1,0 +1,284 @@
+// Package replica keeps one device's copy of a strand: a log of committed entries, and the pages that they lead to.
+// It runs no application SQL, and doesn't care whether entries come from Raft or from a feed.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// State is a replica as of one log index. It is never changed.
+type State struct {
+	store.Mark
+	Config *wire.Config
+	// Roster is nil until the database has been copied.
+	Roster *roster.Roster
+	// Damaged says that the pages are not to be trusted until they have been repaired from a peer.
+	Damaged bool
+}
+
+// Usable reports whether the replica holds a whole, sound database.
+func (s *State) Usable() bool { return s.Roster != nil && !s.Damaged }
+
+// Epoch counts the strand's recoveries.
+func (s *State) Epoch() uint64 { return s.Index >> council.EpochShift }
+
+// Council returns the voters.
+func (s *State) Council() *wire.Council {
+	chain := s.Config.GetCouncils()
+	if len(chain) == 0 {
+		return nil
+	}
+	return chain[len(chain)-1]
+}
+
+// Admits reports whether a device may be given this state, or anything before it.
+func (s *State) Admits(d ids.Device) bool {
+	if s.Roster == nil {
+		return false
+	}
+	device, known := s.Roster.Devices[d]
+	return known && !device.Removed
+}
+
+// Removed reports whether a device was once a member and no longer is.
+func (s *State) Removed(d ids.Device) bool { return s.Roster != nil && s.Roster.Devices[d].Removed }
+
+// Options configure a Replica.
+type Options struct {
+	Strand ids.Strand
+	Disk   *store.Store
+	Pool   *engine.Pool
+	Logger *slog.Logger
+	// KeepLog says whether others may want old entries, and the index after which none may be dropped.
+	KeepLog func() (keep bool, pinned uint64)
+	// Changed is called when the roster, the configuration or the replica's health has changed. It must not block.
+	Changed func()
+}
+
+// Replica is safe for concurrent use, but only one goroutine at a time may apply entries or install pages.
+type Replica struct {
+	Options
+	log   *Log
+	pages *store.Pages
+
+	// mu keeps the pages' head and the state in step.
+	mu       sync.Mutex
+	state    atomic.Pointer[State]
+	prepared []prepared
+	watchers map[*Watcher]struct{}
+	tables   []string // changed by the last batch that named any
+	advanced task.Signal
+
+	shown atomic.Uint64 // an index that a restart is sure to reach
+
+	upkeep       *task.Worker
+	restTimer    *time.Timer
+	awake, used  atomic.Bool
+	checkpointed atomic.Uint64
+}
+
+// Open loads a replica and replays its log. The replica of a strand that was never stored is empty.
+func Open(o Options) (*Replica, error) {
+	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{AnyTable}}
+	r.upkeep = task.NewWorker(r.tidy)
+	r.restTimer = time.AfterFunc(math.MaxInt64, r.upkeep.Kick)
+	r.restTimer.Stop()
+	var err error
+	if r.log, err = openLog(o.Disk, o.Strand); err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	if r.pages, err = o.Disk.Pages(o.Strand); err != nil {
+		return nil, fmt.Errorf("open the pages: %w", err)
+	}
+	r.state.Store(new(State))
+	if err := r.Reload(); err != nil && !r.State().Damaged {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Reload continues from the pages' head, after they were opened or replaced.
+func (r *Replica) Reload() error {
+	r.Pool.Rest(r.Strand)
+	head := r.pages.Head()
+	defer head.Release()
+	next := &State{Mark: head.Mark(), Config: new(wire.Config)}
+	if next.Index < r.log.State().GetBaseIndex() {
+		return r.Damage(errors.New("the pages are older than the log"))
+	}
+	if next.Index == 0 {
+		return nil
+	}
+	if err := wire.Unmarshal(next.Meta, next.Config); err != nil {
+		return fmt.Errorf("read the configuration: %w", err)
+	}
+	if err := r.log.restartAt(next.Index, next.Term); err != nil {
+		return err
+	}
+	if err := r.loadRoster(next, head); err != nil {
+		return r.Damage(err)
+	}
+	// Readers wait until the replay is over, or they could see a position lower than one already shown.
+	commit := r.log.State().GetCommit()
+	next.Damaged = next.Index < commit
+	r.checkpointed.Store(next.Index)
+	r.tables = []string{AnyTable}
+	r.publish(next, nil, r.tables)
+	for r.State().Index < commit {
+		entries, err := r.log.Entries(r.State().Index+1, commit+1, tailBytes)
+		if err == nil {
+			err = r.applyAll(entries)
+		}
+		if err != nil {
+			return r.Damage(err)
+		}
+	}
+	sound := *r.State()
+	sound.Damaged = false
+	r.publish(&sound, nil, nil)
+	r.advanced.Broadcast()
+	r.Changed()
+	return nil
+}
+
+func (r *Replica) loadRoster(s *State, src pages.Source) error {
+	return r.Pool.System(r.base(s, src), func(sys engine.System) (err error) {
+		s.Roster, err = roster.Load(sys)
+		return err
+	})
+}
+
+func (r *Replica) base(s *State, src pages.Source) engine.Base {
+	return engine.Base{Strand: r.Strand, Epoch: s.Epoch(), Index: s.Index, Pages: src}
+}
+
+// Damage takes the replica out of service until its pages are replaced, and returns cause.
+func (r *Replica) Damage(cause error) error {
+	r.mu.Lock()
+	next := *r.State()
+	first := !next.Damaged
+	next.Damaged = true
+	r.state.Store(&next)
+	r.mu.Unlock()
+	if first {
+		r.Logger.Error("the replica is damaged and will be repaired from a peer", "cause", cause)
+	}
+	r.advanced.Broadcast()
+	r.Changed()
+	return cause
+}
+
+// State returns what has been applied.
+func (r *Replica) State() *State { return r.state.Load() }
+
+// Log returns the replica's log.
+func (r *Replica) Log() *Log { return r.log }
+
+// Pages returns the page store, for copying. After installing pages in it, call Reload.
+func (r *Replica) Pages() *store.Pages { return r.pages }
+
+// Advanced is broadcast whenever the state changes.
+func (r *Replica) Advanced() *task.Signal { return &r.advanced }
+
+// Wait returns once the replica is usable and has applied index.
+func (r *Replica) Wait(ctx context.Context, index uint64) error {
+	return r.advanced.Until(ctx, func() bool { s := r.State(); return s.Usable() && s.Index >= index })
+}
+
+// Snapshot is a state with its pages. It is a [pages.Source].
+type Snapshot struct {
+	*State
+	*store.Snapshot
+	replica *Replica
+}
+
+// Base describes the snapshot to the SQL engine.
+func (s Snapshot) Base() engine.Base { return s.replica.base(s.State, s) }
+
+// Read implements [pages.Source], and starts a repair if the disk has damaged the page.
+func (s Snapshot) Read(n uint32, dst *pages.Page) error {
+	err := s.Snapshot.Read(n, dst)
+	if errors.Is(err, store.ErrDamaged) {
+		return s.replica.Damage(err)
+	}
+	return err
+}
+
+// Head returns the newest snapshot, which the caller must Release. It must not be shown to an application: see Show.
+func (r *Replica) Head() (Snapshot, error) {
+	r.touch()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state, head := r.State(), r.pages.Head()
+	if !state.Usable() || head.Mark().Index != state.Index {
+		head.Release()
+		return Snapshot{}, failure.New(failure.CatchingUp, "this device is still copying the strand")
+	}
+	return Snapshot{state, head, r}, nil
+}
+
+// Show returns the newest snapshot once a restart is sure to reach it, so that positions never move backwards.
+func (r *Replica) Show() (Snapshot, error) {
+	head, err := r.Head()
+	if err != nil {
+		return Snapshot{}, err
+	}
+	if err := r.secure(head.Index); err != nil {
+		head.Release()
+		return Snapshot{}, err
+	}
+	return head, nil
+}
+
+// secure syncs only when a state is about to be seen, which keeps the disk off the path of unread commits.
+func (r *Replica) secure(index uint64) error {
+	if index <= max(r.shown.Load(), r.checkpointed.Load()) {
+		return nil
+	}
+	if r.log.State().GetCommit() < index {
+		if err := r.log.Append(nil, &raftpb.HardState{Commit: &index}); err != nil {
+			return err
+		}
+	}
+	commit := r.log.State().GetCommit()
+	if err := r.log.Sync(); err != nil {
+		return err
+	}
+	r.shown.Store(commit) // a racing, lower store only costs another sync
+	return nil
+}
+
+// Close checkpoints the pages, so that the next Open has nothing to replay.
+func (r *Replica) Close() error {
+	r.upkeep.Close()
+	r.restTimer.Stop()
+	r.Pool.Rest(r.Strand)
+	return r.checkpoint()
+}
+
+// Erase deletes a closed replica from the disk.
+func Erase(disk *store.Store, strand ids.Strand) error {
+	batch := disk.NewBatch()
+	batch.Delete(logStateKey(strand))
+	batch.DeleteRange(entryKey(strand, 0), entryKey(strand, math.MaxUint64))
+	return errors.Join(batch.Commit(true), disk.DropPages(strand))
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/pages"
+)
+
+const (
+	// A checkpoint is due when either much memory or much replay has built up.
+	checkpointBytes   = 32 << 20
+	checkpointEntries = 20_000
+	// restAfter is how long an unused replica keeps its memory, files and SQLite connections.
+	restAfter = 15 * time.Second
+	// A voter keeps as much log as half its database, within these bounds. A longer gap is cheaper to fill with pages.
+	minLogBytes = 1 << 20
+	maxLogBytes = 256 << 20
+)
+
+// touch keeps the replica awake for another while.
+func (r *Replica) touch() {
+	r.used.Store(true)
+	if r.awake.CompareAndSwap(false, true) {
+		r.restTimer.Reset(restAfter)
+	}
+}
+
+func (r *Replica) checkpointDue() bool {
+	return r.pages.Dirty() > checkpointBytes || r.State().Index > r.checkpointed.Load()+checkpointEntries
+}
+
+func (r *Replica) tidy() {
+	resting := !r.checkpointDue() && !r.used.Swap(false)
+	if resting || r.checkpointDue() {
+		if err := r.checkpoint(); err != nil {
+			r.Logger.Warn("checkpoint failed; the log keeps the commits", "error", err)
+			resting = false
+		}
+	}
+	if !resting {
+		r.restTimer.Reset(restAfter)
+		return
+	}
+	r.Pool.Rest(r.Strand)
+	r.pages.Rest()
+	r.log.rest()
+	r.awake.Store(false)
+	if r.used.Load() {
+		r.touch()
+	}
+}
+
+func (r *Replica) checkpoint() error {
+	if state := r.State(); state.Damaged || state.Index == r.checkpointed.Load() {
+		return nil
+	}
+	mark, err := r.pages.Checkpoint()
+	if err != nil {
+		return err
+	}
+	r.checkpointed.Store(mark.Index)
+	keep, pinned := r.KeepLog()
+	if !keep {
+		return r.log.trim(mark.Index, 0)
+	}
+	head := r.pages.Head()
+	defer head.Release()
+	if r.log.State().GetBytes() > 2*maxLogBytes {
+		pinned = mark.Index // no receiver may hold the log for ever
+	}
+	return r.log.trim(min(mark.Index, pinned), min(max(uint64(head.Count())*pages.Size/2, minLogBytes), maxLogBytes))
+}

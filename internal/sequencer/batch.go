@@ -1,0 +1,268 @@
+package sequencer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	maxBatchVerdicts = 512
+	maxBatchPages    = 512
+	// maxKeptResults bounds the results that a batch carries for the next leader.
+	maxKeptResults = 256 << 10
+	// maxUrgentBytes is the largest answer that may overtake other traffic.
+	maxUrgentBytes = 32 << 10
+
+	// Batches are spaced so that about batchesPerTrip are in flight: more would cost messages, syncs and bytes
+	// on every replica, and fewer would add to each commit's wait.
+	batchesPerTrip = 8
+	maxSpacing     = 10 * time.Millisecond
+	// A timer can't keep a spacing below minSpacing, so the return of a batch is used in its place.
+	minSpacing = time.Millisecond
+
+	maxFlights     = 256
+	maxFlightPages = 32_000
+)
+
+// batch is a run of transactions that share one log entry.
+type batch struct {
+	opened        time.Time
+	now           time.Time // the strand's time for all of them
+	commits       uint64
+	rosterChanged bool
+	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
+	uncertain bool
+
+	verdicts    map[ids.Device]*wire.Verdicts
+	count       int
+	answerBytes int
+	results     wire.Results
+	resultBytes int
+
+	base    layers // the state before it
+	changes pages.Changes
+	tables  []string
+	cutAt   time.Time
+	index   uint64
+}
+
+func newBatch(opened, now time.Time) *batch {
+	return &batch{opened: opened, now: now, verdicts: map[ids.Device]*wire.Verdicts{}}
+}
+
+func (b *batch) add(to ids.Device, v *wire.Verdict) {
+	list := b.verdicts[to]
+	if list == nil {
+		list = new(wire.Verdicts)
+		b.verdicts[to] = list
+	}
+	list.Verdicts = append(list.Verdicts, v)
+	b.count++
+	b.answerBytes += len(v.GetResults())
+}
+
+func (b *batch) keepResults(position uint64, results []byte) bool {
+	if len(results) == 0 || b.resultBytes+len(results) > maxKeptResults {
+		return false
+	}
+	b.resultBytes += len(results)
+	b.results.Positions, b.results.Results = append(b.results.Positions, position), append(b.results.Results, results)
+	return true
+}
+
+// full reports that nothing more may join. A change of roster ends its batch, so that a removal has an exact place.
+func (b *batch) full(w *engine.Writer) bool {
+	return b.rosterChanged || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
+}
+
+// untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.
+func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
+	if h.open == nil {
+		return idleAfter, false
+	}
+	flying, dirty, trip := h.flights.load()
+	spacing := min(trip/batchesPerTrip, maxSpacing)
+	switch {
+	case flying >= maxFlights || dirty >= maxFlightPages:
+		return idleAfter, true // a landing wakes the sequencer
+	case h.open.full(h.writer):
+		return 0, true
+	case busy:
+		return max(spacing, minSpacing/2) - time.Since(h.open.opened), true
+	case flying == 0 || spacing < minSpacing && flying < 2:
+		return 0, true
+	default:
+		return max(spacing, minSpacing) - time.Since(h.lastCut), true
+	}
+}
+
+// cut hands the open batch to the pipeline. The next is built on top of it at once.
+func (h *head) cut() error {
+	b := h.open
+	h.open = nil
+	if err := h.memory.save(); err != nil {
+		return err
+	}
+	b.changes, b.tables = h.writer.Cut()
+	if len(b.changes.Pages) == 0 && !b.uncertain && h.flights.count() == 0 {
+		h.announce(b, h.Replica.State().Index) // these verdicts were all committed before
+		return nil
+	}
+	h.lastCut = time.Now()
+	b.base, b.cutAt = *h.pages, h.lastCut
+	above := h.flights.takeOff(b)
+	// Taken after the list above, the snapshot can only be newer than the first batch in it, which does no harm.
+	committed, err := h.Replica.Head()
+	if err != nil {
+		return err
+	}
+	*h.pages = layers{base: committed, above: above, count: b.changes.Count}
+	h.cuts <- b
+	return nil
+}
+
+// pipe encodes and proposes batches in order.
+func (h *head) pipe(sum pages.Checksum) {
+	defer close(h.piped)
+	encoder := encoders.Get().(*pages.Encoder) //nolint:forcetypeassert,errcheck // the pool holds nothing else
+	defer encoders.Put(encoder)
+	var named []string
+	for b := range h.cuts {
+		delta, after, err := encoder.Encode(&b.base, sum, b.changes)
+		b.base.base.Release()
+		b.base = layers{}
+		entry := &wire.Batch{Before: uint64(sum), After: uint64(after), Commits: b.commits, Delta: delta, RosterChanged: b.rosterChanged}
+		if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, named) {
+			entry.Tables, named = tables, tables
+		}
+		var index uint64
+		if err == nil && h.ctx.Err() == nil {
+			h.Replica.Prepare(sum, after, b.changes)
+			index, err = h.Propose(wire.MarshalEntry(entry, &b.results))
+		}
+		if err != nil || index == 0 {
+			h.cancel()
+			continue
+		}
+		sum = after
+		h.flights.proposed(b, index)
+		h.Applied()
+	}
+}
+
+var encoders = sync.Pool{New: func() any { return new(pages.Encoder) }}
+
+// Applied releases the verdicts of every batch that the replica has applied.
+func (s *Sequencer) Applied() {
+	state := s.Replica.State()
+	if state.Term != s.Term {
+		return // another leader's entries may have replaced this one's
+	}
+	landed := s.flights.land(state.Index)
+	for _, b := range landed {
+		s.announce(b, b.index)
+	}
+	if len(landed) > 0 {
+		task.Notify(s.wake)
+	}
+}
+
+func (s *Sequencer) announce(b *batch, index uint64) {
+	lane, now := link.Urgent, s.Now().UnixMilli()
+	if b.answerBytes > maxUrgentBytes {
+		lane = link.Steady
+	}
+	for device, list := range b.verdicts {
+		list.Index, list.TimeMs = index, now
+		s.Send(device, lane, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: list}})
+	}
+}
+
+// flights are the batches that have been cut and not yet applied, oldest first.
+type flights struct {
+	mu      sync.Mutex
+	batches []*batch
+	dirty   int
+	trip    time.Duration // from cut to commit, smoothed
+}
+
+func (f *flights) load() (count, dirty int, trip time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.batches), f.dirty, f.trip
+}
+
+func (f *flights) count() int {
+	count, _, _ := f.load()
+	return count
+}
+
+func (f *flights) rosterChanging() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.batches, func(b *batch) bool { return b.rosterChanged })
+}
+
+// takeOff adds a batch, and returns the changes of all that are in flight.
+func (f *flights) takeOff(b *batch) []pages.Changes {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.batches, f.dirty = append(f.batches, b), f.dirty+len(b.changes.Pages)
+	above := make([]pages.Changes, len(f.batches))
+	for i, flying := range f.batches {
+		above[i] = flying.changes
+	}
+	return above
+}
+
+func (f *flights) proposed(b *batch, index uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b.index = index
+}
+
+func (f *flights) land(applied uint64) (landed []*batch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for len(f.batches) > 0 && f.batches[0].index != 0 && f.batches[0].index <= applied {
+		b := f.batches[0]
+		f.batches[0], f.batches, f.dirty = nil, f.batches[1:], f.dirty-len(b.changes.Pages)
+		f.trip += (time.Since(b.cutAt) - f.trip) / 8
+		landed = append(landed, b)
+	}
+	return landed
+}
+
+// layers is a committed snapshot with the batches in flight on top. It is a [pages.Source].
+type layers struct {
+	base  replica.Snapshot
+	above []pages.Changes // oldest first
+	count uint32
+}
+
+func (l *layers) Count() uint32 { return l.count }
+
+func (l *layers) Read(n uint32, dst *pages.Page) error {
+	for i := len(l.above) - 1; i >= 0; i-- {
+		if page := l.above[i].Pages[n]; page != nil {
+			*dst = *page
+			return nil
+		}
+		if n >= l.above[i].Count {
+			return pages.Empty{}.Read(n, dst)
+		}
+	}
+	if n >= l.base.Count() {
+		return pages.Empty{}.Read(n, dst)
+	}
+	return l.base.Read(n, dst)
+}

@@ -1,0 +1,277 @@
+package sequencer
+
+import (
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// The leader's limits for one transaction.
+const (
+	// MaxTime bounds a transaction's run, and MaxSchemaTime that of one that changes the schema.
+	MaxTime       = 5 * time.Second
+	MaxSchemaTime = 2 * time.Minute
+	// MaxStrandPages bounds the database at 8 GiB.
+	MaxStrandPages = 8 << 30 / pages.Size
+	// MaxDirtyPages keeps a batch within one message however badly it compresses.
+	MaxDirtyPages = 16_000
+	// MaxKey bounds an idempotency key, in bytes.
+	MaxKey = 256
+
+	// firstBudget is how long a program may hold up the strand before it has to prove, elsewhere, that it ends.
+	firstBudget = 50 * time.Millisecond
+)
+
+// Budget returns the limits for a program that may run for d.
+func Budget(d time.Duration) engine.Budget {
+	return engine.Budget{Time: d, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
+}
+
+// head is the end of the order: the committed state, the batches in flight, and the batch being built.
+// It belongs to the goroutine that runs SQL.
+type head struct {
+	*Sequencer
+	writer   *engine.Writer
+	pages    *layers
+	roster   *roster.Roster
+	position uint64
+	memory   *memory
+	seeds    *mathrand.ChaCha8
+
+	open    *batch
+	lastCut time.Time
+	cuts    chan *batch
+	piped   chan struct{}
+}
+
+func openHead(s *Sequencer) (*head, error) {
+	committed, err := s.Replica.Head()
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	rand.Read(seed[:])
+	h := &head{
+		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
+		roster: committed.Roster, position: committed.Position, seeds: mathrand.NewChaCha8(seed),
+		cuts: make(chan *batch, 2), piped: make(chan struct{}),
+	}
+	if h.writer, err = engine.NewWriter(h.pages); err != nil {
+		committed.Release()
+		return nil, err
+	}
+	go h.pipe(committed.Checksum)
+	if h.memory, err = openMemory(h.writer, s.Replica.Log()); err != nil {
+		h.close()
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *head) close() {
+	close(h.cuts)
+	<-h.piped
+	h.writer.Close()
+	h.pages.base.Release()
+}
+
+// runNext gives one waiting job its verdict, and reports whether there was one. An error is a fault of this machine.
+func (h *head) runNext() (bool, error) {
+	if h.open != nil && h.open.full(h.writer) {
+		return false, nil
+	}
+	h.mu.Lock()
+	j := h.queue.next()
+	h.mu.Unlock()
+	if j == nil {
+		return false, nil
+	}
+	began := time.Now()
+	if h.open == nil {
+		h.open = newBatch(began, h.memory.advanceClock(h.Now()))
+	}
+	err := h.judge(j)
+	h.mu.Lock()
+	h.queue.charge(j, time.Since(began))
+	h.mu.Unlock()
+	return true, err
+}
+
+var errOnTrial = errors.New("the program is on trial")
+
+// judge finds a transaction's verdict: the one that it already has, or a new one.
+func (h *head) judge(j *job) error {
+	if j.tx.GetOp() != nil && !j.tx.GetCancel() && roster.IsRedeem(j.tx.GetOp()) {
+		// A stranger may leave no trace, and redeeming twice from one device does no harm.
+		verdict, err := h.runOp(j)
+		return h.answer(j, verdict, err)
+	}
+	session, err := h.memory.session(j.from, j.submit.GetIncarnation())
+	if err != nil {
+		return err
+	}
+	member, allowed, denial := h.roster.Authority(j.from)
+	verdict, err := h.memory.recall(session, j, denial == nil)
+	switch {
+	case err != nil:
+		return err
+	case verdict != nil:
+	case denial != nil:
+		verdict = &wire.Verdict{Failure: wire.FailureOf(denial)}
+		h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
+	default:
+		if reason := session.admit(j); reason != nil {
+			h.refuse(j, reason)
+			return nil
+		}
+		before := h.position
+		verdict, err = h.runOnce(j, engine.Env{Device: j.from, Member: member, Caps: allowed})
+		if errors.Is(err, errOnTrial) {
+			return nil
+		}
+		if err == nil {
+			err = h.memory.record(session, j, verdict, h.position > before)
+		}
+	}
+	return h.answer(j, verdict, err)
+}
+
+func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
+	if err == nil {
+		verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
+		h.open.add(j.from, verdict)
+	}
+	return err
+}
+
+func rejection(code failure.Code, message string) *wire.Verdict {
+	return &wire.Verdict{Failure: &wire.Failure{Code: string(code), Message: message}}
+}
+
+// runOnce runs a transaction that has no verdict yet, unless its idempotency key has one.
+func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
+	tx := j.tx
+	if len(tx.GetKey()) > MaxKey {
+		return rejection(failure.TooLarge, "an idempotency key may have at most 256 bytes"), nil
+	}
+	keyed := tx.GetKey() != "" && !tx.GetCancel()
+	if keyed {
+		if verdict, err := h.memory.recallKey(env.Member, tx); verdict != nil || err != nil {
+			return verdict, err
+		}
+	}
+	var verdict *wire.Verdict
+	var err error
+	switch {
+	case tx.GetCancel() && j.submit.GetOrdered():
+		return rejection(failure.Rejected, "cancelled"), nil
+	case tx.GetCancel():
+		return rejection(failure.NoQuorum, "the transaction never reached a quorum, and now never will"), nil
+	case tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs():
+		return rejection(failure.Rejected, "expired before it could be sent"), nil
+	case tx.GetOp() != nil:
+		verdict, err = h.runOp(j)
+	default:
+		verdict, err = h.runProgram(j, env)
+	}
+	if err == nil && keyed && !verdict.GetFailure().Is(failure.Conflict) {
+		err = h.memory.recordKey(env.Member, tx, verdict)
+	}
+	return verdict, err
+}
+
+func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
+	env.Now, env.Position = h.open.now, h.position
+	_, _ = h.seeds.Read(env.Seed[:]) // never fails
+	budget := firstBudget
+	if j.tried != nil {
+		if j.tried.runaway != nil {
+			return &wire.Verdict{Failure: wire.FailureOf(j.tried.runaway)}, nil
+		}
+		budget = min(MaxTime, 4*(j.tried.took+firstBudget))
+	}
+	outcome := h.writer.Run(env, j.tx.GetProgram(), Budget(budget))
+	if outcome.OutOfTime && budget < MaxTime {
+		if j.tried == nil {
+			h.startTrial(j, env)
+			return nil, errOnTrial
+		}
+		outcome = h.writer.Run(env, j.tx.GetProgram(), Budget(MaxTime)) // it is slower here than on the committed state
+	}
+	return h.conclude(outcome)
+}
+
+func (h *head) runOp(j *job) (*wire.Verdict, error) {
+	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Position: h.position + 1, Seated: h.mayBeSeated}
+	outcome, changed := engine.Outcome{Wrote: true}, h.roster
+	outcome.Err = h.writer.System(func(s engine.System) (err error) {
+		if outcome.Results, err = roster.Apply(s, context, j.tx.GetOp()); err == nil {
+			changed, err = roster.Load(s)
+		}
+		return err
+	})
+	h.open.uncertain = true
+	if outcome.Err == nil {
+		h.roster, h.open.rosterChanged = changed, true
+	}
+	return h.conclude(outcome)
+}
+
+// mayBeSeated errs towards yes: a change of roster that is still in flight may yet give the device a seat.
+func (h *head) mayBeSeated(d ids.Device) bool {
+	return h.flights.rosterChanging() || h.Replica.State().Roster.Devices[d].Storage || h.Seated(d)
+}
+
+func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
+	if o.Err != nil {
+		if e, ok := errors.AsType[*failure.Error](o.Err); !ok || e.Code == failure.Internal {
+			return nil, o.Err
+		}
+		return &wire.Verdict{Failure: wire.FailureOf(o.Err)}, nil
+	}
+	if o.Wrote {
+		h.position++
+		h.open.commits++
+		if h.open.keepResults(h.position, o.Results) {
+			h.memory.remember(h.position, o.Results)
+		}
+	}
+	return &wire.Verdict{Position: h.position, Results: o.Results}, nil
+}
+
+// trial is the result of running a slow program beside the sequencer.
+type trial struct {
+	took    time.Duration
+	runaway error
+}
+
+// startTrial runs a slow program on the committed state, while other members go on. Only its own member waits.
+func (h *head) startTrial(j *job, env engine.Env) {
+	s := h.Sequencer
+	s.mu.Lock()
+	s.queue.hold(j)
+	s.mu.Unlock()
+	s.workers.Go(func() {
+		result, began := new(trial), time.Now()
+		if committed, err := s.Replica.Head(); err == nil {
+			if outcome := s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, Budget(MaxTime)); outcome.OutOfTime {
+				result.runaway = outcome.Err
+			}
+			committed.Release()
+		}
+		result.took = time.Since(began)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		j.tried, j.line.paused = result, false
+		task.Notify(s.wake)
+	})
+}

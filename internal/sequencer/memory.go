@@ -1,0 +1,311 @@
+package sequencer
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// KeyLifetime is how long an idempotency key is remembered.
+	KeyLifetime = 30 * 24 * time.Hour
+	// maxReason bounds the text of a rejection that is stored.
+	maxReason = 512
+	// A session's row is padded to a multiple of this, so that SQLite overwrites it in place and the delta stays small.
+	sessionPadding    = 64
+	maxCachedSessions = 4096
+)
+
+// CreateTables adds the tables in which a new strand remembers its verdicts.
+func CreateTables(s engine.System) error {
+	return errors.Join(
+		s.Exec(`CREATE TABLE strand_private_sessions(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, state BLOB NOT NULL)`),
+		s.Exec(`CREATE TABLE strand_private_outcomes(session INT, sequence INT, outcome BLOB NOT NULL,
+			PRIMARY KEY(session, sequence)) WITHOUT ROWID`),
+		s.Exec(`CREATE TABLE strand_private_keys(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE,
+			digest INT NOT NULL, at INT NOT NULL, verdict BLOB NOT NULL)`),
+		// Row 0 is the strand's clock. It shares a page with the sessions, which every batch changes anyway.
+		s.Exec(`INSERT INTO strand_private_sessions VALUES(0, x'', ?)`, make([]byte, 8)),
+	)
+}
+
+// applicationTables drops the tables that no query can read.
+func applicationTables(changed []string) []string {
+	var tables []string
+	for _, name := range changed {
+		if !strings.HasPrefix(name, "strand_private_") {
+			tables = append(tables, wire.Text(name))
+		}
+	}
+	slices.Sort(tables)
+	return tables
+}
+
+type sessionName struct {
+	device      ids.Device
+	incarnation uint64
+}
+
+// session is one incarnation's recent verdicts: only those that its device may still ask for.
+type session struct {
+	wire.Session
+	name  []byte
+	row   int64 // 0 until it is stored
+	dirty bool
+}
+
+// memory makes the first verdict on a transaction the only one. It lives in the database, so it commits with them.
+type memory struct {
+	writer   *engine.Writer
+	sessions map[sessionName]*session
+	dirty    []*session
+	clock    time.Time
+	saved    time.Time
+	recentResults
+}
+
+func openMemory(w *engine.Writer, log *replica.Log) (*memory, error) {
+	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{log: log}}
+	row, err := m.row(`SELECT state FROM strand_private_sessions WHERE id = 0`)
+	if err != nil {
+		return nil, err
+	}
+	clock := column[[]byte](row, 0)
+	if len(clock) != 8 {
+		return nil, errors.New("the strand's clock is missing")
+	}
+	m.saved = time.UnixMilli(int64(binary.BigEndian.Uint64(clock)))
+	m.clock = m.saved
+	return m, nil
+}
+
+// row returns the first row of a query, or nil.
+func (m *memory) row(sql string, args ...any) (row []any, err error) {
+	err = m.writer.System(func(s engine.System) error {
+		rows, err := s.Query(sql, args...)
+		if len(rows) > 0 {
+			row = rows[0]
+		}
+		return err
+	})
+	return row, err
+}
+
+func column[T any](row []any, i int) (value T) {
+	if i < len(row) {
+		value, _ = row[i].(T)
+	}
+	return value
+}
+
+func digest(tx *wire.Transaction) uint64 { return xxh3.Hash(tx.GetProgram()) + 3*xxh3.Hash(tx.GetOp()) }
+
+func shortName(prefix, suffix []byte) []byte {
+	sum := sha256.Sum256(slices.Concat(prefix, []byte{0}, suffix))
+	return sum[:16]
+}
+
+// advanceClock returns the strand's time, which never runs backwards.
+func (m *memory) advanceClock(now time.Time) time.Time {
+	if now = now.Truncate(time.Millisecond); now.After(m.clock) {
+		m.clock = now
+	}
+	return m.clock
+}
+
+func (m *memory) session(d ids.Device, incarnation uint64) (*session, error) {
+	key := sessionName{d, incarnation}
+	if s := m.sessions[key]; s != nil {
+		return s, nil
+	}
+	s := &session{name: shortName(d[:], binary.BigEndian.AppendUint64(nil, incarnation))}
+	row, err := m.row(`SELECT id, state FROM strand_private_sessions WHERE name = ?`, s.name)
+	if err != nil {
+		return nil, err
+	}
+	if row != nil {
+		s.row = column[int64](row, 0)
+		state, _ := protowire.ConsumeBytes(column[[]byte](row, 1))
+		if err := wire.Unmarshal(state, &s.Session); err != nil {
+			return nil, err
+		}
+	}
+	m.sessions[key] = s
+	return s, nil
+}
+
+func (s *session) find(sequence uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.Outcomes, sequence, func(o *wire.Outcome, n uint64) int { return cmp.Compare(o.GetSequence(), n) })
+}
+
+// admit says why a transaction with no verdict can't run yet, if it can't.
+func (s *session) admit(j *job) error {
+	sequence := j.tx.GetSequence()
+	switch {
+	case j.submit.GetOrdered() && sequence != max(s.GetHighest()+1, j.submit.GetFloor()):
+		return failure.New(failure.Overloaded, "the queued write before this one has not arrived")
+	case sequence == 0 || sequence < j.submit.GetFloor() || sequence > 1<<62:
+		return failure.New(failure.Invalid, "the transaction's sequence number is out of range")
+	case sequence-max(s.GetFloor(), j.submit.GetFloor()) > MaxWindow && !j.tx.GetCancel() || len(s.GetOutcomes()) > 2*MaxWindow:
+		return failure.New(failure.Overloaded, "this device has too many transactions unanswered")
+	}
+	return nil
+}
+
+// recall returns a transaction's earlier verdict, or nil if it has none.
+func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error) {
+	sequence := j.tx.GetSequence()
+	if i, found := s.find(sequence); found {
+		o := s.GetOutcomes()[i]
+		if !j.tx.GetCancel() {
+			if o.GetDigest() != uint32(digest(j.tx)) && o.GetDigest() != 0 {
+				return rejection(failure.Invalid, "another transaction has used this id: two copies of one running device are active"), nil
+			}
+		} else if mayWrite {
+			if err := m.keepForEver(s, o, o.GetSequence()); err != nil {
+				return nil, err
+			}
+		}
+		return m.verdictOf(o)
+	}
+	if sequence >= s.GetFloor() {
+		return nil, nil //nolint:nilnil // no verdict is not an error
+	}
+	row, err := m.row(`SELECT outcome FROM strand_private_outcomes WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1`, s.row, sequence)
+	o := new(wire.Outcome)
+	if row != nil {
+		err = wire.Unmarshal(column[[]byte](row, 0), o)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case row != nil && o.GetSequence() <= sequence:
+		return m.verdictOf(o)
+	case j.submit.GetOrdered():
+		return &wire.Verdict{ResultsLost: true}, nil // every rejection is kept, so it committed
+	default:
+		return rejection(failure.UnknownOutcome, "the device has already been told this transaction's outcome"), nil
+	}
+}
+
+func (m *memory) verdictOf(o *wire.Outcome) (*wire.Verdict, error) {
+	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure()}
+	if verdict.GetFailure().Is(failure.Conflict) {
+		verdict.Failure = &wire.Failure{Code: string(failure.Conflict), Message: "something that the transaction saw has changed; run it again"}
+	}
+	var err error
+	if o.GetHasResults() && !o.GetReadOnly() {
+		verdict.Results, err = m.results(o.GetPosition())
+	}
+	verdict.ResultsLost = o.GetHasResults() && verdict.GetResults() == nil
+	return verdict, err
+}
+
+// record remembers a new verdict, and forgets those that the device has confirmed.
+func (m *memory) record(s *session, j *job, v *wire.Verdict, committed bool) error {
+	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: brief(v.GetFailure())}
+	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
+	o.ReadOnly = o.GetHasResults() && !committed
+	if !j.tx.GetCancel() {
+		o.Digest = uint32(digest(j.tx))
+	}
+	if j.submit.GetOrdered() && o.GetSequence() > s.GetHighest()+1 {
+		// A damaged disk or a recovery has lost the writes between. Without this they would pass for committed.
+		lost := &wire.Outcome{Sequence: s.GetHighest() + 1, Failure: &wire.Failure{Code: string(failure.Rejected), Message: "later writes went ahead without it"}}
+		if err := m.keepForEver(s, lost, o.GetSequence()-1); err != nil {
+			return err
+		}
+	}
+	s.Floor, s.Highest = max(s.GetFloor(), j.submit.GetFloor()), max(s.GetHighest(), o.GetSequence())
+	confirmed, _ := s.find(s.GetFloor())
+	s.Outcomes = s.GetOutcomes()[confirmed:]
+	at, _ := s.find(o.GetSequence())
+	s.Outcomes = slices.Insert(s.Outcomes, at, o)
+	if !s.dirty {
+		s.dirty, m.dirty = true, append(m.dirty, s)
+	}
+	if j.tx.GetCancel() || j.submit.GetOrdered() && o.GetFailure() != nil {
+		return m.keepForEver(s, o, o.GetSequence())
+	}
+	return nil
+}
+
+// brief shortens a failure for storage. A conflict needs no text, since nobody reads it twice.
+func brief(f *wire.Failure) *wire.Failure {
+	switch {
+	case f.Is(failure.Conflict):
+		return &wire.Failure{Code: f.GetCode()}
+	case len(f.GetMessage()) > maxReason:
+		f = proto.CloneOf(f)
+		f.Message = wire.Text(f.GetMessage()[:maxReason])
+	}
+	return f
+}
+
+// keepForEver stores an outcome that a device restored from a backup may ask for years later.
+func (m *memory) keepForEver(s *session, o *wire.Outcome, through uint64) error {
+	return m.writer.System(func(sys engine.System) error {
+		if s.row == 0 {
+			if err := s.store(sys); err != nil {
+				return err
+			}
+		}
+		return sys.Exec(`INSERT OR IGNORE INTO strand_private_outcomes VALUES(?, ?, ?)`, s.row, through, wire.Marshal(o))
+	})
+}
+
+func (s *session) store(sys engine.System) error {
+	state := protowire.AppendBytes(nil, wire.Marshal(&s.Session))
+	padded := sessionPadding
+	for padded < len(state) {
+		padded *= 2
+	}
+	state = append(state, make([]byte, padded-len(state))...)
+	if s.row != 0 {
+		return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = ?`, state, s.row)
+	}
+	rows, err := sys.Query(`INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) RETURNING id`, s.name, state)
+	if err == nil {
+		s.row = column[int64](rows[0], 0)
+	}
+	return err
+}
+
+// save writes the sessions that a batch has touched, in one SQLite transaction.
+func (m *memory) save() error {
+	if len(m.dirty) == 0 {
+		return nil
+	}
+	err := m.writer.System(func(sys engine.System) error {
+		for _, s := range m.dirty {
+			if err := s.store(sys); err != nil {
+				return err
+			}
+			s.dirty = false
+		}
+		if m.clock.Unix() == m.saved.Unix() {
+			return nil
+		}
+		m.saved = m.clock
+		return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = 0`, binary.BigEndian.AppendUint64(nil, uint64(m.clock.UnixMilli())))
+	})
+	m.dirty = m.dirty[:0]
+	if len(m.sessions) > maxCachedSessions {
+		clear(m.sessions)
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// outsiders names the queue of devices that are not members.
+	outsiders = ""
+
+	maxQueuedJobs  = 4096 // for one member
+	maxMemberBytes = 64 << 20
+	maxOutsiders   = 256
+	maxTotalBytes  = 256 << 20
+	// bytesPerMillisecond converts the size of a transaction into the leader's time, so that one budget covers both.
+	bytesPerMillisecond = 64 << 10
+)
+
+// job is one copy of one transaction.
+type job struct {
+	from   ids.Device
+	submit *wire.Submit
+	tx     *wire.Transaction
+	line   *line
+	// tried is what a trial off the sequencer found, for a program that overran its first budget.
+	tried *trial
+}
+
+func (j *job) size() int { return len(j.tx.GetProgram()) + len(j.tx.GetOp()) + len(j.tx.GetKey()) }
+
+// line is one member's waiting jobs.
+type line struct {
+	jobs  []*job
+	bytes int
+	// spent is the leader's time that the member has had. The member who has had least goes next.
+	spent time.Duration
+	// paused is set while the first job is on trial.
+	paused bool
+}
+
+// queue serves members in turn, by cost.
+type queue struct {
+	lines   map[string]*line
+	waiting []*line // those with jobs
+	bytes   int
+	// clock is what the member last served had spent. Nobody saves up credit by staying away.
+	clock time.Duration
+}
+
+func newQueue() queue { return queue{lines: map[string]*line{}} }
+
+func (q *queue) add(member string, j *job) error {
+	l := q.lines[member]
+	if l == nil {
+		l = new(line)
+		q.lines[member] = l
+	}
+	limit := maxQueuedJobs
+	if member == outsiders {
+		limit = maxOutsiders
+	}
+	crowded := q.bytes > maxTotalBytes && j.size()+l.bytes > bytesPerMillisecond
+	if len(l.jobs) >= limit || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
+		return failure.New(failure.Overloaded, "the leader has too many of this member's transactions waiting; send fewer at once")
+	}
+	j.line = l
+	q.enter(j)
+	l.jobs = append(l.jobs, j)
+	return nil
+}
+
+func (q *queue) enter(j *job) {
+	l := j.line
+	if len(l.jobs) == 0 {
+		l.spent = max(l.spent, q.clock)
+		q.waiting = append(q.waiting, l)
+	}
+	l.bytes += j.size()
+	q.bytes += j.size()
+}
+
+// hold puts a job back at the front of its line, which waits until it is unpaused.
+func (q *queue) hold(j *job) {
+	q.enter(j)
+	j.line.jobs = append([]*job{j}, j.line.jobs...)
+	j.line.paused = true
+}
+
+// next takes the job whose turn it is, or returns nil.
+func (q *queue) next() *job {
+	best := -1
+	for i, l := range q.waiting {
+		if !l.paused && (best < 0 || l.spent < q.waiting[best].spent) {
+			best = i
+		}
+	}
+	if best < 0 {
+		return nil
+	}
+	l := q.waiting[best]
+	j := l.jobs[0]
+	l.jobs[0], l.jobs = nil, l.jobs[1:]
+	if len(l.jobs) == 0 {
+		last := len(q.waiting) - 1
+		q.waiting[best], q.waiting = q.waiting[last], q.waiting[:last]
+	}
+	l.bytes -= j.size()
+	q.bytes -= j.size()
+	q.clock = max(q.clock, l.spent)
+	return j
+}
+
+func (q *queue) charge(j *job, took time.Duration) {
+	j.line.spent += took + time.Duration(j.size())*time.Millisecond/bytesPerMillisecond
+}
+
+func (q *queue) empty() bool { return len(q.waiting) == 0 }
+
+func (q *queue) drain() (jobs []*job) {
+	for _, l := range q.waiting {
+		jobs = append(jobs, l.jobs...)
+	}
+	*q = newQueue()
+	return jobs
+}

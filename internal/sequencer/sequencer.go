@@ -1,0 +1,214 @@
+// Package sequencer is the leader's work: it runs transactions one after another on the head of the order, cuts
+// batches, and gives out verdicts once a batch has been committed.
+//
+// Two goroutines share the work. One runs SQL and nothing else. The other encodes and proposes the batch before,
+// so neither waits for a quorum. Both stop when the strand is idle.
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// idleAfter is how long the SQLite connection outlives the last transaction.
+	idleAfter = 3 * time.Second
+	// MaxWindow bounds how far an incarnation's transactions may run ahead of its oldest unanswered one.
+	MaxWindow = 8192
+)
+
+// ErrNotLeading refuses a transaction that has reached the wrong voter.
+var ErrNotLeading = failure.New(failure.NoQuorum, "the storage member that was asked does not lead")
+
+// Options configure a Sequencer.
+type Options struct {
+	Strand ids.Strand
+	// Term is the Raft term of every entry that Propose appends.
+	Term    uint64
+	Replica *replica.Replica
+	Pool    *engine.Pool
+	// Propose appends to the log. After it has failed once it always fails.
+	Propose func(data []byte) (index uint64, err error)
+	// Abandon is called if the sequencer can't go on.
+	Abandon func()
+	Seated  func(ids.Device) bool
+	// Now is the voters' median clock.
+	Now    func() time.Time
+	Send   wire.Sender
+	Logger *slog.Logger
+}
+
+// Sequencer serves one tenure of one leader. It is safe for concurrent use.
+type Sequencer struct {
+	Options
+	ctx     context.Context //nolint:containedctx // the tenure's lifetime
+	cancel  context.CancelFunc
+	wake    chan struct{}
+	workers sync.WaitGroup
+	flights flights
+
+	mu      sync.Mutex
+	queue   queue
+	running bool
+}
+
+// New returns a sequencer for a replica that has applied its whole log.
+func New(o Options) *Sequencer {
+	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), queue: newQueue()}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Stop ends the tenure without waiting. Transactions that have not run are refused.
+func (s *Sequencer) Stop() { s.cancel() }
+
+// Wait returns once a stopped sequencer has let go of the replica.
+func (s *Sequencer) Wait() {
+	s.mu.Lock()   // no Submit can start a worker after this
+	s.mu.Unlock() //nolint:staticcheck,gocritic // the empty section is the point
+	s.workers.Wait()
+}
+
+// Submit queues a device's transactions. Each is later refused or given a verdict, unless leadership is lost first.
+func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
+	member, err := s.memberOf(from, m)
+	var refused []*wire.Transaction
+	s.mu.Lock()
+	if err == nil && s.ctx.Err() != nil {
+		err = ErrNotLeading
+	}
+	for _, tx := range m.GetTransactions() {
+		if err == nil {
+			err = s.queue.add(member, &job{from: from, submit: m, tx: tx})
+		}
+		if err != nil {
+			refused = append(refused, tx)
+		}
+	}
+	if len(refused) < len(m.GetTransactions()) {
+		s.start()
+	}
+	s.mu.Unlock()
+	Refuse(s.Send, from, m, refused, err)
+}
+
+// Warm opens the SQLite connection while a transaction is still on its way.
+func (s *Sequencer) Warm() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.start()
+	}
+}
+
+func (s *Sequencer) start() {
+	task.Notify(s.wake)
+	if !s.running {
+		s.running = true
+		s.workers.Go(s.serve)
+	}
+}
+
+// memberOf picks the queue. Strangers and removed devices share one, and may send only small things.
+func (s *Sequencer) memberOf(from ids.Device, m *wire.Submit) (string, error) {
+	state := s.Replica.State()
+	if state.Admits(from) {
+		return state.Roster.Devices[from].Member, nil
+	}
+	if txs := m.GetTransactions(); !state.Removed(from) && (len(txs) != 1 || !roster.IsRedeem(txs[0].GetOp())) {
+		return "", failure.New(failure.Forbidden, "this device is not a member of the strand")
+	}
+	return outsiders, nil
+}
+
+// Refuse tells a device that these copies of its transactions will never run.
+func Refuse(send wire.Sender, to ids.Device, m *wire.Submit, txs []*wire.Transaction, reason error) {
+	if len(txs) == 0 {
+		return
+	}
+	reply, why := new(wire.Verdicts), wire.FailureOf(reason)
+	for _, tx := range txs {
+		reply.Verdicts = append(reply.Verdicts, &wire.Verdict{
+			Incarnation: m.GetIncarnation(), Sequence: tx.GetSequence(), Refused: true, Failure: why,
+		})
+	}
+	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: reply}})
+}
+
+func (s *Sequencer) refuse(j *job, reason error) {
+	Refuse(s.Send, j.from, j.submit, []*wire.Transaction{j.tx}, reason)
+}
+
+// serve runs the sequencer until it is idle or stopped.
+func (s *Sequencer) serve() {
+	err := s.runHead()
+	if err == nil {
+		return
+	}
+	if !errors.Is(err, context.Canceled) {
+		s.Logger.Warn("the sequencer is starting over", "error", err)
+	}
+	s.cancel()
+	s.Abandon()
+	s.mu.Lock()
+	waiting := s.queue.drain()
+	s.mu.Unlock()
+	for _, j := range waiting {
+		s.refuse(j, ErrNotLeading)
+	}
+}
+
+func (s *Sequencer) runHead() error {
+	h, err := openHead(s)
+	if err != nil {
+		return err
+	}
+	defer h.close()
+	timer := time.NewTimer(idleAfter)
+	defer timer.Stop()
+	for s.ctx.Err() == nil {
+		ran, err := h.runNext()
+		if err != nil {
+			return err
+		}
+		wait, due := h.untilCut(ran)
+		if due && wait <= 0 {
+			if err := h.cut(); err != nil {
+				return err
+			}
+		}
+		if ran || due && wait <= 0 {
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-s.wake:
+		case <-s.ctx.Done():
+		case <-timer.C:
+			if !due && s.retire() {
+				return nil
+			}
+		}
+	}
+	return s.ctx.Err()
+}
+
+// retire ends an idle run, if no batch is in flight and nothing waits.
+func (s *Sequencer) retire() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = !s.queue.empty() || s.flights.count() > 0
+	return !s.running
+}

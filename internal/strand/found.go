@@ -1,0 +1,127 @@
+package strand
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Found writes a new strand whose only voter is this device, starting from the given database, and returns its
+// membership for the caller to save.
+func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source) (*wire.Membership, error) {
+	if from.Count() > sequencer.MaxStrandPages {
+		return nil, failure.New(failure.TooLarge, "a strand holds at most %d GiB", sequencer.MaxStrandPages*pages.Size>>30)
+	}
+	f.Device, f.Seat, f.Consent, f.Now = d.Self, ids.Nonce(), roster.SignConsent(d.Key, f.Strand), d.Now()
+	first := council.New(0, 0, d.Self)
+	p, err := d.Disk.Pages(f.Strand)
+	if err == nil {
+		err = beginEpoch(ctx, p, from, f.Seat, []*wire.Council{first}, func(s engine.System) error {
+			return errors.Join(roster.Genesis(s, f), sequencer.CreateTables(s))
+		})
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Disk.DropPages(f.Strand))
+	}
+	disk := d.Witness.Disk()
+	return &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, VerifiedDisk: disk, JoinedAt: 1}, nil
+}
+
+// beginEpoch installs from, with one change by the system, as the first state of the last council's epoch.
+func beginEpoch(ctx context.Context, p *store.Pages, from pages.Source, seat uint64, chain []*wire.Council, change func(engine.System) error) error {
+	writer, err := engine.NewWriter(from)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	if err := writer.System(change); err != nil {
+		return err
+	}
+	changes, _ := writer.Cut()
+	whole := pages.Overlay{Base: from, Changes: changes}
+	staging, err := p.Stage()
+	if err != nil {
+		return err
+	}
+	var page pages.Page
+	for n := range whole.Count() {
+		if err := errors.Join(ctx.Err(), whole.Read(n, &page), staging.Write(n, &page)); err != nil {
+			return err
+		}
+	}
+	sum, err := pages.Sum(whole)
+	if err != nil {
+		return err
+	}
+	voters := chain[len(chain)-1]
+	first := voters.GetEpoch()<<council.EpochShift + 1
+	config := &wire.Config{Seats: []*wire.Seat{{Id: seat, Device: voters.GetDevices()[0], Voting: true}}, Councils: chain}
+	return staging.Install(store.Mark{Index: first, Term: first, Position: first, Checksum: sum, Meta: wire.Marshal(config)}, whole.Count())
+}
+
+// Invited returns the membership of a device that is about to redeem a link.
+func Invited(l invite.Link, name, memberName string) (*wire.Membership, error) {
+	voters := new(wire.Council)
+	if wire.Unmarshal(l.View, voters) != nil || len(council.Devices(voters)) == 0 {
+		return nil, failure.New(failure.InviteInvalid, "the link names no storage members")
+	}
+	return &wire.Membership{Name: name, Relays: l.Relays, Council: voters, Link: l.String(), MemberName: wire.Text(memberName)}, nil
+}
+
+// Joined reports whether the device has been admitted.
+func (s *Strand) Joined() bool { return s.membership.Load().GetJoinedAt() != 0 }
+
+// Redeem uses an invitation. Repeating it from the same device does no harm, so a joiner that crashed can resume.
+func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	s.redeeming.Add(1)
+	defer s.redeeming.Add(-1)
+	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.Redeem(l, s.device.Key, s.membership.Load().GetMemberName())}, false)
+	if err != nil {
+		return err
+	}
+	member, err := roster.Redeemed(receipt.Results)
+	if err != nil {
+		return err
+	}
+	return s.remember(func(m *wire.Membership) {
+		if m.GetJoinedAt() == 0 {
+			m.JoinedAt, m.Member = receipt.Position, member
+		}
+	})
+}
+
+// resumeJoining finishes a redemption whose caller has gone.
+func (s *Strand) resumeJoining(ctx context.Context) error {
+	if !task.Sleep(ctx, time.Second) || s.redeeming.Load() > 0 {
+		return errCopying
+	}
+	if s.Joined() {
+		return nil
+	}
+	l, err := invite.Parse(s.membership.Load().GetLink())
+	if err == nil {
+		err = s.Redeem(ctx, l)
+	}
+	if errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteExpired) || errors.Is(err, failure.InviteInvalid) {
+		s.log.Error("the strand could not be joined", "error", err)
+		s.noteRemoval()
+	}
+	return err
+}

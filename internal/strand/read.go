@@ -1,0 +1,249 @@
+package strand
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Level says how current a read must be.
+type Level int
+
+// The levels.
+const (
+	// Fresh reflects every commit acknowledged, to anyone, before the read began. It needs a quorum.
+	Fresh Level = iota
+	// Stale reads the local replica, after a moment's wait for this device's own commits.
+	Stale
+	// Optimistic reads the local replica at once, for a transaction that the leader will validate.
+	Optimistic
+)
+
+const (
+	// ownWritesWait is how long a stale read waits for the device's own commits.
+	ownWritesWait = 500 * time.Millisecond
+	// remoteTimeout covers a remote read's wait for a quorum and its run.
+	remoteTimeout = courier.GiveUpAfter + sequencer.MaxTime
+	// hedgeAfter is when a remote read also asks the next storage member.
+	hedgeAfter = time.Second
+)
+
+// Reading is a snapshot that may be shown to an application. Release it.
+type Reading struct {
+	Base engine.Base
+	Env  engine.Env
+	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet.
+	LacksOwnWrites bool
+
+	snapshot replica.Snapshot
+}
+
+// Release lets go of the snapshot.
+func (r *Reading) Release() { r.snapshot.Release() }
+
+// Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
+func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
+	if err := s.prepareRead(ctx, level); err != nil {
+		return nil, err
+	}
+	snapshot, err := s.replica.Show()
+	if err != nil && s.replica.State().Roster != nil && s.waitBriefly(ctx, ownWritesWait, 0) {
+		snapshot, err = s.replica.Show() // a copy was just being put in place
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &Reading{Base: snapshot.Base(), snapshot: snapshot, LacksOwnWrites: level != Fresh && snapshot.Index < s.acknowledged.Load()}
+	if r.Env, err = s.env(snapshot, s.device.Self); err != nil {
+		snapshot.Release()
+		return nil, err
+	}
+	r.Env.Stale = level != Fresh
+	return r, nil
+}
+
+func (s *Strand) prepareRead(ctx context.Context, level Level) error {
+	if s.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if level == Fresh {
+		ctx, done, err := s.bind(ctx)
+		if err != nil {
+			return err
+		}
+		defer done()
+		_, err = s.catchUp(ctx)
+		return err
+	}
+	if !s.verified() && s.replica.State().Roster != nil {
+		return failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+	}
+	s.need(0)
+	if level == Optimistic && !s.Removed() {
+		s.courier.Warm()
+	} else if own := s.acknowledged.Load(); s.replica.State().Index < own {
+		s.waitBriefly(ctx, ownWritesWait, own)
+	}
+	return nil
+}
+
+func (s *Strand) waitBriefly(ctx context.Context, d time.Duration, index uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	return s.replica.Wait(ctx, index) == nil
+}
+
+func (s *Strand) env(snapshot replica.Snapshot, d ids.Device) (env engine.Env, err error) {
+	env.Device, env.Position = d, snapshot.Position
+	rand.Read(env.Seed[:])
+	var known bool
+	if env.Now, known = s.courier.LeaderTime(); !known {
+		env.Now = s.device.Now()
+	}
+	env.Member, env.Caps, err = snapshot.Roster.Authority(d)
+	return env, err
+}
+
+// catchUp returns once the replica holds every commit acknowledged before the call.
+func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
+	if s.Removed() {
+		return 0, errRemoved
+	}
+	disk := s.device.Witness.Disk()
+	s.need(0)
+	index, err := s.courier.ReadIndex(ctx)
+	if errors.Is(err, failure.Removed) {
+		s.noteRemoval()
+	}
+	if err == nil {
+		err = s.WaitApplied(ctx, index)
+	}
+	if err == nil && !s.verified() {
+		err = s.remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
+	}
+	return index, err
+}
+
+// WaitApplied returns once the replica has reached a committed index. It gives up if the replica stops advancing.
+func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
+	for {
+		state := s.replica.State()
+		if state.Usable() && state.Index >= index {
+			return nil
+		}
+		s.need(index)
+		wait, cancel := context.WithTimeout(ctx, courier.GiveUpAfter)
+		_ = s.replica.Advanced().Until(wait, func() bool { // the cases below tell why it ended
+			now := s.replica.State()
+			return now.Usable() && now.Index >= index || s.Removed()
+		})
+		cancel()
+		switch now := s.replica.State(); {
+		case now.Usable() && now.Index >= index:
+		case s.Removed():
+			return errRemoved
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case now.Index == state.Index:
+			return errCopying
+		}
+	}
+}
+
+// WaitReady returns once the device has a copy of the strand that it can read.
+func (s *Strand) WaitReady(ctx context.Context) error {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	err = s.replica.Advanced().Until(ctx, func() bool { return s.replica.State().Usable() && s.verified() || s.Removed() })
+	if s.Removed() {
+		return errRemoved
+	}
+	return err
+}
+
+// Remote runs a read-only program, fresh, on a storage member.
+func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	defer done()
+	if s.Removed() {
+		return Receipt{}, errRemoved
+	}
+	if err := s.courier.Find(ctx); err != nil {
+		return Receipt{}, err
+	}
+	reply, err := s.askStorage(ctx, &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}})
+	return Receipt{reply.GetPosition(), reply.GetIndex(), reply.GetBody()}, err
+}
+
+// askStorage calls the leader, and the other voters in turn if it fails or is slow, until one gives a real answer.
+func (s *Strand) askStorage(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, remoteTimeout, failure.New(failure.NoQuorum, "no storage member answered the read"))
+	defer cancel()
+	type result struct {
+		reply *wire.Reply
+		err   error
+	}
+	targets := append([]ids.Device{s.courier.Leader()}, s.sources(false)...)
+	results := make(chan result, len(targets))
+	var last result
+	for waiting := 0; waiting > 0 || len(targets) > 0; {
+		if len(targets) > 0 {
+			go func(to ids.Device) {
+				reply, err := s.device.Call(ctx, to, link.Steady, s.id, &wire.Call{Request: call.GetRequest()})
+				results <- result{reply, err}
+			}(targets[0])
+			targets, waiting = targets[1:], waiting+1
+		}
+		select {
+		case last = <-results:
+			waiting--
+			if !passing(last.err) || ctx.Err() != nil {
+				return last.reply, last.err
+			}
+		case <-time.After(hedgeAfter):
+		}
+	}
+	return last.reply, last.err
+}
+
+// passing reports whether another storage member might do better.
+func passing(err error) bool {
+	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
+		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal)
+}
+
+func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte) (*wire.Reply, error) {
+	if s.voter.Load() == nil {
+		return nil, errCopying
+	}
+	if _, err := s.catchUp(ctx); err != nil {
+		return nil, failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
+	}
+	snapshot, err := s.replica.Show()
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Release()
+	env, err := s.env(snapshot, from)
+	if err != nil {
+		return nil, err
+	}
+	outcome := s.device.Pool.Trial(ctx, snapshot.Base(), env, program, true, sequencer.Budget(sequencer.MaxTime))
+	return &wire.Reply{Body: outcome.Results, Position: snapshot.Position, Index: snapshot.Index}, outcome.Err
+}

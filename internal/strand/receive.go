@@ -1,0 +1,226 @@
+package strand
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+const (
+	// A device that probed during an election is told its result, if that comes within askerLife.
+	askerLife = 2 * time.Second
+	maxAskers = 1024
+)
+
+type asker struct {
+	probe *wire.Probe
+	at    time.Time
+}
+
+// Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
+func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	switch body := e.GetBody().(type) {
+	case *wire.Envelope_Peer:
+		s.receivePeer(from, body.Peer)
+	case *wire.Envelope_Submit:
+		s.receiveSubmit(from, body.Submit)
+	case *wire.Envelope_Verdicts:
+		s.courier.Verdicts(from, body.Verdicts)
+	case *wire.Envelope_Feed:
+		if f := s.follower.Load(); f != nil {
+			f.Feed(from, body.Feed)
+		}
+	case *wire.Envelope_Follow:
+		s.source.Follow(from, body.Follow)
+	case *wire.Envelope_Probe:
+		s.receiveProbe(from, body.Probe)
+	case *wire.Envelope_Standing:
+		s.courier.Standing(from, body.Standing)
+	case *wire.Envelope_ReadIndex:
+		s.receiveReadIndex(from, body.ReadIndex)
+	case *wire.Envelope_ReadIndexReply:
+		s.courier.ReadIndexReply(from, body.ReadIndexReply)
+	case *wire.Envelope_Summons:
+		if s.replica.State().Admits(from) {
+			s.courier.Introduce(from)
+		}
+	}
+}
+
+// isStorage reports whether a device has a seat, as far as this one knows.
+func (s *Strand) isStorage(d ids.Device) bool {
+	owns := func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), d[:]) }
+	return slices.ContainsFunc(s.replica.State().Config.GetSeats(), owns) || council.Has(s.courier.Voters(), d)
+}
+
+// Knows reports whether a device is a member or a voter, as far as this one knows.
+func (s *Strand) Knows(d ids.Device) bool { return s.replica.State().Admits(d) || s.isStorage(d) }
+
+func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
+	if !s.isStorage(from) {
+		s.probeSoon() // it may have become a voter while this device was away
+		return
+	}
+	if s.device.Witness.Check(from, m.GetStamp()) == witness.RolledBack {
+		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_StaleDisk{StaleDisk: &wire.StaleDisk{Run: m.GetStamp().GetRun()}}})
+		return
+	}
+	if v := s.voter.Load(); v != nil {
+		v.group.Receive(from, m)
+	} else if len(m.GetRaft()) > 0 {
+		s.need(0) // the feed has the entry that gives this device its seat, or takes it away
+	}
+}
+
+// Distrust has the strand act on a change of the node's disk identity.
+func (s *Strand) Distrust() { s.steward.Kick() }
+
+func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
+	switch q := s.sequencer.Load(); {
+	case len(m.GetTransactions()) > sequencer.MaxWindow:
+	case q == nil:
+		sequencer.Refuse(s.send, from, m, m.GetTransactions(), sequencer.ErrNotLeading)
+	case s.device.Disk.Full():
+		sequencer.Refuse(s.send, from, m, m.GetTransactions(), failure.New(failure.DiskFull, "the leader's disk is full"))
+	default:
+		q.Submit(from, m)
+	}
+}
+
+func (s *Strand) receiveProbe(from ids.Device, p *wire.Probe) {
+	if v := s.voter.Load(); v != nil && !p.GetPassive() {
+		v.group.Wake()
+		if q := s.sequencer.Load(); q != nil {
+			defer q.Warm()
+		} else {
+			s.noteAsker(from, p)
+		}
+	}
+	s.answerProbe(from, p)
+}
+
+func (s *Strand) noteAsker(from ids.Device, p *wire.Probe) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.askers) >= maxAskers {
+		clear(s.askers) // they probe again anyway
+	}
+	s.askers[from] = asker{p, time.Now()}
+}
+
+func (s *Strand) answerAskers() {
+	s.mu.Lock()
+	askers := s.askers
+	s.askers = map[ids.Device]asker{}
+	s.mu.Unlock()
+	for d, a := range askers {
+		if time.Since(a.at) < askerLife {
+			s.answerProbe(d, a.probe)
+		}
+	}
+}
+
+func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
+	state, known := s.replica.State(), s.courier.Voters()
+	standing := &wire.Standing{
+		Term:     max(state.Term, known.GetEpoch()<<council.EpochShift),
+		Councils: council.After(state.Config.GetCouncils(), &wire.Council{Epoch: p.GetEpoch(), Number: p.GetNumber()}),
+	}
+	if v := s.voter.Load(); v != nil {
+		status := v.group.Status()
+		standing.Term, standing.Leading, standing.Voting = status.Term, status.Leading, seatIn(state, v.seat).GetVoting()
+		standing.TimeMs = s.votersTime().UnixMilli()
+	}
+	if state.Removed(to) {
+		standing.RemovedAt = state.Roster.Devices[to].Since
+	} else if state.Usable() {
+		standing.Applied = state.Index
+	}
+	for _, seat := range state.Config.GetSeats() {
+		if bytes.Equal(seat.GetDevice(), to[:]) {
+			standing.Seats = append(standing.Seats, seat.GetId())
+		}
+	}
+	s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}})
+}
+
+func (s *Strand) receiveReadIndex(from ids.Device, m *wire.ReadIndex) {
+	answer := func(index uint64, err error) {
+		reply := &wire.ReadIndexReply{Id: m.GetId(), Index: index}
+		if state := s.replica.State(); err != nil {
+			reply.Failure = wire.FailureOf(sequencer.ErrNotLeading)
+		} else if !state.Admits(from) {
+			_, _, denial := state.Roster.Authority(from)
+			reply.Index, reply.Failure = 0, wire.FailureOf(denial)
+		}
+		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_ReadIndexReply{ReadIndexReply: reply}})
+	}
+	if v := s.voter.Load(); v != nil {
+		v.group.ReadIndex(answer)
+	} else {
+		answer(0, sequencer.ErrNotLeading)
+	}
+}
+
+// Serve answers a member's call. It may take a while.
+func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if program := call.GetRemoteRead(); program != nil {
+		return s.serveRemote(ctx, from, program)
+	}
+	if err := s.checkMember(from); err != nil {
+		return nil, err
+	}
+	if call.GetProgress() {
+		return &wire.Reply{Index: s.replica.State().Index}, nil
+	}
+	if s.device.Metered.Load() && s.voter.Load() == nil {
+		return nil, failure.New(failure.Overloaded, "this device is on a metered network")
+	}
+	body, err := s.device.Donor.Serve(ctx, from, s.id, func() *store.Snapshot {
+		head, _ := s.replica.Head() // nil says that it can't serve
+		return head.Snapshot
+	}, call.GetPages())
+	if err != nil {
+		return nil, err
+	}
+	// The pages may be newer than the roster that admitted the request.
+	return &wire.Reply{Body: body}, s.checkMember(from)
+}
+
+func (s *Strand) checkMember(d ids.Device) error {
+	state := s.replica.State()
+	if !state.Usable() {
+		return errCopying
+	}
+	_, _, err := state.Roster.Authority(d)
+	return err
+}
+
+// SendTicket shows a member that has lost its disk the way back.
+func (s *Strand) SendTicket(to ids.Device) {
+	if state := s.replica.State(); state.Admits(to) && s.voter.Load() != nil {
+		s.source.Unsubscribe(to)
+		s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
+			Name: state.Roster.Name, Relays: state.Roster.Relays, Council: state.Council(),
+			Consent: state.Roster.Devices[to].Consent, JoinedAt: state.Roster.Devices[to].Since,
+		}}})
+	}
+}

@@ -1,0 +1,282 @@
+package strand
+
+import (
+	"context"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A device is in one of these roles, and the steward moves it between them:
+//
+//	joining   it has a link that it has not redeemed
+//	copying   it lacks a sound, recent database, and fetches pages
+//	following it applies a voter's feed
+//	voting    its seat is in the Raft group, as a learner or a voter
+//	removed   it keeps what it has, and gets nothing more
+
+// chores are the background jobs, of which one of each kind runs at a time.
+type chores struct {
+	redeem, copy, verify, takeSeat, lookUp, summon, probe atomic.Bool
+}
+
+const (
+	firstRetry, lastRetry = 100 * time.Millisecond, 10 * time.Second
+	// rivalPause keeps two copies of one device from taking the seat from each other in a tight loop.
+	rivalPause = 30 * time.Second
+)
+
+// chore repeats fn until it succeeds, and then has the steward look again.
+func (s *Strand) chore(running *atomic.Bool, fn func(context.Context) error) {
+	if !running.CompareAndSwap(false, true) {
+		return
+	}
+	s.spawn(func() {
+		defer s.steward.Kick()
+		defer running.Store(false)
+		for failures := 1; !s.Removed(); failures++ {
+			err := s.device.NetworkChanged.Until(s.ctx, func() bool { return !s.device.Suspended.Load() })
+			if err == nil {
+				err = fn(s.ctx)
+			}
+			if err == nil || !task.Sleep(s.ctx, task.Backoff(failures, firstRetry, lastRetry)) {
+				return
+			}
+			s.log.Debug("trying again", "after", err)
+		}
+	})
+}
+
+// adjust brings everything in line with the replica and the membership.
+func (s *Strand) adjust() {
+	if s.exclusive.TryLock() { // whoever holds it kicks the steward afterwards
+		if s.ctx.Err() == nil {
+			s.takeRole()
+		}
+		s.exclusive.Unlock()
+	}
+	if s.ctx.Err() != nil {
+		return
+	}
+	state := s.replica.State()
+	s.noteRoster(state)
+	switch m := s.membership.Load(); {
+	case m.GetRemoved():
+	case m.GetJoinedAt() == 0:
+		s.chore(&s.chores.redeem, s.resumeJoining)
+	case s.needsCopy(state):
+		s.chore(&s.chores.copy, s.copyPages)
+	case !s.verified():
+		s.chore(&s.chores.verify, s.verify)
+	case s.lacksSeat(state):
+		s.chore(&s.chores.takeSeat, s.takeSeat)
+	}
+}
+
+func (s *Strand) needsCopy(state *replica.State) bool {
+	return !state.Usable() || s.mustCopy.Load() || s.courier.Voters().GetEpoch() > state.Epoch()
+}
+
+// verified reports whether the replica has been current at some time since its disk was last restored or copied.
+func (s *Strand) verified() bool {
+	return s.membership.Load().GetVerifiedDisk() == s.device.Witness.Disk()
+}
+
+// seat returns this device's Raft id, or 0 if it has none that this disk can answer for.
+func (s *Strand) seat() uint64 {
+	if m := s.membership.Load(); m.GetSeatDisk() == s.device.Witness.Disk() {
+		return m.GetSeat()
+	}
+	return 0
+}
+
+func seatIn(state *replica.State, id uint64) *wire.Seat {
+	for _, seat := range state.Config.GetSeats() {
+		if seat.GetId() == id {
+			return seat
+		}
+	}
+	return nil
+}
+
+// takeRole starts or stops voting or following. The caller holds s.exclusive.
+func (s *Strand) takeRole() {
+	v := s.voter.Load()
+	if v != nil && v.halted.Load() != nil {
+		s.dropRole()
+		s.recoverFrom(v)
+		v = nil
+	}
+	state, seat := s.replica.State(), s.seat()
+	s.courier.Adopt(state.Council())
+	switch {
+	case s.Removed() || s.needsCopy(state):
+		s.dropRole()
+	case seatIn(state, seat) == nil:
+		if s.follower.Load() == nil {
+			s.dropRole()
+			s.follow()
+		}
+	case v == nil || v.seat != seat:
+		s.dropRole()
+		s.vote(seat)
+	default:
+		v.group.SetStorage(storageSeats(state.Roster))
+	}
+}
+
+func storageSeats(r *roster.Roster) map[ids.Device]uint64 {
+	seats := map[ids.Device]uint64{}
+	for _, d := range r.Active(func(d roster.Device) bool { return d.Storage }) {
+		seats[d.ID] = d.Seat
+	}
+	return seats
+}
+
+// dropRole returns once nothing applies entries to the replica.
+func (s *Strand) dropRole() {
+	if v := s.voter.Swap(nil); v != nil {
+		v.group.Close()
+	}
+	if f := s.follower.Swap(nil); f != nil {
+		f.Close()
+	}
+}
+
+func (s *Strand) follow() {
+	f := feed.NewFollower(feed.FollowerOptions{
+		Replica: s.replica, Send: s.send, Sources: s.sources, Applied: s.source.Applied, TooFarBehind: s.fellBehind,
+	})
+	s.follower.Store(f)
+	f.Pause(s.device.Suspended.Load())
+}
+
+func (s *Strand) fellBehind() {
+	s.mustCopy.Store(true)
+	s.steward.Kick()
+}
+
+// spread makes devices rank voters differently, so that feeds and copies are shared among them.
+var spread = maphash.MakeSeed()
+
+// sources lists the voters that can give this device data.
+func (s *Strand) sources(failed bool) []ids.Device {
+	answers := s.courier.Vouched()
+	maps.DeleteFunc(answers, func(d ids.Device, a *wire.Standing) bool { return d == s.device.Self || a.GetApplied() == 0 })
+	if failed || len(answers) == 0 {
+		s.probeSoon()
+	}
+	rank := func(d ids.Device) int { return int(maphash.Comparable(spread, [2]ids.Device{s.device.Self, d}) >> 34) }
+	return slices.SortedFunc(maps.Keys(answers), func(a, b ids.Device) int { return rank(a) - rank(b) })
+}
+
+// probeSoon asks the voters how things stand without waking them, and at most a few times a second.
+func (s *Strand) probeSoon() {
+	if s.chores.probe.CompareAndSwap(false, true) {
+		s.spawn(func() {
+			defer s.chores.probe.Store(false)
+			s.courier.Probe(true)
+			task.Sleep(s.ctx, 2*firstRetry)
+		})
+	}
+}
+
+// need tells the feed that the strand is in use, and that index is committed.
+func (s *Strand) need(index uint64) {
+	if f := s.follower.Load(); f != nil {
+		f.Need(index)
+	}
+}
+
+// verify catches up with the quorum, which a restored or copied disk must do before it answers anything.
+func (s *Strand) verify(ctx context.Context) error {
+	_, err := s.catchUp(ctx)
+	return err
+}
+
+func (s *Strand) lacksSeat(state *replica.State) bool {
+	me := state.Roster.Devices[s.device.Self]
+	return me.Storage && (me.Seat == 0 || me.Seat != s.seat())
+}
+
+// takeSeat announces a Raft id. The leader then adds it as a learner, and later lets it vote.
+func (s *Strand) takeSeat(ctx context.Context) error {
+	state, seat := s.replica.State(), s.seat()
+	if !state.Usable() || !s.lacksSeat(state) {
+		return nil
+	}
+	if announced := state.Roster.Devices[s.device.Self].Seat; announced != 0 && seatIn(state, seat) != nil {
+		s.log.Warn("another copy of this device has asked for its vote; stop one of them")
+		task.Sleep(ctx, rivalPause)
+	}
+	// An id that has left the group never returns, so nothing said under it can count again.
+	if seatIn(s.replica.State(), seat) == nil {
+		seat = ids.Nonce()
+		if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk = seat, s.device.Witness.Disk() }); err != nil {
+			return err
+		}
+	}
+	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.TakeSeat(seat)}, false)
+	if err != nil {
+		return err
+	}
+	return s.WaitApplied(ctx, receipt.Index)
+}
+
+// learned records voters that the replica doesn't know of yet.
+func (s *Strand) learned(newest *wire.Council, chain []*wire.Council) {
+	s.spawn(func() {
+		epoch := s.replica.State().Epoch()
+		_ = s.remember(func(m *wire.Membership) { // if this fails, they are learned again after a restart
+			if council.Compare(newest, m.GetCouncil()) <= 0 {
+				return
+			}
+			if i := slices.IndexFunc(chain, func(c *wire.Council) bool { return c.GetEpoch() > epoch }); i >= 0 && m.GetCouncil().GetEpoch() == epoch {
+				m.Adopted = chain[i].GetAdopted()
+			}
+			m.Council = newest
+		})
+	})
+	s.steward.Kick()
+}
+
+// heard acts on what a voter says of this device.
+func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
+	if m := s.membership.Load(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
+		for _, answer := range s.courier.Vouched() {
+			if answer.GetRemovedAt() > m.GetJoinedAt() {
+				s.spawn(s.noteRemoval)
+				break
+			}
+		}
+	}
+	if f := s.follower.Load(); f != nil {
+		f.Poke()
+	}
+	if standing.GetLeading() {
+		s.outbox.Retry()
+	}
+	v := s.voter.Load()
+	switch {
+	case v == nil || standing.GetApplied() <= s.replica.State().Index:
+	case slices.Contains(standing.GetSeats(), v.seat):
+		v.group.Wake()
+	default:
+		// The group has let this seat go, and so has stopped sending it the entry that says so.
+		v.stop(halt{unseated: true})
+	}
+}
+
+func (s *Strand) noteRemoval() {
+	_ = s.remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
+}

@@ -1,0 +1,117 @@
+package strand
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// Status is a strand as this device sees it.
+type Status struct {
+	// Ready says that the replica can be read.
+	Ready, Removed     bool
+	Position, Checksum uint64
+	Bytes              int64
+	// Leader is the device last known to lead, or zero.
+	Leader ids.Device
+	// Storage lists the voters. This device is among them only while it can vote.
+	Storage  []ids.Device
+	Queued   int
+	CatchUp  *catchup.Progress
+	Warnings []string
+}
+
+// Status reports what the device knows now. It sends nothing: call [Strand.Reach] first for news of the leader.
+func (s *Strand) Status() Status {
+	state, v := s.replica.State(), s.voter.Load()
+	status := Status{
+		Ready: state.Usable() && s.verified(), Removed: s.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
+		Leader: s.courier.Leader(), Storage: council.Devices(s.courier.Voters()), Queued: s.outbox.Waiting(), CatchUp: s.copying.Load(),
+	}
+	if head, err := s.replica.Show(); err == nil {
+		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), int64(head.Count())*pages.Size
+		head.Release()
+	}
+	status.Warnings = s.warnings(status)
+	if v != nil {
+		status.Leader = v.group.Status().Leader
+	}
+	if v == nil || !seatIn(state, v.seat).GetVoting() {
+		status.Storage = slices.DeleteFunc(status.Storage, func(d ids.Device) bool { return d == s.device.Self })
+	}
+	return status
+}
+
+// Reach returns once a majority of the voters has named a leader, or says why it hasn't.
+func (s *Strand) Reach(ctx context.Context) error {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	return s.courier.Find(ctx)
+}
+
+func (s *Strand) warnings(status Status) (warnings []string) {
+	warn := func(when bool, format string, args ...any) {
+		if when && !status.Removed {
+			warnings = append(warnings, fmt.Sprintf(format, args...))
+		}
+	}
+	state, m, voters := s.replica.State(), s.membership.Load(), len(status.Storage)
+	warn(voters < 3, "storage is too thin: with %d storage device(s), commits stop whenever one is away. "+
+		"Add hosts or invite devices with the storage capability, until there are three that stay on", voters)
+	warn(len(m.GetRelays()) == 0, "the strand has no relay, so other devices can't find it. Add one with `strandline relays`")
+	warn(state.Roster != nil && !s.verified(), "this device's data was restored or copied, so it neither answers nor votes until it "+
+		"has caught up with a majority of the storage members. If they are gone for good, an admin can run `strandline recover`")
+	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
+	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
+	warn(m.GetAbandonedCopy() != "", "the strand was recovered without some commits that this device held. They are in %s", m.GetAbandonedCopy())
+	return warnings
+}
+
+// Metrics counts what all the strands of a node do.
+type Metrics struct {
+	transactions     *prometheus.CounterVec
+	wait             prometheus.Histogram
+	entries, tenures prometheus.Counter
+}
+
+// NewMetrics registers the metrics, unless r is nil.
+func NewMetrics(r prometheus.Registerer) *Metrics {
+	f := promauto.With(r)
+	return &Metrics{
+		transactions: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "strandline_transactions_total", Help: "Transactions that this device sent, by outcome.",
+		}, []string{"outcome"}),
+		wait: f.NewHistogram(prometheus.HistogramOpts{
+			Name: "strandline_transaction_seconds", Help: "The wait for a transaction's outcome.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}),
+		entries: f.NewCounter(prometheus.CounterOpts{
+			Name: "strandline_raft_entries_total", Help: "Log entries that this device applied as a storage member.",
+		}),
+		tenures: f.NewCounter(prometheus.CounterOpts{
+			Name: "strandline_leaderships_total", Help: "Times that this device began to lead a strand.",
+		}),
+	}
+}
+
+func (m *Metrics) observe(err error, wait time.Duration) {
+	outcome := "committed"
+	if err != nil {
+		outcome = string(failure.From(err).Code)
+	}
+	m.transactions.WithLabelValues(outcome).Inc()
+	m.wait.Observe(wait.Seconds())
+}

@@ -1,0 +1,315 @@
+// Package strand is one device's part in one strand. It joins the replica, Raft, the sequencer, the feed and the outbox,
+// and moves between roles as the roster and the state of the disk demand.
+package strand
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+// Device is what all the strands of one node share.
+type Device struct {
+	Key     ed25519.PrivateKey
+	Self    ids.Device
+	Dir     string
+	Disk    *store.Store
+	Pool    *engine.Pool
+	Witness *witness.Witness
+	Donor   *catchup.Donor
+	Network link.Network
+	Now     func() time.Time
+	Logger  *slog.Logger
+	Metrics *Metrics
+	// Call sends one request and waits for its reply.
+	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call) (*wire.Reply, error)
+
+	Suspended, Metered atomic.Bool
+	// NetworkChanged is broadcast after either of those has changed.
+	NetworkChanged task.Signal
+}
+
+// Strand is safe for concurrent use.
+type Strand struct {
+	device  *Device
+	id      ids.Strand
+	log     *slog.Logger
+	replica *replica.Replica
+	courier *courier.Courier
+	source  *feed.Source
+	outbox  *outbox.Outbox
+	direct  numbering
+
+	ctx    context.Context //nolint:containedctx // the strand's lifetime
+	cancel context.CancelCauseFunc
+	// steward makes every change of role, one at a time.
+	steward *task.Worker
+	busy    sync.WaitGroup
+	chores  chores
+
+	voter     atomic.Pointer[voter]
+	sequencer atomic.Pointer[sequencer.Sequencer]
+	follower  atomic.Pointer[feed.Follower]
+	copying   atomic.Pointer[catchup.Progress]
+	mustCopy  atomic.Bool
+	redeeming atomic.Int32
+	// exclusive is held by whoever replaces the pages or changes who applies entries.
+	exclusive sync.Mutex
+	// acknowledged is the log index of this device's latest commit.
+	acknowledged atomic.Uint64
+
+	saving     sync.Mutex
+	membership atomic.Pointer[wire.Membership]
+
+	mu     sync.Mutex
+	askers map[ids.Device]asker
+	presence
+}
+
+// ErrClosed ends whatever is waiting on a strand when its node stops.
+var ErrClosed = errors.New("the node is closed")
+
+// MembershipPrefix starts the key of each strand's [wire.Membership].
+const MembershipPrefix = 's'
+
+// SaveMembership durably records a strand that isn't open.
+func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error {
+	batch := disk.NewBatch()
+	batch.Set(append([]byte{MembershipPrefix}, id[:]...), wire.Marshal(m))
+	return batch.Commit(true)
+}
+
+// Open loads a strand. Nothing happens until Start.
+func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
+	s := &Strand{device: d, id: id, log: d.Logger.With("strand", m.GetName()), askers: map[ids.Device]asker{}, direct: newNumbering()}
+	s.membership.Store(m)
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.steward = task.NewWorker(s.adjust)
+	s.exclusive.Lock()
+	var err error
+	s.replica, err = replica.Open(replica.Options{
+		Strand: id, Disk: d.Disk, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.steward.Kick,
+	})
+	if err == nil {
+		s.source = feed.NewSource(s.replica, s.send)
+		s.courier = courier.New(courier.Options{
+			Strand: id, Send: s.send, Council: m.GetCouncil(),
+			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
+		})
+		s.outbox, err = outbox.Open(outbox.Options{
+			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Settled: s.settled,
+		})
+	}
+	if err != nil {
+		s.cancel(err)
+		s.exclusive.Unlock()
+		s.steward.Close()
+		return nil, err
+	}
+	s.takeRole()
+	s.exclusive.Unlock()
+	s.steward.Kick()
+	return s, nil
+}
+
+// Start has a strand find out what it has missed, and send what it has queued.
+func (s *Strand) Start() {
+	if s.voter.Load() != nil {
+		s.courier.Probe(true)
+	}
+	s.outbox.Kick()
+	s.summon()
+}
+
+// Close stops the strand. Transactions still in doubt go to the outbox first.
+func (s *Strand) Close() error {
+	s.mu.Lock()
+	s.cancel(ErrClosed)
+	s.mu.Unlock()
+	s.steward.Close()
+	s.outbox.Close()
+	s.exclusive.Lock()
+	s.dropRole()
+	s.exclusive.Unlock()
+	s.busy.Wait()
+	s.source.Close()
+	return s.replica.Close()
+}
+
+// Erase closes the strand, and deletes all that the device holds of it but its membership.
+func (s *Strand) Erase() error {
+	_ = s.Close() // its last checkpoint no longer matters
+	s.withdraw()
+	return errors.Join(replica.Erase(s.device.Disk, s.id), outbox.Erase(s.device.Disk, s.id))
+}
+
+// enter registers work that Close must wait for, unless the strand is closed. The caller ends it with s.busy.Done.
+func (s *Strand) enter() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.busy.Add(1)
+	return true
+}
+
+// spawn runs fn in the background, unless the strand is closed.
+func (s *Strand) spawn(fn func()) {
+	if s.enter() {
+		go func() {
+			defer s.busy.Done()
+			fn()
+		}()
+	}
+}
+
+// bind returns a context that also ends when the strand closes, and holds Close back until done is called.
+func (s *Strand) bind(ctx context.Context) (_ context.Context, done func(), _ error) {
+	if !s.enter() {
+		return nil, nil, ErrClosed
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(s.ctx, func() { cancel(ErrClosed) })
+	return ctx, func() { stop(); cancel(nil); s.busy.Done() }, nil
+}
+
+// remember changes the membership, durably.
+func (s *Strand) remember(change func(*wire.Membership)) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	before := s.membership.Load()
+	next := proto.CloneOf(before)
+	if change(next); proto.Equal(before, next) {
+		return nil
+	}
+	if err := SaveMembership(s.device.Disk, s.id, next); err != nil {
+		s.log.Error("the strand's membership was not saved", "error", err)
+		return err
+	}
+	s.membership.Store(next)
+	s.steward.Kick()
+	s.replica.Advanced().Broadcast()
+	return nil
+}
+
+func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
+	if to == s.device.Self {
+		s.Receive(to, e)
+		return
+	}
+	e.Strand = s.id[:]
+	s.device.Network.Send(to, lane, wire.Marshal(e))
+}
+
+func (s *Strand) keepLog() (keep bool, pinned uint64) {
+	pinned, isPinned := s.device.Donor.OldestPin(s.id)
+	if !isPinned {
+		pinned = math.MaxUint64
+	}
+	state := s.replica.State()
+	return state.Roster == nil || state.Roster.Devices[s.device.Self].Storage, pinned
+}
+
+// mayRecover takes a device's word that it has recovered the strand if it was an admin when last seen.
+// A joiner knows no admins yet, but hears only from devices that hold its invitation's secret.
+func (s *Strand) mayRecover(d ids.Device) bool {
+	r := s.replica.State().Roster
+	if r == nil {
+		return true
+	}
+	_, allowed, err := r.Authority(d)
+	return err == nil && allowed.Has(caps.Admin)
+}
+
+// ID returns the strand's identity.
+func (s *Strand) ID() ids.Strand { return s.id }
+
+// Name returns what the strand is called on this device.
+func (s *Strand) Name() string { return s.membership.Load().GetName() }
+
+// Member returns the member for whom this device acts, once it has joined.
+func (s *Strand) Member() string {
+	if r := s.replica.State().Roster; r != nil {
+		return r.Devices[s.device.Self].Member
+	}
+	return s.membership.Load().GetMember()
+}
+
+// Roster returns the roster as of the local replica.
+func (s *Strand) Roster() (*roster.Roster, error) {
+	if r := s.replica.State().Roster; r != nil {
+		return r, nil
+	}
+	return nil, errCopying
+}
+
+// View describes the voters for an invitation, whose holder starts trusting from there.
+func (s *Strand) View() []byte {
+	c := s.courier.Voters()
+	return wire.Marshal(council.New(c.GetEpoch(), c.GetNumber(), council.Devices(c)...))
+}
+
+// Outbox returns the strand's queued writes.
+func (s *Strand) Outbox() *outbox.Outbox { return s.outbox }
+
+// Watcher collects the tables that commits change.
+type Watcher = replica.Watcher
+
+// Watch returns a Watcher, which the caller must Close. While one is open, the device checks that its feed is alive.
+func (s *Strand) Watch() *Watcher {
+	w := s.replica.Watch()
+	s.need(0)
+	return w
+}
+
+// Removed reports whether this device knows that it is no longer a member.
+func (s *Strand) Removed() bool { return s.membership.Load().GetRemoved() }
+
+var (
+	errCopying = failure.New(failure.CatchingUp, "this device is still copying the strand; try again soon, or read remotely")
+	errRemoved = failure.New(failure.Removed, "this device has been removed from the strand")
+)
+
+// Rouse has the strand look for its voters afresh, after the device has slept, been suspended or changed networks.
+func (s *Strand) Rouse() {
+	s.courier.Forget()
+	suspended := s.device.Suspended.Load()
+	if f := s.follower.Load(); f != nil {
+		f.Pause(suspended)
+	}
+	if !suspended {
+		s.Start()
+	}
+}
+
+// Resign passes on the leadership of a busy strand, and reports whether it has begun to.
+func (s *Strand) Resign() bool {
+	v := s.voter.Load()
+	return v != nil && v.group.Resign()
+}

@@ -1,0 +1,144 @@
+package strand
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Request is one transaction: a program from package engine, or an Op from package roster.
+type Request struct {
+	Program, Op []byte
+	// Key, if set, makes every request of this member with the same key one transaction.
+	Key string
+}
+
+// Receipt says where a verdict stands in the order.
+type Receipt struct {
+	Position uint64
+	// Index is set for a rejection or a conflict too. A retry should wait for it with [Strand.WaitApplied].
+	Index   uint64
+	Results []byte
+}
+
+// Submit sends a transaction to the leader and waits for its verdict.
+// Any error but unknown_outcome means that it has not committed and never will.
+func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	defer done()
+	began := time.Now()
+	receipt, err := s.submit(ctx, &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}, true)
+	s.device.Metrics.observe(err, time.Since(began))
+	return receipt, err
+}
+
+// submit hands a transaction in doubt to the outbox if settle is set. Otherwise it must be harmless to repeat.
+func (s *Strand) submit(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
+	if s.Removed() {
+		return Receipt{}, errRemoved
+	}
+	id, floor, err := s.direct.take()
+	if err != nil {
+		return Receipt{}, err
+	}
+	tx.Sequence = id.Sequence
+	answers, err := s.courier.Deliver(ctx, &wire.Submit{Incarnation: id.Incarnation, Floor: floor, Transactions: []*wire.Transaction{tx}})
+	return s.conclude(id, answers[0], err, settle)
+}
+
+// conclude turns what became of a transaction into what its caller is told.
+func (s *Strand) conclude(id outbox.ID, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
+	verdict := answer.Verdict
+	if answer.InDoubt || verdict.GetResultsLost() {
+		return Receipt{}, s.doubt(id, undelivered, settle)
+	}
+	s.settled(id, answer)
+	if verdict == nil {
+		return Receipt{}, undelivered
+	}
+	return Receipt{verdict.GetPosition(), answer.Index, verdict.GetResults()}, verdict.GetFailure().Err()
+}
+
+func (s *Strand) doubt(id outbox.ID, cause error, settle bool) error {
+	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results were lost with the leader (id %s)", id)
+	if cause != nil {
+		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
+	}
+	e.ID = id.String()
+	if !settle {
+		s.direct.release(id)
+	} else if err := s.outbox.Settle(id); err != nil {
+		s.log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
+	}
+	return e
+}
+
+// settled notes a transaction's end, whether it was direct or queued.
+func (s *Strand) settled(id outbox.ID, answer courier.Answer) {
+	s.direct.release(id)
+	switch why := answer.Verdict.GetFailure(); {
+	case why.Is(failure.Removed):
+		s.noteRemoval()
+	case answer.Verdict != nil:
+		s.need(answer.Index)
+		for why == nil {
+			old := s.acknowledged.Load()
+			if old >= answer.Index || s.acknowledged.CompareAndSwap(old, answer.Index) {
+				break
+			}
+		}
+	}
+}
+
+// numbering gives ids to a device's direct transactions, and tracks the oldest that the leader must still remember.
+type numbering struct {
+	mu    *sync.Mutex
+	last  outbox.ID
+	floor uint64
+	open  map[uint64]struct{}
+}
+
+func newNumbering() numbering {
+	return numbering{mu: new(sync.Mutex), last: outbox.ID{Incarnation: ids.Nonce()}, floor: 1, open: map[uint64]struct{}{}}
+}
+
+func (n *numbering) take() (id outbox.ID, floor uint64, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.open) >= sequencer.MaxWindow/2 {
+		return id, 0, failure.New(failure.Overloaded, "this device already has %d transactions unanswered", len(n.open))
+	}
+	if n.last.Sequence-n.floor+1 >= sequencer.MaxWindow {
+		// One slow transaction pins the leader's window. It can keep that one, while the others start afresh.
+		n.last, n.floor = outbox.ID{Incarnation: ids.Nonce()}, 1
+		clear(n.open)
+	}
+	n.last.Sequence++
+	n.open[n.last.Sequence] = struct{}{}
+	return n.last, n.floor, nil
+}
+
+func (n *numbering) release(id outbox.ID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if id.Incarnation != n.last.Incarnation {
+		return
+	}
+	delete(n.open, id.Sequence)
+	for n.floor <= n.last.Sequence {
+		if _, waiting := n.open[n.floor]; waiting {
+			return
+		}
+		n.floor++
+	}
+}

@@ -1,0 +1,180 @@
+// Package witness lets storage members watch one another's disks and clocks.
+//
+// Each keeps a counter on its disk, raises it as it works, and stamps its messages with it. A member that starts from a
+// lower count than a peer has seen was rolled back, even if its disk looks untouched, and is told so.
+package witness
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// countEvery is the least time between two raises of the counter, each of which costs a sync.
+const countEvery = 100 * time.Millisecond
+
+// ownKey holds this node's own Stamp, whose disk field is the salt that Disown changes.
+var ownKey = []byte{'w'}
+
+func peerKey(d ids.Device, disk uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{'w'}, d[:]...), disk)
+}
+
+type peer struct {
+	stamp *wire.Stamp // the highest seen from its present disk
+	clock time.Time   // what its clock said
+	at    time.Time   // when, by this node's monotonic clock
+}
+
+// Witness is one node's record. It is safe for concurrent use.
+type Witness struct {
+	disk        *store.Store
+	now         func() time.Time
+	log         *slog.Logger
+	run         uint64
+	startedFrom uint64
+	counter     *task.Worker
+
+	saving      sync.Mutex
+	salt, count atomic.Uint64
+
+	mu    sync.Mutex
+	peers map[ids.Device]*peer
+}
+
+// Open reads the node's counter.
+func Open(disk *store.Store, now func() time.Time, log *slog.Logger) (*Witness, error) {
+	w := &Witness{disk: disk, now: now, log: log, run: ids.Nonce(), peers: map[ids.Device]*peer{}}
+	own, err := w.load(ownKey)
+	if err != nil {
+		return nil, err
+	}
+	w.startedFrom = own.GetCounter()
+	w.salt.Store(own.GetDisk())
+	w.count.Store(own.GetCounter())
+	w.counter = task.NewWorker(func() {
+		if err := w.raise(false); err != nil {
+			log.Warn("the disk's counter was not saved", "error", err)
+		}
+		time.Sleep(countEvery)
+	})
+	return w, nil
+}
+
+// Close stops the counter.
+func (w *Witness) Close() { w.counter.Close() }
+
+func (w *Witness) load(key []byte) (*wire.Stamp, error) {
+	stamp := new(wire.Stamp)
+	saved, err := w.disk.Get(key)
+	if err == nil && saved != nil {
+		err = wire.Unmarshal(saved, stamp)
+	}
+	return stamp, err
+}
+
+func (w *Witness) save(key []byte, stamp *wire.Stamp, sync bool) error {
+	batch := w.disk.NewBatch()
+	batch.Set(key, wire.Marshal(stamp))
+	return batch.Commit(sync)
+}
+
+// raise announces a count only once it is durable, so that no crash looks like a rollback.
+func (w *Witness) raise(disown bool) error {
+	w.saving.Lock()
+	defer w.saving.Unlock()
+	if disown {
+		w.salt.Store(ids.Nonce())
+	}
+	next := w.count.Load() + 1
+	if err := w.save(ownKey, &wire.Stamp{Disk: w.salt.Load(), Counter: next}, true); err != nil {
+		return err
+	}
+	w.count.Store(next)
+	return nil
+}
+
+// Disk identifies this node's history. It changes whenever the node may have forgotten something.
+func (w *Witness) Disk() uint64 { return w.disk.DiskID() ^ w.salt.Load() }
+
+// Worked notes that the node has made a promise worth witnessing.
+func (w *Witness) Worked() { w.counter.Kick() }
+
+// Disown changes Disk if a peer's accusation names this run, and reports whether it did.
+func (w *Witness) Disown(accusation *wire.StaleDisk) (bool, error) {
+	if accusation.GetRun() != w.run^w.salt.Load() {
+		return false, nil
+	}
+	return true, w.raise(true)
+}
+
+// Stamp returns what goes on a message to a storage member.
+func (w *Witness) Stamp() *wire.Stamp {
+	salt := w.salt.Load()
+	return &wire.Stamp{
+		Disk: w.disk.DiskID() ^ salt, Run: w.run ^ salt, StartedFrom: w.startedFrom, Counter: w.count.Load(), TimeMs: w.now().UnixMilli(),
+	}
+}
+
+// Finding is what a stamp says of its sender.
+type Finding int
+
+// The findings.
+const (
+	Unchanged  Finding = iota
+	Restarted          // it has started again, or is heard for the first time
+	RolledBack         // its disk is older than it was; nothing that it says may count
+)
+
+// Check records a storage member's stamp.
+func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) Finding {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p, finding := w.peers[from], Unchanged
+	if p == nil || p.stamp.GetDisk() != stamp.GetDisk() {
+		seen, err := w.load(peerKey(from, stamp.GetDisk()))
+		if err != nil {
+			w.log.Warn("a peer's counter was not read", "error", err)
+		}
+		seen.Disk = stamp.GetDisk()
+		p = &peer{stamp: seen}
+		w.peers[from] = p
+	}
+	if stamp.GetRun() != p.stamp.GetRun() {
+		if stamp.GetStartedFrom() < p.stamp.GetCounter() {
+			return RolledBack
+		}
+		finding = Restarted
+	}
+	if finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter() {
+		p.stamp = stamp
+		if err := w.save(peerKey(from, stamp.GetDisk()), stamp, false); err != nil {
+			w.log.Warn("a peer's counter was not saved", "error", err)
+		}
+	}
+	p.clock, p.at = time.UnixMilli(stamp.GetTimeMs()), time.Now()
+	return finding
+}
+
+// Time returns the median of this node's clock and those of the other voters that it has heard.
+// Between two it takes the earlier, since a strand's time never goes back from a mistake.
+func (w *Witness) Time(others []ids.Device) time.Time {
+	clocks := append(make([]time.Time, 0, 8), w.now().Round(0))
+	w.mu.Lock()
+	for _, d := range others {
+		if p := w.peers[d]; p != nil && !p.at.IsZero() {
+			clocks = append(clocks, p.clock.Add(time.Since(p.at)))
+		}
+	}
+	w.mu.Unlock()
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[(len(clocks)-1)/2]
+}
