@@ -25,7 +25,7 @@ func (e codedError) Unwrap() error { return e.cause }
 const (
 	idMark = " id="
 	// timedOut is the code of a wait that ran out of time before the node could say anything more exact.
-	timedOut failure.Code = "timeout"
+	timedOut = "timeout"
 )
 
 func coded(err error) error {

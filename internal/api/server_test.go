@@ -36,10 +36,11 @@ func TestRestart(t *testing.T) {
 	}
 	next, stop := iter.Pull2(d.Strand("bank").Watch(ctx, balance))
 	defer stop()
-	next()
+	_, err, _ := next()
+	check(err)
 
 	check(d.server.Shutdown(ctx)) // a live query doesn't hold it up
-	_, err, _ := next()
+	_, err, _ = next()
 	wantCode(t, err, failure.Overloaded)
 	for _, err := range []error{errOf(client.Open(d.dir)), errOf(client.New(d.URL(), token).DB("bank", client.Fresh).Exec(ctx, debit))} {
 		if !errors.Is(err, client.ErrNoNode) {
