@@ -23,10 +23,13 @@ import (
 // MaxStreams is how many streams the other end may have open on one connection.
 const MaxStreams = 1 << 15
 
-// Code says why a connection was closed. The other end sees it, as an error, from [Conn.Accept].
+// Code says why a connection was closed.
 type Code uint32
 
-func (c Code) Error() string { return fmt.Sprintf("closed by the other end (code %d)", uint32(c)) }
+// ClosedError is what [Conn.Accept] returns once the other end has closed the connection.
+type ClosedError struct{ Code Code }
+
+func (e ClosedError) Error() string { return fmt.Sprintf("closed by the other end (code %d)", e.Code) }
 
 // Conn is a connection to a device or a relay.
 type Conn interface {
@@ -39,7 +42,7 @@ type Conn interface {
 	Received() uint64
 	// Open costs no round trip.
 	Open() (Stream, error)
-	// Accept fails once the connection has ended, with the remote [Code] if there was one.
+	// Accept fails once the connection has ended.
 	Accept() (Stream, error)
 	Close(Code)
 }

@@ -26,9 +26,11 @@ const (
 
 func quicConfig() *quic.Config {
 	return &quic.Config{
-		Versions:                       []quic.Version{quic.Version1},
-		HandshakeIdleTimeout:           handshakeTimeout,
-		MaxIdleTimeout:                 idleTimeout,
+		Versions:             []quic.Version{quic.Version1},
+		HandshakeIdleTimeout: handshakeTimeout,
+		MaxIdleTimeout:       idleTimeout,
+		// Probes would cost an idle phone more than its pings do, and what they find is wrong once it changes network.
+		DisablePathMTUDiscovery:        true,
 		MaxIncomingStreams:             MaxStreams,
 		MaxIncomingUniStreams:          -1,
 		InitialStreamReceiveWindow:     256 << 10,
@@ -172,7 +174,7 @@ func (c *quicConn) Open() (Stream, error) {
 func (c *quicConn) Accept() (Stream, error) {
 	s, err := c.conn.AcceptStream(context.Background())
 	if closed, ok := errors.AsType[*quic.ApplicationError](err); ok && closed.Remote {
-		err = Code(closed.ErrorCode)
+		err = ClosedError{Code(closed.ErrorCode)}
 	}
 	return quicStream{s}, err
 }

@@ -148,7 +148,7 @@ func (c *tcpConn) Open() (Stream, error) {
 func (c *tcpConn) Accept() (Stream, error) {
 	s, err := c.session.AcceptStream()
 	if closed, ok := errors.AsType[*yamux.GoAwayError](err); ok && closed.Remote {
-		err = Code(closed.ErrorCode)
+		err = ClosedError{Code(closed.ErrorCode)}
 	}
 	return tcpStream{s}, err
 }

@@ -111,7 +111,8 @@ func (a *assembler) feed(record []byte, limit int, deliver func(link.Lane, []byt
 		if lane >= lanes || (kind != frameStart && (kind != frameMore || a[lane].missing == 0)) {
 			return skipped, errBadFrame
 		}
-		part, ok := &a[lane], true
+		part := &a[lane]
+		var ok bool
 		if kind == frameStart {
 			if part.missing, record, ok = takeSize(record, link.MaxMessage); !ok {
 				return skipped, errBadFrame

@@ -136,13 +136,11 @@ func (st *station) mayAskAt() time.Time {
 	if st.failure == nil || st.failedAt.IsZero() {
 		return at
 	}
-	wait := doubled(5*time.Second, st.failures-1, maxHomeBackoff)
+	// Waiting as long as the outage has lasted doubles the wait each time.
+	outage := st.failedAt.Sub(st.failingSince)
+	wait := min(max(outage, 5*time.Second), maxHomeBackoff)
 	if st.home.homeless {
-		limit := 3 * time.Second
-		if st.failures > 60 {
-			limit = 30 * time.Second
-		}
-		wait = doubled(100*time.Millisecond, st.failures-1, limit)
+		wait = max(min(outage, 2*time.Second), 100*time.Millisecond, min(outage/60, 30*time.Second))
 	}
 	if retry := st.failedAt.Add(time.Duration(float64(wait) * st.stretch)); retry.After(at) {
 		return retry

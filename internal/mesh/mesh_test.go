@@ -3,11 +3,22 @@ package mesh
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
 )
 
 func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
@@ -63,4 +74,291 @@ func TestGoingDirectLosesNothing(t *testing.T) {
 		t.Errorf("%d distinct messages of %d", len(seen), sent)
 	}
 	eventually(t, 2*time.Second, "bulk goes direct too", func() bool { return a.metrics.direct.Load() == 2 })
+}
+
+func goDirect(t *testing.T, a, b *device) {
+	t.Helper()
+	eventually(t, 5*time.Second, "the path is direct", func() bool {
+		a.reach(t, b.id, time.Second)
+		return a.Path(b.id).Kind == "direct" && b.Path(a.id).Kind == "direct"
+	})
+}
+
+func TestDirectPathOutlivesTheRelay(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 1)
+	a, b := pair(t, addresses, Options{})
+	goDirect(t, a, b)
+	relays[0].Close()
+	a.reach(t, b.id, time.Second)
+}
+
+func TestSilentDirectPathFallsBack(t *testing.T) {
+	t.Parallel()
+	// Behind the wire no punch works, so the direct path is made by hand, through a second wire.
+	wires, addresses := startWires(t, 1)
+	a, b := pair(t, addresses, Options{})
+	a.reach(t, b.id, time.Second)
+	side := startWire(t, &testRelay{address: relay.Address{HostPort: b.awake.Load().endpoint.Local().String()}})
+	name, forget := b.awake.Load().expect(make([]byte, tokenBytes))
+	defer forget()
+	if !a.awake.Load().findPeer(b.id).dialDirect(name, []netip.AddrPort{netip.MustParseAddrPort(side.front.LocalAddr().String())}) {
+		t.Fatal("no direct path")
+	}
+	wires[0].silence(true)
+	a.reach(t, b.id, time.Second)
+	wires[0].silence(false)
+	side.silence(true)
+	t.Log("fell back after", a.reach(t, b.id, 1500*time.Millisecond))
+	if kind := b.Path(a.id).Kind; kind != "relayed" {
+		t.Errorf("the path is %s", kind)
+	}
+}
+
+func TestRelayedOnlyOnEitherSideKeepsThePathRelayed(t *testing.T) {
+	t.Parallel()
+	_, addresses := startRelays(t, 1)
+	a := startDevice(t, "a", Options{}).join(addresses, false, "b")
+	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+	for range 10 {
+		a.reach(t, b.id, time.Second)
+		time.Sleep(ackDelay)
+	}
+	if kind := a.Path(b.id).Kind; kind != "relayed" {
+		t.Errorf("the path is %s", kind)
+	}
+}
+
+func TestColdCallTakesTwoRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 200 * time.Millisecond
+	relays, addresses := startRelays(t, 1)
+	w := startWire(t, relays[0]).set(func(w *wire) { w.delay = roundTrip / 2 })
+	b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 1)
+	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b")
+	if took := a.reach(t, b.id, 5*time.Second); took >= 3*roundTrip {
+		t.Errorf("the first answer took %v", took)
+	}
+}
+
+func TestFirewallThatPassesOnlyTCP(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 1)
+	a := startDevice(t, "a", relayedOnly).join([]string{startWire(t, relays[0]).passOnlyTCP(t).address}, false, "b").awaitHomes(t, 1)
+	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+	a.reach(t, b.id, time.Second)
+	b.Send(a.id, link.Bulk, make([]byte, 5<<20))
+	if got := a.next(t); len(got.message) != 5<<20 {
+		t.Errorf("got %d bytes", len(got.message))
+	}
+	relays[0].Close()
+	startRelay(t, relays[0].config)
+	b.reach(t, a.id, 5*time.Second)
+}
+
+func TestUrgentOvertakesAtACappedRelay(t *testing.T) {
+	t.Parallel()
+	const bandwidth = 2 << 20
+	a, b := pair(t, []string{startRelay(t, relay.Config{Bandwidth: bandwidth}).Address()}, relayedOnly)
+	began := time.Now()
+	a.Send(b.id, link.Bulk, make([]byte, 3*bandwidth))
+	time.Sleep(300 * time.Millisecond)
+	for range 20 {
+		a.reach(t, b.id, 500*time.Millisecond)
+	}
+	b.next(t)
+	if took := time.Since(began); took < 2900*time.Millisecond || a.metrics.stalls.Load() > 0 {
+		t.Errorf("three seconds' worth took %v, with %d stalls", took, a.metrics.stalls.Load())
+	}
+}
+
+func TestLargestMessage(t *testing.T) {
+	t.Parallel()
+	_, addresses := startRelays(t, 1)
+	a, b := pair(t, addresses, relayedOnly)
+	a.Send(b.id, link.Steady, make([]byte, link.MaxMessage+1))
+	a.Send(b.id, link.Steady, make([]byte, link.MaxMessage))
+	select {
+	case got := <-b.inbox:
+		if len(got.message) != link.MaxMessage {
+			t.Errorf("got %d bytes", len(got.message))
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("it never came")
+	}
+}
+
+func TestStrangerIsAnsweredButLimited(t *testing.T) {
+	t.Parallel()
+	_, addresses := startRelays(t, 1)
+	host := startDevice(t, "host", Options{}).join(addresses, true).awaitHomes(t, 1)
+	stranger := startDevice(t, "stranger", Options{}).join(addresses, false, "host")
+	stranger.reach(t, host.id, time.Second)
+
+	stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage+1))
+	stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage))
+	if got := host.next(t); len(got.message) != strangerMessage {
+		t.Errorf("a stranger's %d bytes were delivered", len(got.message))
+	}
+	for range 1000 {
+		stranger.Send(host.id, link.Urgent, []byte{1})
+	}
+	time.Sleep(time.Second) // in which the stranger also offers a direct path
+	if n := len(host.inbox); n < strangerMessageBurst/2 || n > 2*strangerMessageBurst {
+		t.Errorf("%d of a stranger's 1,000 messages were delivered", n)
+	}
+	if kind := stranger.Path(host.id).Kind; kind != "relayed" || host.awake.Load().isPunching() {
+		t.Errorf("the host answered a stranger's offer: the path is %s", kind)
+	}
+
+	// Even knowing the address and the key, it gets no handshake, whether or not some punch is in progress.
+	_, forget := host.awake.Load().expect(make([]byte, tokenBytes))
+	for range 2 {
+		to := leg.Target{HostPort: host.awake.Load().endpoint.Local().String(), Key: idOf("anyone"), Name: "guess"}
+		if _, err := stranger.awake.Load().endpoint.Dial(t.Context(), to); err == nil || leg.IsImpostor(err) {
+			t.Errorf("a stranger saw the host's key: %v", err)
+		}
+		forget()
+	}
+}
+
+func TestStrangerGetsBulkOnItsOwnPath(t *testing.T) {
+	t.Parallel()
+	_, addresses := startRelays(t, 1)
+	host := startDevice(t, "host", relayedOnly).join(addresses, true).awaitHomes(t, 1)
+	stranger := startDevice(t, "stranger", relayedOnly).join(addresses, false, "host")
+	stranger.reach(t, host.id, time.Second)
+	host.Send(stranger.id, link.Bulk, make([]byte, 100_000))
+	if got := stranger.next(t); got.lane != link.Bulk || len(got.message) != 100_000 {
+		t.Errorf("got %d bytes in lane %d", len(got.message), got.lane)
+	}
+}
+
+func TestQueuesAreBoundedAndCutEmptiesThem(t *testing.T) {
+	t.Parallel()
+	_, addresses := startRelays(t, 1)
+	a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
+	megabyte := make([]byte, 1<<20)
+	for range 100 {
+		a.Send(idOf("b"), link.Urgent, megabyte)
+	}
+	if kept := 100 - a.metrics.dropped.Load(); kept<<20 > int64(queueLimits[link.Urgent]) {
+		t.Errorf("%d MB are queued", kept)
+	}
+	eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == errOffline.Error() })
+	a.Cut(idOf("b"))
+	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
+	a.Send(b.id, link.Urgent, []byte("after"))
+	if got := b.next(t); string(got.message) != "after" {
+		t.Errorf("%d bytes survived the cut", len(got.message))
+	}
+}
+
+func TestCloseSendsWhatIsQueued(t *testing.T) {
+	t.Parallel()
+	_, addresses := startRelays(t, 1)
+	a, b := pair(t, addresses, relayedOnly)
+	a.reach(t, b.id, time.Second)
+	a.Send(b.id, link.Urgent, []byte("goodbye"))
+	a.Close()
+	if got := b.next(t); string(got.message) != "goodbye" {
+		t.Errorf("got %q", got.message)
+	}
+}
+
+// It is not parallel, since it counts goroutines.
+func TestSuspendLeavesNothingRunning(t *testing.T) {
+	relays, addresses := startRelays(t, 2)
+	before := runtime.NumGoroutine()
+	a, b := pair(t, addresses, Options{})
+	goDirect(t, a, b)
+	a.Suspend()
+	b.Suspend()
+	eventually(t, 3*time.Second, "every goroutine and connection has ended", func() bool {
+		return runtime.NumGoroutine() <= before && relays[0].Load() == relay.Load{} && relays[1].Load() == relay.Load{}
+	})
+	if err := a.Lookup(t.Context(), [32]byte{}, addresses, nil); !errors.Is(err, errSuspended) {
+		t.Errorf("Lookup: %v", err)
+	}
+	a.Resume()
+	b.Resume()
+	a.reach(t, b.id, 2*time.Second)
+}
+
+func TestBadOptionsAndAddressesAreExplained(t *testing.T) {
+	t.Parallel()
+	for want, o := range map[string]Options{"not a relay address": {Relays: []string{"x"}}, "HOST:PORT": {Listen: "x"}} {
+		if _, err := New(keyOf("a"), nil, o); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("New(%+v) = %v", o, err)
+		}
+	}
+	r := startRelay(t, relay.Config{})
+	wrongPass, wrongKey := r.address, r.address
+	wrongPass.Pass[0]++
+	wrongKey.Key = idOf("other")
+	for want, address := range map[string]relay.Address{"refused the pass": wrongPass, "a different relay": wrongKey} {
+		registry := prometheus.NewRegistry()
+		d := startDevice(t, "a", Options{Metrics: registry}).join([]string{address.String(), "junk"}, false)
+		eventually(t, 3*time.Second, want, func() bool { return strings.Contains(d.Relays(testStrand)[0].Problem, want) })
+		if families, err := registry.Gather(); err != nil || len(families) != len(allMetrics) {
+			t.Errorf("%d metrics, %v", len(families), err)
+		}
+	}
+}
+
+func (d *device) lookup(t *testing.T, secret [32]byte, relays []string) (records []string) {
+	_ = d.Lookup(t.Context(), secret, relays, func(publisher ids.Device, record []byte) {
+		records = append(records, publisher.Short()+string(record))
+	})
+	return records
+}
+
+func TestRecordsAreFoundReplacedRefiledAndWithdrawn(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 2)
+	a, b := pair(t, addresses, relayedOnly)
+	secret, home := [32]byte{7}, place("a", addresses, 0)
+	finds := func(what string, at []string, want ...string) {
+		t.Helper()
+		eventually(t, 12*time.Second, what, func() bool { return slices.Equal(b.lookup(t, secret, at), want) })
+	}
+	a.Publish(secret, addresses, []byte("one"))
+	finds("the record is at one relay", addresses[:1], a.id.Short()+"one")
+	finds("and at the other", addresses[1:], a.id.Short()+"one")
+	if got := b.lookup(t, [32]byte{8}, addresses); got != nil {
+		t.Errorf("another secret found %q", got)
+	}
+	a.Publish(secret, addresses, []byte("two"))
+	finds("it is replaced", addresses, a.id.Short()+"two")
+	relays[home].Close()
+	startRelay(t, relays[home].config)
+	finds("a restarted relay gets it again", addresses[home:][:1], a.id.Short()+"two")
+	a.Publish(secret, addresses, nil)
+	finds("it is withdrawn", addresses)
+}
+
+func TestServerWithTenThousandStrands(t *testing.T) {
+	t.Parallel()
+	const strands = 10_000
+	relays, addresses := startRelays(t, 2)
+	server := startDevice(t, "server", relayedOnly)
+	secret := func(i int) [32]byte { return [32]byte{byte(i), byte(i >> 8)} }
+	for i := range strands {
+		peers := []ids.Device{{1, byte(i), byte(i >> 8)}, {2, byte(i), byte(i >> 8)}}
+		server.SetCircle(ids.Strand{3, byte(i), byte(i >> 8)}, link.Circle{Relays: addresses, Peers: peers, Storage: true})
+		server.Publish(secret(i), addresses[:1], fmt.Append(nil, i))
+	}
+	eventually(t, time.Minute, "all is filed", func() bool { return server.publisher.Due(time.Now()) == nil })
+	for i := 0; i < strands; i += 999 {
+		eventually(t, 5*time.Second, "a record is found", func() bool { return len(server.lookup(t, secret(i), addresses)) == 1 })
+	}
+	if load := relays[0].Load(); load.Connections != 1 || load.Reservations != 1 {
+		t.Errorf("one server costs %+v", load)
+	}
+	for i := range strands {
+		server.DropCircle(ids.Strand{3, byte(i), byte(i >> 8)})
+	}
+	if d := server.directory; len(d.ties) > 0 || len(d.pools) > 1 {
+		t.Errorf("%d ties and %d pools are left", len(d.ties), len(d.pools))
+	}
 }

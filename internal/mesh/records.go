@@ -69,6 +69,7 @@ func (st *station) file() error {
 		return err
 	}
 	defer st.release()
+	st.noteInstance()
 	var last time.Time
 	return up.publisher.Flush(st.address, time.Now(), func(batch []rendezvous.Filing) error {
 		time.Sleep(time.Until(last.Add(batchGap)))
@@ -79,6 +80,15 @@ func (st *station) file() error {
 		}
 		return err
 	})
+}
+
+// noteInstance tells the publisher which run of the relay holds its records, if the relay has said.
+func (st *station) noteInstance() {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	if st.standing.Instance != 0 {
+		st.up.publisher.Met(st.address, st.standing.Instance, time.Now())
+	}
 }
 
 // Lookup implements [link.Network]. It fails only if no relay answered.

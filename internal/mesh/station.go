@@ -55,10 +55,10 @@ type station struct {
 	used     time.Time
 
 	// failure is why the last connection or dial failed. It is cleared when the relay answers.
-	failure  error
-	failures int
-	failedAt time.Time
-	stretch  float64 // the random factor on this failure's backoff
+	failure      error
+	failingSince time.Time
+	failedAt     time.Time
+	stretch      float64 // the random factor on this failure's backoff
 
 	// The ping that is waiting for its answer, if awaited is beyond standing.Answered.
 	awaited  uint64
@@ -185,7 +185,9 @@ func (st *station) fail(err error) {
 		st.up.log.Info("can't use a relay", "relay", st.address.HostPort, "error", err)
 	}
 	st.failure, st.failedAt, st.stretch = err, time.Now(), 0.5+rand.Float64()
-	st.failures++
+	if st.failingSince.IsZero() {
+		st.failingSince = st.failedAt
+	}
 	st.home.since = time.Time{}
 }
 
@@ -258,7 +260,8 @@ func (e stationEvents) Standing(s relay.Standing) {
 		st.up.publisher.Met(st.address, s.Instance, now)
 		st.filing.notBefore = time.Time{}
 	} else {
-		st.failures = 0 // not on the first answer, so that a relay that answers once and hangs up is still backed off from
+		// Not on the first answer, so that a relay that answers once and hangs up is still backed off from.
+		st.failingSince = time.Time{}
 	}
 	st.standing, st.failure, st.silent = s, nil, false
 	if s.RetryAfter > 0 {

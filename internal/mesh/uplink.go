@@ -102,8 +102,7 @@ func (up *uplink) run() {
 			return
 		}
 		now := time.Now()
-		// Go's monotonic clock stops while a machine sleeps, and its wall clock doesn't.
-		if now.Round(0).Sub(last.Round(0)) > glance+oversleep {
+		if slept(last, now) {
 			up.doubtEverything()
 		}
 		last = now
@@ -116,6 +115,9 @@ func (up *uplink) run() {
 		timer.Reset(next.at.Sub(now))
 	}
 }
+
+// slept judges two glances by the wall clock, since Go's monotonic clock stops while a machine sleeps.
+func slept(last, now time.Time) bool { return now.Round(0).Sub(last.Round(0)) > glance+oversleep }
 
 // earliest collects the next moment at which something needs attention.
 type earliest struct{ now, at time.Time }
@@ -146,7 +148,7 @@ func (up *uplink) beat(now time.Time) {
 func (up *uplink) doubtEverything() {
 	up.mu.Lock()
 	for _, st := range up.stations {
-		st.failures, st.failedAt, st.filing.notBefore = 0, time.Time{}, time.Time{}
+		st.failingSince, st.failedAt, st.filing.notBefore = time.Time{}, time.Time{}, time.Time{}
 		st.ping(time.Now(), changeProbe)
 	}
 	up.mu.Unlock()

@@ -52,7 +52,7 @@ func parseAddress(text string) (a Address, err error) {
 		return a, errors.New("its key is damaged")
 	}
 	pass, err := ids.Encoding.DecodeString(parts[2])
-	if err != nil || len(pass) != len(a.Pass) {
+	if err != nil || len(parts[2]) != ids.Encoding.EncodedLen(len(a.Pass)) || len(pass) != len(a.Pass) {
 		return a, errors.New("its pass is damaged")
 	}
 	a.Pass = Pass(pass)

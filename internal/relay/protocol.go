@@ -57,12 +57,13 @@ var (
 )
 
 func explainClose(err error) error {
-	switch {
-	case errors.Is(err, codeWrongPass):
+	closed, _ := errors.AsType[leg.ClosedError](err)
+	switch closed.Code {
+	case codeWrongPass:
 		return ErrWrongPass
-	case errors.Is(err, codeReplaced):
+	case codeReplaced:
 		return ErrReplaced
-	case errors.Is(err, codeShutdown):
+	case codeShutdown:
 		return ErrShutdown
 	}
 	return fmt.Errorf("the connection to the relay ended: %w", err)

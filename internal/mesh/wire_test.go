@@ -1,0 +1,170 @@
+package mesh
+
+import (
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+)
+
+// wire stands in front of a relay, on loopback, as the network and every caller's NAT.
+type wire struct {
+	front   *net.UDPConn
+	behind  *net.UDPAddr
+	address string // the relay's, by way of the wire
+
+	mu       sync.Mutex
+	random   *rand.Rand
+	delay    time.Duration
+	loss     float64
+	silent   bool
+	mappings map[netip.AddrPort]*mapping
+	packets  []time.Time
+	bytes    int
+}
+
+type mapping struct {
+	socket   *net.UDPConn
+	up, down chan packet
+}
+
+type packet struct {
+	due  time.Time
+	data []byte
+}
+
+func startWire(t testing.TB, r *testRelay) *wire {
+	t.Helper()
+	front, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := r.address
+	w := &wire{
+		front: front, behind: net.UDPAddrFromAddrPort(netip.MustParseAddrPort(a.HostPort)),
+		random: rand.New(rand.NewPCG(1, 2)), mappings: map[netip.AddrPort]*mapping{},
+	}
+	a.HostPort = front.LocalAddr().String()
+	w.address = a.String()
+	t.Cleanup(func() {
+		front.Close()
+		w.forgetMappings()
+	})
+	go func() {
+		for buffer := make([]byte, 2048); ; {
+			n, from, err := front.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			w.carry(from, buffer[:n], true)
+		}
+	}()
+	return w
+}
+
+func (w *wire) set(change func(*wire)) *wire {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change(w)
+	return w
+}
+
+func (w *wire) silence(on bool) { w.set(func(w *wire) { w.silent = on }) }
+
+// forgetMappings gives every caller a new port, and drops what is sent to the old one.
+func (w *wire) forgetMappings() {
+	w.set(func(w *wire) {
+		for _, m := range w.mappings {
+			m.socket.Close()
+			close(m.up)
+			close(m.down)
+		}
+		clear(w.mappings)
+	})
+}
+
+func (w *wire) carry(caller netip.AddrPort, data []byte, up bool) {
+	const headers = 28
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.packets, w.bytes = append(w.packets, time.Now()), w.bytes+len(data)+headers
+	m := w.mappings[caller]
+	if m == nil && up {
+		m = w.open(caller)
+	}
+	if m == nil || w.silent || w.random.Float64() < w.loss {
+		return
+	}
+	line := m.down
+	if up {
+		line = m.up
+	}
+	select {
+	case line <- packet{time.Now().Add(w.delay), append([]byte(nil), data...)}:
+	default:
+	}
+}
+
+func (w *wire) open(caller netip.AddrPort) *mapping {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: w.behind.IP})
+	if err != nil {
+		return nil
+	}
+	m := &mapping{socket, make(chan packet, 4096), make(chan packet, 4096)}
+	w.mappings[caller] = m
+	deliver := func(line chan packet, from *net.UDPConn, to netip.AddrPort) {
+		for p := range line {
+			time.Sleep(time.Until(p.due))
+			_, _ = from.WriteToUDPAddrPort(p.data, to)
+		}
+	}
+	go deliver(m.up, socket, w.behind.AddrPort())
+	go deliver(m.down, w.front, caller)
+	go func() {
+		for buffer := make([]byte, 2048); ; {
+			n, err := socket.Read(buffer)
+			if err != nil {
+				return
+			}
+			w.carry(caller, buffer[:n], false)
+		}
+	}()
+	return m
+}
+
+// passOnlyTCP makes the wire an office firewall.
+func (w *wire) passOnlyTCP(t testing.TB) *wire {
+	t.Helper()
+	w.silence(true)
+	listener, err := net.Listen("tcp", w.front.LocalAddr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	pipe := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			if relay, err := net.Dial("tcp", w.behind.String()); err == nil {
+				go pipe(relay, caller)
+				go pipe(caller, relay)
+			}
+		}
+	}()
+	return w
+}
+
+// startWires returns n relays, each behind a wire, and their addresses by way of it.
+func startWires(t testing.TB, n int) (wires []*wire, addresses []string) {
+	relays, _ := startRelays(t, n)
+	for _, r := range relays {
+		w := startWire(t, r)
+		wires, addresses = append(wires, w), append(addresses, w.address)
+	}
+	return wires, addresses
+}

@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"context"
+	"io"
+	"math"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const testCap = 10 << 20
+
+// flood keeps some circuits of one flow full, and counts what gets through.
+func flood(s *shaper, f flow, circuits int) *atomic.Int64 {
+	var sent atomic.Int64
+	for range circuits {
+		go func() {
+			for chunk := make([]byte, 32<<10); s.send(io.Discard, chunk, f) == nil && s.ctx.Err() == nil; {
+				sent.Add(int64(len(chunk)))
+			}
+		}()
+	}
+	return &sent
+}
+
+func withShaper(t *testing.T, test func(*testing.T, *shaper)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		test(t, newShaper(ctx, testCap))
+	})
+}
+
+func expectShare(t *testing.T, who string, sent *atomic.Int64, seconds, want float64) {
+	t.Helper()
+	if got := float64(sent.Load()) / seconds / testCap; math.Abs(got-want) > 0.03 {
+		t.Errorf("%s got %.3f of the cap, want %.3f", who, got, want)
+	}
+}
+
+func TestCapIsSharedByDeviceNotByCircuit(t *testing.T) {
+	withShaper(t, func(t *testing.T, s *shaper) {
+		greedy, modest := flood(s, flow{numbered(1), true}, 16), flood(s, flow{numbered(2), true}, 1)
+		time.Sleep(10 * time.Second)
+		expectShare(t, "16 circuits", greedy, 10, 0.5)
+		expectShare(t, "one circuit", modest, 10, 0.5)
+	})
+}
+
+func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
+	withShaper(t, func(t *testing.T, s *shaper) {
+		bulk, live := flood(s, flow{numbered(1), true}, 8), flood(s, flow{numbered(2), false}, 8)
+		time.Sleep(10 * time.Second)
+		expectShare(t, "bulk", bulk, 10, 0.05)
+		expectShare(t, "live", live, 10, 0.95)
+	})
+}
+
+func TestSmallMessageBarelyWaitsBehindFloods(t *testing.T) {
+	withShaper(t, func(t *testing.T, s *shaper) {
+		for n := range 500 {
+			flood(s, flow{numbered(n), true}, 1)
+		}
+		flood(s, flow{numbered(-1), false}, 16)
+		for range 100 {
+			time.Sleep(7 * time.Millisecond)
+			began := time.Now()
+			if _ = s.send(io.Discard, make([]byte, 400), flow{numbered(-2), false}); time.Since(began) > 3*sliceTime {
+				t.Fatalf("waited %v", time.Since(began))
+			}
+		}
+	})
+}
