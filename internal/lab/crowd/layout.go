@@ -26,8 +26,8 @@ const (
 
 var roles = []Role{Relay, Storage, Device}
 
-// nodesPerPart keeps a process within a usual limit on open files.
-const nodesPerPart = 1000
+// nodesPerPart keeps a process within 20,000 open files: a node has ten, and more for each strand.
+const nodesPerPart = 500
 
 // Layout spreads a plan over processes and machines. Node n of a role is in part n modulo that role's parts.
 type Layout struct {
