@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -39,10 +40,12 @@ func TestRestart(t *testing.T) {
 	_, err, _ := next()
 	check(err)
 
+	d.wantBalances(t, 100, 100)   // which leaves an idle connection
 	check(d.server.Shutdown(ctx)) // a live query doesn't hold it up
 	_, err, _ = next()
 	wantCode(t, err, failure.Overloaded)
-	for _, err := range []error{errOf(client.Open(d.dir)), errOf(client.New(d.URL(), token).DB("bank", client.Fresh).Exec(ctx, debit))} {
+	time.Sleep(2 * time.Millisecond) // a connection used more recently isn't checked
+	for _, err := range []error{errOf(client.Open(d.dir)), errOf(d.DB("bank", client.Fresh).Exec(ctx, debit))} {
 		if !errors.Is(err, client.ErrNoNode) {
 			t.Errorf("got %v, want ErrNoNode", err)
 		}

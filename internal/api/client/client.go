@@ -15,7 +15,6 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,7 +54,8 @@ const (
 // Client is a connection to one node. It is safe for concurrent use.
 type Client struct {
 	url, token string
-	http       *http.Client
+	http       *http.Client // for the JSON API
+	pool       pool         // for Hrana
 }
 
 // Open finds the node that uses a data folder.
@@ -75,16 +75,9 @@ func Open(dir string) (*Client, error) {
 
 // New returns a client for the node at address. Any path is ignored, so a strand's URL will do.
 func New(address, token string) *Client {
-	if u, err := url.Parse(address); err == nil { // a bad address fails in the first request
-		address = u.Scheme + "://" + u.Host
-	}
-	transport := &http.Transport{
-		DialContext:         dial,
-		MaxIdleConnsPerHost: maxIdleConns,
-		IdleConnTimeout:     idleTimeout,
-		DisableCompression:  true,
-	}
-	return &Client{url: address, token: token, http: &http.Client{Transport: transport}}
+	host, _, _ := strings.Cut(strings.TrimPrefix(address, "http://"), "/") // a bad address fails in the first request
+	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: maxIdleConns, IdleConnTimeout: idleTimeout, DisableCompression: true}
+	return &Client{url: "http://" + host, token: token, http: &http.Client{Transport: transport}, pool: pool{address: host}}
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -102,7 +95,10 @@ func (c *Client) URL() string { return c.url }
 func (c *Client) Token() string { return c.token }
 
 // Close closes idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.pool.close()
+}
 
 // Status reports on the node and all its strands.
 func (c *Client) Status(ctx context.Context) (strandline.NodeStatus, error) {

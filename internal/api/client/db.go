@@ -34,8 +34,8 @@ func (r Reply) Rows() [][]any {
 
 // DB is one strand over Hrana, at one read level. It is safe for concurrent use.
 type DB struct {
-	client *Client
-	path   string
+	pool *pool
+	head string // of every request
 }
 
 // DB names a strand, by name or id. It makes no request.
@@ -44,7 +44,8 @@ func (c *Client) DB(name string, level Level) *DB {
 	if level == Stale || level == Remote {
 		root = string(level)
 	}
-	return &DB{client: c, path: "/" + root + "/" + url.PathEscape(name) + "/v3/pipeline"}
+	return &DB{pool: &c.pool, head: "POST /" + root + "/" + url.PathEscape(name) + "/v3/pipeline HTTP/1.1\r\n" +
+		"Host: " + c.pool.address + "\r\nAuthorization: Bearer " + c.token + "\r\n"}
 }
 
 var errShortReply = errors.New("the node's reply doesn't match the request")

@@ -6,9 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -17,25 +18,18 @@ import (
 
 // Pipeline sends any Hrana requests. The reply has one response for each.
 func (db *DB) Pipeline(ctx context.Context, p hrana.Pipeline, key string) (reply hrana.Reply, stamp strandline.Stamp, err error) {
-	body, err := hrana.AppendPipeline(make([]byte, 0, 1024), p)
-	if err != nil {
-		return reply, stamp, failure.New(failure.Invalid, "%v", err)
-	}
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, db.client.url+db.path, bytes.NewReader(body))
+	c, err := db.pool.get(ctx)
 	if err != nil {
 		return reply, stamp, err
 	}
-	r.GetBody = nil // or net/http would resend a request that has a key, and hide that the first attempt may have committed
-	r.Header.Set("Authorization", "Bearer "+db.client.token)
-	if key != "" {
-		r.Header.Set(hrana.KeyHeader, key)
-	}
-	response, err := db.client.http.Do(r)
+	reusable := true
+	defer func() { db.pool.put(c, reusable && ctx.Err() == nil) }()
+	request, err := db.encode(&c.buffer, p, key)
 	if err != nil {
-		return reply, stamp, errors.Unwrap(err)
+		return reply, stamp, failure.New(failure.Invalid, "%v", err)
 	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	response, body, err := c.exchange(ctx, request) //nolint:bodyclose // read to its end
+	if reusable = err == nil && !response.Close; err != nil {
 		return reply, stamp, err
 	}
 	if reply, err = parseReply(response, body); err == nil && len(reply.Responses) != len(p.Requests) {
@@ -45,6 +39,23 @@ func (db *DB) Pipeline(ctx context.Context, p hrana.Pipeline, key string) (reply
 	stamp.Stale = response.Header.Get(hrana.StaleHeader) == "true"
 	stamp.LacksOwnWrites = response.Header.Get(hrana.LacksOwnWritesHeader) == "true"
 	return reply, stamp, err
+}
+
+// encode writes the HTTP request for p into buffer.
+func (db *DB) encode(buffer *bytes.Buffer, p hrana.Pipeline, key string) ([]byte, error) {
+	if !httpguts.ValidHeaderFieldValue(key) {
+		return nil, errors.New("a key can't hold control characters")
+	}
+	// The body's length comes before the body, so the body is written first and then copied behind the head.
+	buffer.Reset()
+	buffer.Grow(4 << 10)
+	body, err := hrana.AppendPipeline(buffer.AvailableBuffer(), p)
+	request := append(body, db.head...) //nolint:gocritic // body stays whole
+	if key != "" {
+		request = fmt.Appendf(request, "%s: %s\r\n", hrana.KeyHeader, key)
+	}
+	request = fmt.Appendf(request, "Content-Length: %d\r\n\r\n", len(body))
+	return append(request, body...)[len(body):], err
 }
 
 func parseReply(response *http.Response, body []byte) (hrana.Reply, error) {
