@@ -27,5 +27,3 @@ const (
 	ErrNotFound       = failure.NotFound       // no such strand, member, invitation or queued write
 	ErrInvalid        = failure.Invalid        // a malformed argument, or a use after Close, Commit or Rollback
 )
-
-var errUnwired = failure.New(failure.Internal, "not implemented yet")

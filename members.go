@@ -1,8 +1,19 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"time"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // Member is a person, or a host, with one or more devices.
@@ -25,99 +36,93 @@ type Device struct {
 	AddedBy string `json:"added_by,omitempty"`
 }
 
-// Members lists everyone who is or was a member, as the local replica knows them.
+// Members lists everyone who is or was a member, by name. It is fresh unless given [Stale].
 func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) {
-	return nil, errUnwired
+	r, err := s.roster(ctx, opts)
+	if err != nil {
+		return nil, err
+	}
+	devices := map[string][]Device{}
+	for _, id := range slices.SortedFunc(maps.Keys(r.Devices), ids.Device.Compare) {
+		d := r.Devices[id]
+		devices[d.Member] = append(devices[d.Member], Device{ID: id.String(), Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy})
+	}
+	members := make([]Member, 0, len(r.Members))
+	for _, m := range r.Members {
+		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Removed: m.Removed, Devices: devices[m.ID]})
+	}
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	return members, nil
 }
 
-// InviteOptions adjusts [Strand.Invite].
-type InviteOptions struct {
-	// Can lists the capabilities to grant. The default is the strand's. For a device only "storage" is allowed.
-	Can string `json:"can,omitempty"`
-	// Expires is how long the invitation lasts. The default is 24 hours.
-	Expires time.Duration `json:"expires_ns,omitempty"`
-	// Name fixes the new member's name.
-	Name string `json:"name,omitempty"`
-	// Device invites another device of your own, in place of a new member.
-	Device bool `json:"device,omitempty"`
-	// For lets an admin invite a device for another member, who has lost theirs. It implies Device.
-	For string `json:"for,omitempty"`
+func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, error) {
+	if err := s.confirm(ctx, gather(opts)); err != nil {
+		return nil, err
+	}
+	return s.strand.Roster()
 }
 
-// Invitation admits one device.
-type Invitation struct {
-	ID string `json:"id"`
-	// Link is the secret to hand over. Only Invite returns it.
-	Link    string    `json:"link,omitempty"`
-	Can     string    `json:"can"`
-	Expires time.Time `json:"expires"`
-	// Name is the new member's name, if fixed. For is the id of the member who gains a device, if one does.
-	Name string `json:"name,omitempty"`
-	For  string `json:"for,omitempty"`
-	// Issuer is the id of the member who made it.
-	Issuer string `json:"issuer,omitempty"`
+// ownChangeWait is how long a change of roster waits to show in the local replica.
+const ownChangeWait = time.Second
+
+// change commits a change of roster.
+func (s *Strand) change(ctx context.Context, op []byte) (strand.Receipt, error) {
+	receipt, err := s.strand.Submit(ctx, strand.Request{Op: op})
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, ownChangeWait)
+		defer cancel()
+		_ = s.strand.WaitApplied(ctx, receipt.Index) // it has committed either way
+	}
+	return receipt, err
 }
 
-// Invite commits a single-use invitation. The link works while the inviter is offline. Nobody can grant more than they hold.
-func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error) {
-	return Invitation{}, errUnwired
-}
-
-// Invitations lists the invitations that can still be redeemed.
-func (s *Strand) Invitations(ctx context.Context, opts ...Option) ([]Invitation, error) {
-	return nil, errUnwired
-}
-
-// Revoke cancels an unused invitation.
-func (s *Strand) Revoke(ctx context.Context, id string) (Position, error) { return 0, errUnwired }
+func positionOf(r strand.Receipt, err error) (Position, error) { return r.Position, err }
 
 // Grant replaces the capabilities of who, which is a member's name or id, a device's id, or a unique prefix of an id.
 //
 // can is a comma-separated list of read, write, insert:TABLE, update:TABLE, delete:TABLE, schema, invite, devices,
 // storage and admin. Storage belongs to a device and the rest to its member. "storage" alone adds storage and changes
 // nothing else. Naming a device without "storage" takes its storage away.
-func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) { return 0, errUnwired }
+func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) {
+	set, err := caps.Parse(can)
+	if err != nil {
+		return 0, err
+	}
+	return positionOf(s.change(ctx, roster.Grant(who, set)))
+}
 
 // Remove removes a member with all its devices, or one device, and cancels their unused invitations.
 // From the position returned, they commit nothing and receive nothing.
-func (s *Strand) Remove(ctx context.Context, who string) (Position, error) { return 0, errUnwired }
+func (s *Strand) Remove(ctx context.Context, who string) (Position, error) {
+	if who == roster.Self {
+		return 0, failure.New(ErrInvalid, "name the member or device to remove")
+	}
+	return s.remove(ctx, who)
+}
 
 // Leave removes this device's own member. The local replica stays readable until [Node.Forget].
-func (s *Strand) Leave(ctx context.Context) (Position, error) { return 0, errUnwired }
-
-// Relays lists the addresses of the strand's relays.
-func (s *Strand) Relays() ([]string, error) { return nil, errUnwired }
-
-// AddRelay adds a relay, or replaces the entry of one that the strand already has.
-func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error) {
-	return 0, errUnwired
+func (s *Strand) Leave(ctx context.Context) (Position, error) {
+	return s.remove(ctx, roster.Self)
 }
 
-// RemoveRelay takes a relay off the strand's list.
-func (s *Strand) RemoveRelay(ctx context.Context, address string) (Position, error) {
-	return 0, errUnwired
+// handOverTime is how long a removal waits for the remaining storage devices to take over.
+const handOverTime = 30 * time.Second
+
+func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
+	began, unseated := time.Now(), false
+	for attempt := 1; ; attempt++ {
+		receipt, err := s.change(ctx, roster.Remove(who))
+		if !errors.Is(err, ErrOverloaded) {
+			return receipt.Position, err
+		}
+		if !unseated {
+			_, refusal := s.strand.Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
+			if unseated, err = refusal == nil, cmp.Or(refusal, err); !errors.Is(err, ErrOverloaded) {
+				return 0, err
+			}
+		}
+		if time.Since(began) > handOverTime || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
+			return 0, err
+		}
+	}
 }
-
-// Hosts lists the ids of the devices that store the strand as hosts.
-func (s *Strand) Hosts() ([]string, error) { return nil, errUnwired }
-
-// AddHost makes the node with that [Node.HostAddress] a storage member. A host can read the whole strand.
-func (s *Strand) AddHost(ctx context.Context, address string) error { return errUnwired }
-
-// RemoveHost removes a host, given its address or device id.
-func (s *Strand) RemoveHost(ctx context.Context, address string) (Position, error) {
-	return 0, errUnwired
-}
-
-// Recovery reports what [Strand.Recover] did.
-type Recovery struct {
-	// Adopted is the position of the replica that the strand continues from, and Position the first one afterwards.
-	Adopted  Position `json:"adopted"`
-	Position Position `json:"position"`
-	// Warning says which promises the recovery suspended.
-	Warning string `json:"warning"`
-}
-
-// Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
-// Commits that only the lost devices held are lost.
-func (s *Strand) Recover(ctx context.Context) (Recovery, error) { return Recovery{}, errUnwired }

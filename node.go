@@ -2,10 +2,25 @@ package strandline
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/mesh"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 // Config says where a node keeps its data and how it reaches others. Only Dir is required.
@@ -31,32 +46,83 @@ type Config struct {
 	Now func() time.Time
 }
 
-// HostQuota bounds what a host stores for others. A zero field takes its default.
+// HostQuota bounds what a host stores for others.
 type HostQuota struct {
-	Strands int   `json:"strands"`
-	Bytes   int64 `json:"bytes"`
+	// Strands is 10,000 if zero.
+	Strands int `json:"strands"`
+	// Bytes, if set, refuses new strands once those stored take this much. They can still grow.
+	Bytes int64 `json:"bytes"`
 }
 
 // Node is one device: a key pair, a data folder, and a replica of each strand that it has joined.
-type Node struct{}
+type Node struct {
+	node *node.Node
+	dir  string
+
+	mu        sync.Mutex
+	suspended bool // as the application wishes
+	syncing   int  // calls of SyncOnce, which keep the node awake
+}
 
 // Open starts a node. It doesn't wait for the network.
-func Open(c Config) (*Node, error) { return nil, errUnwired }
+func Open(c Config) (*Node, error) {
+	if c.Dir == "" {
+		return nil, failure.New(ErrInvalid, "a node needs a data folder: set Config.Dir")
+	}
+	for _, address := range c.Relays {
+		if _, err := relay.ParseAddress(address); err != nil {
+			return nil, failure.New(ErrInvalid, "%v", err)
+		}
+	}
+	config := node.Config{
+		Dir: c.Dir, Relays: c.Relays, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now,
+		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics})
+		},
+	}
+	if c.Host {
+		if len(c.Relays) == 0 {
+			return nil, failure.New(ErrInvalid, "a host needs a relay at which others can find it")
+		}
+		config.Host = &node.HostQuota{MaxStrands: c.HostQuota.Strands, MaxBytes: c.HostQuota.Bytes}
+	}
+	n, err := node.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{node: n, dir: c.Dir}, nil
+}
 
 // Close hands over any leadership, stops the node and releases its data folder.
-func (n *Node) Close() error { return errUnwired }
+func (n *Node) Close() error {
+	return n.node.Close()
+}
 
 // Device is this device's id.
-func (n *Node) Device() string { return "" }
+func (n *Node) Device() string {
+	return n.node.Device().String()
+}
 
 // HostAddress is what others pass to [Strand.AddHost]. It is empty unless Config.Host is set.
-func (n *Node) HostAddress() string { return "" }
+func (n *Node) HostAddress() string {
+	return n.node.HostAddress()
+}
 
 // Strand finds a strand by its name or id.
-func (n *Node) Strand(name string) (*Strand, error) { return nil, errUnwired }
+func (n *Node) Strand(name string) (*Strand, error) {
+	s, err := n.node.Strand(name)
+	if err != nil {
+		return nil, err
+	}
+	return n.wrap(s), nil
+}
 
 // Strands lists this node's strands by name.
-func (n *Node) Strands() []*Strand { return nil }
+func (n *Node) Strands() []*Strand {
+	return convert(n.node.Strands(), n.wrap)
+}
+
+func (n *Node) wrap(s *strand.Strand) *Strand { return &Strand{node: n.node, strand: s} }
 
 // CreateOptions adjusts [Node.Create].
 type CreateOptions struct {
@@ -71,8 +137,36 @@ type CreateOptions struct {
 }
 
 // Create starts a strand, with this device as its admin and only storage device.
+// If a host can't be added, it returns the strand as well as the error.
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Strand, error) {
-	return nil, errUnwired
+	defaults, err := caps.Parse(o.DefaultCan)
+	if err != nil {
+		return nil, err
+	}
+	for _, host := range o.Hosts {
+		if _, err := node.ParseHostAddress(host); err != nil {
+			return nil, err
+		}
+	}
+	options := node.CreateOptions{DefaultCaps: defaults, MemberName: o.As}
+	if o.From != "" {
+		var cleanUp func() error
+		if options.From, cleanUp, err = engine.Import(ctx, o.From, n.dir); err != nil {
+			return nil, err
+		}
+		defer cleanUp() //nolint:errcheck // it only deletes a temporary copy
+	}
+	created, err := n.node.Create(ctx, name, options)
+	if err != nil {
+		return nil, err
+	}
+	s := n.wrap(created)
+	for _, host := range o.Hosts {
+		if err := s.AddHost(ctx, host); err != nil {
+			return s, failure.New(failure.From(err).Code, "strand %q was created, but a host could not be added: %v", name, err)
+		}
+	}
+	return s, nil
 }
 
 // JoinOptions adjusts [Node.Join].
@@ -87,21 +181,85 @@ type JoinOptions struct {
 
 // Join redeems an invitation and waits for a copy of the strand. If it is interrupted, call it again with the same link.
 func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, error) {
-	return nil, errUnwired
+	l, err := invite.Parse(link)
+	if err != nil {
+		return nil, err
+	}
+	joined, err := n.node.Join(ctx, l, o.As)
+	if err != nil {
+		return nil, err
+	}
+	s := n.wrap(joined)
+	if !o.NoWait {
+		if err := s.WaitReady(ctx, o.Progress); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
 }
 
 // Forget deletes the local replica and outbox of a strand that this device has left or was removed from.
-func (n *Node) Forget(name string) error { return errUnwired }
+func (n *Node) Forget(name string) error {
+	s, err := n.node.Strand(name)
+	if err != nil {
+		return err
+	}
+	if !s.Removed() {
+		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", name)
+	}
+	return n.node.Forget(s)
+}
 
 // Suspend closes every socket and stops every timer until Resume. Stale reads and Queue keep working.
-func (n *Node) Suspend() {}
+func (n *Node) Suspend() {
+	n.adjustSleep(func() { n.suspended = true })
+}
 
 // Resume undoes Suspend.
-func (n *Node) Resume() {}
+func (n *Node) Resume() {
+	n.adjustSleep(func() { n.suspended = false })
+}
+
+func (n *Node) adjustSleep(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	switch asleep := n.suspended && n.syncing == 0; {
+	case asleep == n.node.Suspended():
+	case asleep:
+		n.node.Suspend()
+	default:
+		n.node.Resume()
+	}
+}
 
 // SyncOnce settles every outbox and brings every replica up to date, or does what it can before ctx ends.
 // A suspended node wakes for the call.
-func (n *Node) SyncOnce(ctx context.Context) error { return errUnwired }
+func (n *Node) SyncOnce(ctx context.Context) error {
+	n.adjustSleep(func() { n.syncing++ })
+	defer n.adjustSleep(func() { n.syncing-- })
+	return errors.Join(eachStrand(n, func(s *Strand) error {
+		if err := s.sync(ctx); err != nil && !errors.Is(err, ErrRemoved) {
+			return fmt.Errorf("sync %s: %w", s.Name(), err)
+		}
+		return nil
+	})...)
+}
 
 // NetworkChanged tells the node that the device moved to another network. A metered one holds back bulk catch-up.
-func (n *Node) NetworkChanged(metered bool) {}
+func (n *Node) NetworkChanged(metered bool) {
+	n.node.NetworkChanged(metered)
+}
+
+// eachStrand visits the strands concurrently, since a visit may wait seconds for one that can't be reached.
+func eachStrand[T any](n *Node, visit func(*Strand) T) []T {
+	strands := n.Strands()
+	results := make([]T, len(strands))
+	var visits errgroup.Group
+	visits.SetLimit(256)
+	for i, s := range strands {
+		visits.Go(func() error { results[i] = visit(s); return nil })
+	}
+	_ = visits.Wait() // no visit fails
+	return results
+}

@@ -1,6 +1,10 @@
 package strandline
 
-import "time"
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/strand"
+)
 
 // An Option adjusts a read, a write or a transaction. Options that don't concern a call are ignored.
 type Option func(*options)
@@ -34,3 +38,21 @@ func Key(key string) Option { return func(o *options) { o.key = key } }
 
 // Expires rejects a queued write that has not committed by t.
 func Expires(t time.Time) Option { return func(o *options) { o.expires = t } }
+
+func gather(opts []Option) (o options) {
+	for _, set := range opts {
+		set(&o)
+	}
+	return o
+}
+
+func (o options) level() strand.Level {
+	switch {
+	case o.optimistic && !o.readOnly:
+		return strand.Optimistic
+	case o.stale:
+		return strand.Stale
+	default:
+		return strand.Fresh
+	}
+}

@@ -1,9 +1,15 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 // WriteState is how far a queued write has got.
@@ -34,22 +40,89 @@ type Write struct {
 // Queue puts a one-shot transaction in the outbox, on disk, and returns its id. It works offline.
 // Queued writes run in order, and a rejection doesn't block later ones. It takes [Key], [Expires] and [ForeignKeysOff].
 func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Option) (id string, err error) {
-	return "", errUnwired
+	o := gather(opts)
+	program, err := oneShot(statements, o)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return "", err
+	}
+	if id, err = s.strand.Outbox().Add(program, o.key, o.expires); err != nil {
+		return "", err
+	}
+	return id, nil
 }
 
 // Outbox lists the writes that have not been dismissed, oldest first.
-func (s *Strand) Outbox() ([]Write, error) { return nil, errUnwired }
+func (s *Strand) Outbox() ([]Write, error) {
+	writes, err := s.strand.Outbox().List()
+	return convert(writes, writeOf), err
+}
 
 // WatchOutbox yields the outbox at once, and again whenever it changes, until ctx ends or after an error.
 func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
-	return func(yield func([]Write, error) bool) { yield(nil, errUnwired) }
+	return func(yield func([]Write, error) bool) {
+		for {
+			changed := s.strand.Outbox().Changed()
+			writes, err := s.Outbox()
+			if !yield(writes, err) || err != nil {
+				return
+			}
+			if err := s.wait(ctx, changed); err != nil {
+				if ctx.Err() == nil {
+					yield(nil, err)
+				}
+				return
+			}
+		}
+	}
 }
 
 // Await waits until a write in the outbox is Committed or Rejected.
-func (s *Strand) Await(ctx context.Context, id string) (Write, error) { return Write{}, errUnwired }
+func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
+	for {
+		changed := s.strand.Outbox().Changed()
+		w, err := s.strand.Outbox().Get(id)
+		if err != nil {
+			return Write{}, err
+		}
+		if w.State != outbox.Queued {
+			return writeOf(w), nil
+		}
+		if err := s.wait(ctx, changed); err != nil {
+			return Write{}, err
+		}
+	}
+}
 
 // Cancel asks that a queued write be rejected. It may be too late: the outbox shows the outcome.
-func (s *Strand) Cancel(ctx context.Context, id string) error { return errUnwired }
+func (s *Strand) Cancel(ctx context.Context, id string) error {
+	_, err := s.strand.Outbox().Cancel(ctx, id)
+	return err
+}
 
 // Dismiss drops a settled write from the outbox.
-func (s *Strand) Dismiss(id string) error { return errUnwired }
+func (s *Strand) Dismiss(id string) error {
+	return s.strand.Outbox().Dismiss(id)
+}
+
+func (s *Strand) wait(ctx context.Context, changed <-chan struct{}) error {
+	select {
+	case <-changed:
+		return nil
+	case <-s.strand.Closed():
+		return strand.ErrClosed
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func writeOf(w outbox.Write) Write {
+	statements, _ := engine.DecodeOneShot(w.Program) // a transaction that was in doubt has none
+	write := Write{
+		ID: w.ID, State: WriteState(w.State), Position: w.Position, Key: w.Key, QueuedAt: w.QueuedAt, Expires: w.Expires,
+		Statements: convert(statements, func(s engine.Statement) Statement { return Statement(s) }),
+	}
+	if reason := failure.From(w.Reason); reason != nil {
+		write.Code, write.Reason = reason.Code, reason.Message
+	}
+	return write
+}

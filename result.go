@@ -1,5 +1,13 @@
 package strandline
 
+import (
+	"database/sql"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/strand"
+)
+
 // Position counts a strand's commits. Each committed transaction has its own.
 type Position = uint64
 
@@ -11,6 +19,10 @@ type Stamp struct {
 	Stale bool `json:"stale"`
 	// LacksOwnWrites is set if a stale snapshot is older than a commit that this device has acknowledged.
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
+}
+
+func stampOf(r *strand.Reading) Stamp {
+	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites}
 }
 
 // Column describes one column of a [Result].
@@ -26,31 +38,96 @@ type Result struct {
 	Columns []Column `json:"columns"`
 	// Rows holds values of the types nil, int64, float64, string and []byte.
 	Rows [][]any `json:"rows"`
+
+	raw engine.Result
+	// tx is told what the application takes, if the result is provisional.
+	tx *Tx
+}
+
+func newResult(raw engine.Result, stamp Stamp) *Result {
+	r := &Result{Stamp: stamp, Columns: columns(raw.Columns), Rows: raw.Rows, raw: raw}
+	if r.Rows == nil {
+		r.Rows = [][]any{}
+	}
+	return r
+}
+
+func columns(raw []engine.Column) []Column {
+	return convert(raw, func(c engine.Column) Column { return Column{Name: c.Name, Type: c.DeclType} })
 }
 
 // RowsAffected is the number of rows that the statement inserted, updated or deleted.
 // Inside a [Tx], asking for it makes the commit depend on it.
-func (r *Result) RowsAffected() int64 { return 0 }
+func (r *Result) RowsAffected() int64 {
+	if r.tx.recording() {
+		r.tx.local.TookRowsAffected(&r.raw)
+	}
+	return r.raw.RowsAffected
+}
 
 // LastInsertID is the row id of the last row that the statement inserted, if it inserted any.
 // Inside a [Tx], only a declared INTEGER PRIMARY KEY is given, and asking for it makes the commit depend on it.
-func (r *Result) LastInsertID() (id int64, ok bool) { return 0, false }
+func (r *Result) LastInsertID() (id int64, ok bool) {
+	if !r.raw.HasLastInsertID {
+		return 0, false
+	}
+	if r.tx.recording() {
+		r.tx.local.TookLastInsertID(&r.raw)
+	}
+	return r.raw.LastInsertID, true
+}
 
 // Scan copies the first row into dest, converting as database/sql does. With no row it returns sql.ErrNoRows.
-func (r *Result) Scan(dest ...any) error { return errUnwired }
+func (r *Result) Scan(dest ...any) error { return r.ScanRow(0, dest...) }
 
 // ScanRow is like Scan for row i.
-func (r *Result) ScanRow(i int, dest ...any) error { return errUnwired }
+func (r *Result) ScanRow(i int, dest ...any) error {
+	if i < 0 || i >= len(r.Rows) {
+		return sql.ErrNoRows
+	}
+	if len(dest) != len(r.Columns) {
+		return failure.New(ErrInvalid, "the row has %d columns, and Scan was given %d destinations", len(r.Columns), len(dest))
+	}
+	for c, value := range r.Rows[i] {
+		if err := assign(dest[c], value); err != nil {
+			return failure.New(ErrInvalid, "scan column %q: %v", r.Columns[c].Name, err)
+		}
+	}
+	return nil
+}
 
 // Row is the first row of a query, or the query's error.
-type Row struct{}
+type Row struct {
+	result *Result
+	err    error
+}
 
 // Scan returns the query's error, or does what [Result.Scan] does.
-func (r Row) Scan(dest ...any) error { return errUnwired }
+func (r Row) Scan(dest ...any) error {
+	if r.err != nil {
+		return r.err
+	}
+	return r.result.Scan(dest...)
+}
 
 // Reply is what a whole transaction produced.
 type Reply struct {
 	Stamp
 	// Results has one entry for each statement.
 	Results []*Result `json:"results"`
+}
+
+func newReply(results []byte, stamp Stamp) (Reply, error) {
+	raw, err := engine.DecodeResults(results)
+	return Reply{stamp, convert(raw, func(r engine.Result) *Result { return newResult(r, stamp) })}, err
+}
+
+func lastResult(reply Reply, err error) (*Result, error) {
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Results) == 0 {
+		return newResult(engine.Result{}, reply.Stamp), nil
+	}
+	return reply.Results[len(reply.Results)-1], nil
 }

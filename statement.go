@@ -1,8 +1,18 @@
 package strandline
 
+import (
+	"database/sql"
+	"database/sql/driver"
+	"maps"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
 // Statement is one SQL statement and its arguments.
 //
-// An argument is nil, an integer, a float, a bool, a string, a []byte, a time.Time (stored as RFC 3339 text),
+// An argument is nil, an integer, a float, a bool, a string, a []byte, a time.Time (stored as RFC 3339 text in UTC),
 // a pointer to one of these, or a driver.Valuer.
 type Statement struct {
 	SQL string `json:"sql"`
@@ -16,7 +26,62 @@ type Statement struct {
 func SQL(text string, args ...any) Statement { return Statement{SQL: text, Args: args} }
 
 // Script splits text into statements, keeping triggers whole.
-func Script(text string) ([]Statement, error) { return nil, errUnwired }
+func Script(text string) ([]Statement, error) {
+	texts, err := engine.Split(text)
+	return convert(texts, func(text string) Statement { return SQL(text) }), err
+}
+
+// bind reduces the arguments to SQLite's five types.
+func (s Statement) bind() (bound engine.Statement, err error) {
+	bound = engine.Statement{SQL: s.SQL, Args: make([]any, 0, len(s.Args)), Named: maps.Clone(s.Named)}
+	for i, arg := range s.Args {
+		if named, ok := arg.(sql.NamedArg); ok {
+			if bound.Named == nil {
+				bound.Named = map[string]any{}
+			}
+			bound.Named[named.Name] = named.Value
+			continue
+		}
+		if arg, err = sqlValue(arg); err != nil {
+			return bound, failure.New(ErrInvalid, "argument %d: %v", i+1, err)
+		}
+		bound.Args = append(bound.Args, arg)
+	}
+	for name, arg := range bound.Named {
+		if bound.Named[name], err = sqlValue(arg); err != nil {
+			return bound, failure.New(ErrInvalid, "argument %s: %v", name, err)
+		}
+	}
+	return bound, nil
+}
+
+func sqlValue(arg any) (any, error) {
+	value, err := driver.DefaultParameterConverter.ConvertValue(arg)
+	if t, ok := value.(time.Time); ok {
+		return t.UTC().Format(time.RFC3339Nano), nil
+	}
+	return value, err
+}
+
+// oneShot encodes statements for the leader to run.
+func oneShot(statements []Statement, o options) (program []byte, err error) {
+	bound := make([]engine.Statement, len(statements))
+	for i, s := range statements {
+		if bound[i], err = s.bind(); err != nil {
+			return nil, err
+		}
+	}
+	return engine.OneShot(bound, engine.OneShotOptions{ForeignKeysOff: o.foreignKeysOff})
+}
+
+// convert maps a slice. The result is never nil, so that JSON shows an empty list.
+func convert[From, To any](from []From, f func(From) To) []To {
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = f(from[i])
+	}
+	return to
+}
 
 // Description says what a statement would take and give, without running it.
 type Description struct {

@@ -2,9 +2,14 @@ package strandline
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 // State sums up what a replica can do.
@@ -56,8 +61,55 @@ type Progress struct {
 	Left time.Duration `json:"left_ns,omitempty"`
 }
 
-// Status reports what the device knows now.
-func (s *Strand) Status(ctx context.Context) (Status, error) { return Status{}, errUnwired }
+func progressOf(p *catchup.Progress) *Progress {
+	if p == nil {
+		return nil
+	}
+	return &Progress{DoneBytes: int64(p.Done), TotalBytes: int64(p.Total), Left: p.Left}
+}
+
+// reachTime is how long Status waits to hear who leads.
+const reachTime = time.Second
+
+// Status reports what the device knows now. If it hasn't heard of a leader lately, it asks first, for up to a second.
+func (s *Strand) Status(ctx context.Context) (Status, error) {
+	if !s.node.Suspended() && !s.strand.Removed() {
+		reach, cancel := context.WithTimeout(ctx, reachTime)
+		defer cancel()
+		if err := s.strand.Reach(reach); errors.Is(err, strand.ErrClosed) {
+			return Status{}, err
+		}
+	}
+	return s.status(), nil
+}
+
+func (s *Strand) status() Status {
+	known, self, network := s.strand.Status(), s.node.Device(), s.node.Network()
+	status := Status{
+		Strand: s.Name(), ID: s.ID(), Device: self.String(), Member: s.Member(), State: CatchingUp,
+		Position: known.Position, Checksum: fmt.Sprintf("%016x", known.Checksum), Bytes: known.Bytes,
+		Storage: convert(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
+		Paths: map[string]Path{}, Relays: network.Relays(s.strand.ID()), Warnings: known.Warnings,
+	}
+	if known.Removed {
+		status.State = Removed
+	} else if known.Ready && known.CatchUp == nil {
+		status.State = Ready
+	}
+	if !known.Leader.IsZero() {
+		status.Leader = known.Leader.String()
+	}
+	if r, err := s.strand.Roster(); err == nil && !known.Removed {
+		_, can, _ := r.Authority(self) // none until the replica has reached this device's joining
+		status.Can = can.String()
+	}
+	for _, d := range known.Storage {
+		if d != self {
+			status.Paths[d.String()] = network.Path(d)
+		}
+	}
+	return status
+}
 
 // NodeStatus describes a node.
 type NodeStatus struct {
@@ -67,28 +119,10 @@ type NodeStatus struct {
 	Strands     []Status     `json:"strands"`
 }
 
-// Status reports on the node and all its strands.
-func (n *Node) Status(ctx context.Context) (NodeStatus, error) { return NodeStatus{}, errUnwired }
-
-// Severity grades a [Finding].
-type Severity string
-
-// The severities.
-const (
-	Healthy Severity = "ok"
-	Warning Severity = "warning"
-	Problem Severity = "problem"
-)
-
-// Finding is one conclusion of [Node.Doctor], in plain words.
-type Finding struct {
-	// Strand is the name of the strand concerned, or "" for the node.
-	Strand   string   `json:"strand,omitempty"`
-	Severity Severity `json:"severity"`
-	Summary  string   `json:"summary"`
-	// Advice says what to do.
-	Advice string `json:"advice,omitempty"`
+// Status reports on the node and all its strands, without using the network.
+func (n *Node) Status(ctx context.Context) (NodeStatus, error) {
+	return NodeStatus{
+		Device: n.Device(), HostAddress: n.HostAddress(),
+		Relays: append([]RelayState{}, n.node.Network().Relays(ids.Strand{})...), Strands: convert(n.Strands(), (*Strand).status),
+	}, ctx.Err()
 }
-
-// Doctor tries to reach each strand, and explains what stands in the way. It takes a few seconds if something does.
-func (n *Node) Doctor(ctx context.Context) []Finding { return nil }

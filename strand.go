@@ -1,57 +1,174 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
-	"database/sql"
-	"iter"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // Strand is one shared database, as this device sees it.
-type Strand struct{}
+type Strand struct {
+	node   *node.Node
+	strand *strand.Strand
+}
 
 // ID identifies the strand on every device, for as long as it exists.
-func (s *Strand) ID() string { return "" }
+func (s *Strand) ID() string {
+	return s.strand.ID().String()
+}
 
 // Name is the strand's name on this device.
-func (s *Strand) Name() string { return "" }
+func (s *Strand) Name() string {
+	return s.strand.Name()
+}
 
 // Member is the id of the member that this device belongs to, as strand_member() gives it.
-func (s *Strand) Member() string { return "" }
+func (s *Strand) Member() string {
+	return s.strand.Member()
+}
+
+const progressEvery = 200 * time.Millisecond
 
 // WaitReady waits until the local replica can answer reads. progress may be nil.
-func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error { return errUnwired }
+func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
+	for {
+		wait, cancel := context.WithTimeout(ctx, progressEvery)
+		err := s.strand.WaitReady(wait)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		if copying := progressOf(s.strand.Status().CatchUp); copying != nil && progress != nil {
+			progress(*copying)
+		}
+	}
+}
+
+// sync settles the outbox and then catches up. It gives up early on a strand that can't be reached.
+func (s *Strand) sync(ctx context.Context) error {
+	if err := s.strand.Reach(ctx); err != nil && !s.strand.Removed() {
+		return err
+	}
+	if err := s.strand.Outbox().Drain(ctx); err != nil {
+		return err
+	}
+	for {
+		err := s.confirm(ctx, options{})
+		if !errors.Is(err, ErrCatchingUp) {
+			return err
+		}
+		if !task.Sleep(ctx, progressEvery) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// confirm returns once the local replica is as current as o asks.
+func (s *Strand) confirm(ctx context.Context, o options) error {
+	reading, err := s.strand.Read(ctx, o.level())
+	if err == nil {
+		reading.Release()
+	}
+	return err
+}
 
 // Exec commits one statement as a one-shot transaction. See [Strand.Batch].
 func (s *Strand) Exec(ctx context.Context, text string, args ...any) (*Result, error) {
-	return nil, errUnwired
+	return lastResult(s.Batch(ctx, []Statement{SQL(text, args...)}))
 }
 
 // Batch commits statements as a one-shot transaction: the leader runs them, so they can't conflict,
 // and any failure undoes them all. It takes [Key] and [ForeignKeysOff].
 func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Option) (Reply, error) {
-	return Reply{}, errUnwired
+	o := gather(opts)
+	program, err := oneShot(statements, o)
+	if err != nil {
+		return Reply{}, err
+	}
+	receipt, err := s.strand.Submit(ctx, strand.Request{Program: program, Key: o.key})
+	if err != nil {
+		return Reply{}, err
+	}
+	return newReply(receipt.Results, Stamp{Position: receipt.Position})
 }
 
 // Query runs one read-only statement. It is fresh unless given [Stale] or [Remote].
 func (s *Strand) Query(ctx context.Context, query Statement, opts ...Option) (*Result, error) {
-	return nil, errUnwired
+	return lastResult(s.read(ctx, []Statement{query}, gather(opts)))
 }
 
 // Run is for SQL that the caller didn't write. It runs statements as one transaction: as a read if none of them
 // writes, and as a Batch otherwise. It takes the options of both, and [ReadOnly].
 func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option) (Reply, error) {
-	return Reply{}, errUnwired
+	o := gather(opts)
+	if !o.readOnly && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+		return s.Batch(ctx, statements, opts...)
+	}
+	return s.read(ctx, statements, o)
+}
+
+func (s *Strand) read(ctx context.Context, statements []Statement, o options) (Reply, error) {
+	if o.remote {
+		return s.readRemotely(ctx, statements)
+	}
+	tx, err := s.begin(ctx, options{stale: o.stale, readOnly: true})
+	if err != nil {
+		return Reply{}, err
+	}
+	defer tx.Rollback()
+	reply := Reply{Stamp: tx.Stamp(), Results: make([]*Result, len(statements))}
+	for i, statement := range statements {
+		if reply.Results[i], err = tx.Run(ctx, statement); err != nil {
+			return Reply{}, err
+		}
+	}
+	return reply, nil
+}
+
+func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Reply, error) {
+	program, err := oneShot(statements, options{})
+	if err != nil {
+		return Reply{}, err
+	}
+	receipt, err := s.strand.Remote(ctx, program)
+	if err != nil {
+		return Reply{}, err
+	}
+	return newReply(receipt.Results, Stamp{Position: receipt.Position})
 }
 
 // Describe prepares a statement against the local replica's schema.
 func (s *Strand) Describe(ctx context.Context, text string) (Description, error) {
-	return Description{}, errUnwired
+	tx, err := s.begin(ctx, options{stale: true})
+	if err != nil {
+		return Description{}, err
+	}
+	defer tx.Rollback()
+	return tx.Describe(text)
 }
 
 // View calls fn with a read-only snapshot, and returns its stamp. It is fresh unless given [Stale] or [Remote].
 // With Remote, fn may be called again if what it read changes between its statements.
 func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (Stamp, error) {
-	return Stamp{}, errUnwired
+	o := gather(opts)
+	o.readOnly = true
+	for {
+		tx, err := s.begin(ctx, o)
+		if err != nil {
+			return Stamp{}, err
+		}
+		tx.ctx, tx.managed = ctx, true
+		if err := tx.view(fn); !errors.Is(tx.err, ErrConflict) {
+			return tx.Stamp(), err
+		}
+	}
 }
 
 // Update calls fn in a serializable transaction and commits it. After a conflict it calls fn again, until ctx ends,
@@ -60,23 +177,32 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // If fn returns an error nothing is written, and the error is returned once what fn saw is confirmed to be current.
 // So "insufficient funds" never rests on an old snapshot.
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
-	return 0, errUnwired
+	o := options{optimistic: true, foreignKeysOff: gather(opts).foreignKeysOff}
+	for {
+		tx, err := s.begin(ctx, o)
+		if err != nil {
+			return 0, err
+		}
+		tx.ctx, tx.managed = ctx, true
+		position, refusal, err := tx.update(fn)
+		if !errors.Is(err, ErrConflict) {
+			return position, cmp.Or(err, refusal)
+		}
+	}
 }
 
 // Begin starts a transaction that the caller must end with Commit or Rollback. ctx bounds only the call.
 // The snapshot is fresh unless given [Stale] or [Optimistic]; [Remote] implies [ReadOnly].
-func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) { return nil, errUnwired }
-
-// Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
-// Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest.
-func (s *Strand) Watch(ctx context.Context, query Statement) iter.Seq2[*Result, error] {
-	return func(yield func(*Result, error) bool) { yield(nil, errUnwired) }
+func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
+	return s.begin(ctx, gather(opts))
 }
 
-// Export writes a snapshot to a new, ordinary SQLite file. It is fresh unless given [Stale].
+// Export writes a snapshot to an ordinary SQLite file, replacing any at path. It is fresh unless given [Stale].
 func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp, error) {
-	return Stamp{}, errUnwired
+	reading, err := s.strand.Read(ctx, gather(opts).level())
+	if err != nil {
+		return Stamp{}, err
+	}
+	defer reading.Release()
+	return stampOf(reading), engine.Export(ctx, reading.Base.Pages, path)
 }
-
-// DB returns a database/sql handle whose reads use opts. Closing it leaves the node open.
-func (s *Strand) DB(opts ...Option) *sql.DB { return nil }

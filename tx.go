@@ -1,38 +1,213 @@
 package strandline
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/strand"
+)
 
 // Tx is a transaction on a private snapshot. Many can be open at once, and none blocks another.
 //
 // It commits only if everything that it handed to the application would be the same at its place in the
 // strand's order: rows, errors, and any row count or row id that was asked for.
-type Tx struct{}
+type Tx struct {
+	strand *Strand
+	// ctx is for the methods that take none.
+	ctx   context.Context
+	stamp Stamp
+	// managed says that Update or View ends it.
+	managed bool
+	ended   bool
 
-// Stamp names the snapshot.
-func (t *Tx) Stamp() Stamp { return Stamp{} }
+	// A transaction is either local, on a snapshot that release lets go of,
+	local      *engine.Tx
+	release    func()
+	optimistic bool
+	ran        bool
+	// or remote, with the statements and answers so far.
+	asked   []Statement
+	answers []*Result
+	err     error
+}
+
+var (
+	errEnded   = failure.New(ErrInvalid, "the transaction has ended")
+	errManaged = failure.New(ErrInvalid, "Update and View end their own transactions: return from the function instead")
+)
+
+func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
+	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), optimistic: o.level() == strand.Optimistic}
+	if o.remote {
+		return t, nil
+	}
+	reading, err := s.strand.Read(ctx, o.level())
+	if err != nil {
+		return nil, err
+	}
+	t.stamp, t.release = stampOf(reading), reading.Release
+	if t.local, err = s.node.Pool().Begin(reading.Base, reading.Env, !o.readOnly); err != nil {
+		reading.Release()
+		return nil, err
+	}
+	if o.foreignKeysOff && !o.readOnly {
+		if _, err := t.Run(ctx, SQL("PRAGMA foreign_keys = OFF")); err != nil {
+			t.end()
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// Stamp names the snapshot. That of a [Remote] transaction is known once it has run a statement.
+func (t *Tx) Stamp() Stamp {
+	return t.stamp
+}
 
 // Exec runs a statement. A statement that fails is undone, and the transaction goes on.
-func (t *Tx) Exec(text string, args ...any) (*Result, error) { return nil, errUnwired }
+func (t *Tx) Exec(text string, args ...any) (*Result, error) {
+	return t.Run(t.ctx, SQL(text, args...))
+}
 
 // Query is Exec, named for statements that return rows.
-func (t *Tx) Query(text string, args ...any) (*Result, error) { return nil, errUnwired }
+func (t *Tx) Query(text string, args ...any) (*Result, error) {
+	return t.Exec(text, args...)
+}
 
 // QueryRow runs a statement for its first row.
-func (t *Tx) QueryRow(text string, args ...any) Row { return Row{} }
+func (t *Tx) QueryRow(text string, args ...any) Row {
+	result, err := t.Exec(text, args...)
+	return Row{result, err}
+}
 
 // Run is Exec with its own context.
-func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) { return nil, errUnwired }
+func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
+	if t.ended {
+		return nil, errEnded
+	}
+	if t.local == nil {
+		return t.runRemotely(ctx, statement)
+	}
+	bound, err := statement.bind()
+	if err != nil {
+		return nil, err
+	}
+	t.ran = true
+	raw, err := t.local.Run(ctx, bound)
+	if err != nil {
+		return nil, err
+	}
+	result := newResult(*raw, t.stamp)
+	result.tx = t
+	return result, nil
+}
+
+// runRemotely asks all the statements so far again. Storage devices keep no snapshot for others, but if the
+// earlier answers still stand, the whole transaction might as well have run at the new position.
+func (t *Tx) runRemotely(ctx context.Context, statement Statement) (*Result, error) {
+	if t.err != nil {
+		return nil, t.err
+	}
+	asked := append(t.asked, statement)
+	reply, err := t.strand.readRemotely(ctx, asked)
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.Results) != len(asked) || !slices.EqualFunc(t.answers, reply.Results[:len(t.answers)], sameAnswer) {
+		t.err = failure.New(ErrConflict, "an earlier result of this remote transaction has changed: run it again, or send its reads as one batch")
+		return nil, t.err
+	}
+	t.asked, t.answers, t.stamp = asked, reply.Results, reply.Stamp
+	return lastResult(reply, nil)
+}
+
+// recording reports whether what the application takes from a result still has to be validated. t may be nil.
+func (t *Tx) recording() bool { return t != nil && !t.ended }
 
 // Describe prepares a statement against the transaction's schema.
-func (t *Tx) Describe(text string) (Description, error) { return Description{}, errUnwired }
+func (t *Tx) Describe(text string) (Description, error) {
+	if t.ended {
+		return Description{}, errEnded
+	}
+	if t.local == nil {
+		return t.strand.Describe(t.ctx, text)
+	}
+	d, err := t.local.Describe(text)
+	return Description{Columns: columns(d.Columns), Params: d.Params, ReadOnly: d.ReadOnly, Explain: d.Explain}, err
+}
 
 // Err is the failure that ended the transaction early, if one did: OR ROLLBACK, a limit, or a cancelled statement.
-func (t *Tx) Err() error { return nil }
+func (t *Tx) Err() error {
+	if t.local == nil {
+		return t.err
+	}
+	return t.local.Err()
+}
 
 // Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once:
 // Commit has already waited for the state that the next attempt needs.
 // A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic].
-func (t *Tx) Commit(ctx context.Context) (Position, error) { return 0, errUnwired }
+func (t *Tx) Commit(ctx context.Context) (Position, error) {
+	switch {
+	case t.managed:
+		return 0, errManaged
+	case t.ended:
+		return 0, errEnded
+	}
+	defer t.end()
+	switch {
+	case t.Err() != nil:
+		return 0, t.Err()
+	case t.local == nil || !t.local.Wrote() && !t.optimistic:
+		return t.stamp.Position, nil
+	default:
+		return t.submit(ctx, t.local.Wrote())
+	}
+}
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.
-func (t *Tx) Rollback() {}
+func (t *Tx) Rollback() {
+	if !t.managed {
+		t.end()
+	}
+}
+
+func (t *Tx) end() {
+	if !t.ended && t.local != nil {
+		t.local.Close()
+		t.release()
+	}
+	t.ended = true
+}
+
+// submit has the leader validate what the transaction saw and, if commit is set, commit it.
+func (t *Tx) submit(ctx context.Context, commit bool) (Position, error) {
+	t.end()
+	receipt, err := t.strand.strand.Submit(ctx, strand.Request{Program: t.local.Program(commit), Harmless: !commit})
+	if errors.Is(err, ErrConflict) {
+		err = cmp.Or(t.strand.strand.WaitApplied(ctx, receipt.Index), err)
+	}
+	return receipt.Position, err
+}
+
+func (t *Tx) view(fn func(*Tx) error) error {
+	defer t.end()
+	return fn(t)
+}
+
+// update is one attempt of [Strand.Update]. refusal is why fn's work was not to be committed; it stands only if err is nil.
+func (t *Tx) update(fn func(*Tx) error) (position Position, refusal, err error) {
+	defer t.end()
+	refusal = cmp.Or(fn(t), t.Err())
+	switch {
+	case refusal == nil:
+		position, err = t.submit(t.ctx, t.local.Wrote())
+	case t.ran:
+		_, err = t.submit(t.ctx, false)
+	}
+	return position, refusal, err
+}

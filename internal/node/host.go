@@ -25,6 +25,8 @@ const (
 type HostQuota struct {
 	// MaxStrands is 10,000 if zero.
 	MaxStrands int
+	// MaxBytes, if set, refuses new strands once those stored take this much.
+	MaxBytes int64
 }
 
 // hostToken is the secret part of the host address. It follows from the key, so the address never changes.
@@ -104,9 +106,16 @@ func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
 	n.mu.RLock()
 	full := len(n.slots) >= limit && n.slots[l.Strand] == nil
 	n.mu.RUnlock()
-	if full || n.device.Disk.Full() {
+	if full || n.device.Disk.Full() || quota.MaxBytes > 0 && n.storedBytes() >= quota.MaxBytes {
 		return failure.New(failure.Overloaded, "the host is full")
 	}
 	_, err = n.Join(ctx, l, "")
 	return err
+}
+
+func (n *Node) storedBytes() (total int64) {
+	for _, s := range n.Strands() {
+		total += s.Status().Bytes
+	}
+	return total
 }

@@ -288,6 +288,21 @@ func (s *Strand) Watch() *Watcher {
 	return w
 }
 
+// Closed returns a channel that is closed once the strand is.
+func (s *Strand) Closed() <-chan struct{} { return s.ctx.Done() }
+
+// WhileMember returns a context that also ends, with the reason, when the device is removed or the strand closes.
+func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unhook := context.AfterFunc(s.ctx, func() { cancel(ErrClosed) })
+	go func() {
+		if s.replica.Advanced().Until(ctx, s.Removed) == nil {
+			cancel(errRemoved)
+		}
+	}()
+	return ctx, func() { unhook(); cancel(nil) }
+}
+
 // Removed reports whether this device knows that it is no longer a member.
 func (s *Strand) Removed() bool { return s.membership.Load().GetRemoved() }
 

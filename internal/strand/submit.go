@@ -1,7 +1,9 @@
 package strand
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -18,6 +20,8 @@ type Request struct {
 	Program, Op []byte
 	// Key, if set, makes every request of this member with the same key one transaction.
 	Key string
+	// Harmless says that it needn't be known whether it ran, so a doubt is no_quorum and stays out of the outbox.
+	Harmless bool
 }
 
 // Receipt says where a verdict stands in the order.
@@ -37,7 +41,10 @@ func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 	}
 	defer done()
 	began := time.Now()
-	receipt, err := s.submit(ctx, &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}, true)
+	receipt, err := s.submit(ctx, &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}, !r.Harmless)
+	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
+		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
+	}
 	s.device.Metrics.observe(err, time.Since(began))
 	return receipt, err
 }
@@ -46,6 +53,9 @@ func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 func (s *Strand) submit(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
 	if s.Removed() {
 		return Receipt{}, errRemoved
+	}
+	if ctx.Err() != nil {
+		return Receipt{}, context.Cause(ctx)
 	}
 	id, floor, err := s.direct.take()
 	if err != nil {

@@ -1,0 +1,127 @@
+package strandline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// Severity grades a [Finding].
+type Severity string
+
+// The severities.
+const (
+	Healthy Severity = "ok"
+	Warning Severity = "warning"
+	Problem Severity = "problem"
+)
+
+// Finding is one conclusion of [Node.Doctor], in plain words.
+type Finding struct {
+	// Strand is the name of the strand concerned, or "" for the node.
+	Strand   string   `json:"strand,omitempty"`
+	Severity Severity `json:"severity"`
+	Summary  string   `json:"summary"`
+	// Advice says what to do.
+	Advice string `json:"advice,omitempty"`
+}
+
+// Doctor tries to reach each strand, and explains what stands in the way. It takes a few seconds if something does.
+// The worst findings come first.
+func (n *Node) Doctor(ctx context.Context) []Finding {
+	if n.node.Suspended() {
+		return []Finding{{Severity: Problem, Summary: "The node is suspended, so it reaches nobody.", Advice: "Resume it."}}
+	}
+	findings := slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx) })...)
+	if len(findings) == 0 {
+		findings = append(relayFindings("", n.node.Network().Relays(ids.Strand{})),
+			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
+	}
+	rank := func(f Finding) int { return slices.Index([]Severity{Problem, Warning, Healthy}, f.Severity) }
+	slices.SortStableFunc(findings, func(a, b Finding) int { return rank(a) - rank(b) })
+	return findings
+}
+
+// examine makes a fresh read, which needs all that a commit does, and then looks at what the attempt left behind.
+func (s *Strand) examine(ctx context.Context) []Finding {
+	err := s.confirm(ctx, options{})
+	status := s.status()
+	findings := []Finding{diagnose(status, err)}
+	if status.State == Removed {
+		return findings
+	}
+	findings = append(findings, relayFindings(status.Strand, status.Relays)...)
+	for _, device := range status.Storage {
+		if path := status.Paths[device]; path.Kind == "none" && path.Problem != "" {
+			findings = append(findings, Finding{
+				Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("Storage device %s can't be reached: %s.", s.describeDevice(device), path.Problem),
+				Advice: "Ask its owner whether it is on and online. If it is gone for good, an admin should remove it and add another.",
+			})
+		}
+	}
+	for _, warning := range status.Warnings {
+		summary, advice, _ := strings.Cut(warning, ". ")
+		findings = append(findings, Finding{Strand: status.Strand, Severity: Warning, Summary: sentence(summary), Advice: sentence(advice)})
+	}
+	return findings
+}
+
+// diagnose names the most likely cause of a fresh read's outcome.
+func diagnose(status Status, err error) Finding {
+	f := Finding{Strand: status.Strand, Severity: Problem}
+	const meanwhile = " Until then, stale reads and queued writes work."
+	switch {
+	case err == nil:
+		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and this device is up to date at position %d.", status.Position)
+	case status.State == Removed:
+		f.Summary, f.Advice = "This device is no longer a member.", "To come back, ask an admin for a new invitation."
+	case errors.Is(err, ErrCatchingUp):
+		f.Severity, f.Summary = Warning, "A majority answers, but this device is still copying the data."
+		f.Advice = "Wait, on a network that isn't metered. One-shot writes and remote reads work meanwhile."
+	case !errors.Is(err, ErrNoQuorum):
+		f.Summary = sentence(err.Error())
+	case len(status.Relays) > 0 && !slices.ContainsFunc(status.Relays, func(r RelayState) bool { return r.Reserved }):
+		f.Summary = fmt.Sprintf("None of the strand's relays can be used from here, so %v.", err)
+		f.Advice = "Check this device's internet connection. If it works, ask the relays' operators whether they are running." + meanwhile
+	default:
+		f.Summary = fmt.Sprintf("The strand has no majority: %v.", err)
+		f.Advice = "Ask the owners of the storage devices to bring them online." + meanwhile +
+			" If they are gone for good, an admin can run `strandline recover`."
+	}
+	return f
+}
+
+func relayFindings(strand string, relays []RelayState) (findings []Finding) {
+	for _, r := range relays {
+		if r.Problem != "" {
+			findings = append(findings, Finding{
+				Strand: strand, Severity: Warning, Summary: fmt.Sprintf("Relay %s can't be used: %s.", r.Address, r.Problem),
+				Advice: "Ask its operator. An admin can replace it with `strandline relays`.",
+			})
+		}
+	}
+	return findings
+}
+
+// describeDevice shortens a device's id, and adds its owner's name if that is known.
+func (s *Strand) describeDevice(id string) string {
+	device, _ := ids.ParseDevice(id) // it came from Status
+	if r, err := s.strand.Roster(); err == nil && r.Devices[device].Member != "" {
+		return fmt.Sprintf("%s (%s)", device.Short(), r.Members[r.Devices[device].Member].Name)
+	}
+	return device.Short()
+}
+
+func sentence(text string) string {
+	if text == "" {
+		return ""
+	}
+	first, size := utf8.DecodeRuneInString(text)
+	return string(unicode.ToUpper(first)) + strings.TrimSuffix(text[size:], ".") + "."
+}

@@ -1,0 +1,221 @@
+package strandline
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func init() { sql.Register("strandline", sqlDriver{}) }
+
+// DB returns a database/sql handle whose reads and transactions use opts. Closing it leaves the node open.
+//
+// A write outside a transaction is one-shot. A transaction is as from [Strand.Begin], so its Commit may return
+// [ErrConflict], and then the caller runs it again.
+//
+// A program that needs nothing else from its node can call sql.Open("strandline", "DIR?strand=NAME"),
+// adding "&read=stale" or "&read=remote" if it likes. That handle owns the node.
+func (s *Strand) DB(opts ...Option) *sql.DB { return sql.OpenDB(&connector{strand: s, opts: opts}) }
+
+type sqlDriver struct{}
+
+func (sqlDriver) Open(string) (driver.Conn, error) {
+	return nil, failure.New(ErrInvalid, "connections share a node, so open them with sql.Open or Strand.DB")
+}
+
+func (sqlDriver) OpenConnector(dsn string) (driver.Connector, error) {
+	dir, query, _ := strings.Cut(dsn, "?")
+	params, err := url.ParseQuery(query)
+	opts, known := map[string][]Option{"": nil, "fresh": nil, "stale": {Stale()}, "remote": {Remote()}}[params.Get("read")]
+	if err != nil || !known || params.Get("strand") == "" {
+		return nil, failure.New(ErrInvalid, "the data source %q should look like DIR?strand=NAME[&read=fresh|stale|remote]", dsn)
+	}
+	node, err := Open(Config{Dir: dir})
+	if err != nil {
+		return nil, err
+	}
+	s, err := node.Strand(params.Get("strand"))
+	if err != nil {
+		node.Close()
+		return nil, err
+	}
+	return &connector{strand: s, opts: opts, owned: node}, nil
+}
+
+type connector struct {
+	strand *Strand
+	opts   []Option
+	owned  *Node
+}
+
+func (c *connector) Connect(context.Context) (driver.Conn, error) {
+	return &conn{strand: c.strand, opts: slices.Clip(c.opts)}, nil
+}
+
+func (c *connector) Driver() driver.Driver { return sqlDriver{} }
+
+func (c *connector) Close() error {
+	if c.owned == nil {
+		return nil
+	}
+	return c.owned.Close()
+}
+
+// conn holds nothing between transactions. It never returns driver.ErrBadConn, which would make database/sql repeat a write.
+type conn struct {
+	strand *Strand
+	opts   []Option
+	tx     *Tx
+}
+
+func (c *conn) Close() error {
+	if c.tx != nil {
+		c.tx.Rollback()
+	}
+	return nil
+}
+
+func (c *conn) Ping(ctx context.Context) error {
+	_, err := c.run(ctx, "SELECT 1", nil)
+	return err
+}
+
+func (c *conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(), driver.TxOptions{}) }
+
+// BeginTx ignores the isolation level, as serializable satisfies them all.
+func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (_ driver.Tx, err error) {
+	opts := c.opts
+	if o.ReadOnly {
+		opts = append(opts, ReadOnly())
+	}
+	c.tx, err = c.strand.Begin(ctx, opts...)
+	return connTx{ctx, c}, err
+}
+
+func (c *conn) Prepare(text string) (driver.Stmt, error) { return connStmt{c, text}, nil }
+
+func (c *conn) ExecContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Result, error) {
+	r, err := c.run(ctx, text, args)
+	return connResult{r}, err
+}
+
+func (c *conn) QueryContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Rows, error) {
+	r, err := c.run(ctx, text, args)
+	return &connRows{result: r}, err
+}
+
+// run returns the result of the last statement. Text without arguments may be a script.
+func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (last *Result, err error) {
+	statements := []Statement{SQL(text, convert(args, argument)...)}
+	if len(args) == 0 {
+		if statements, err = Script(text); err != nil || len(statements) == 0 {
+			return &Result{}, err
+		}
+	}
+	if c.tx == nil {
+		return lastResult(c.strand.Run(ctx, statements, c.opts...))
+	}
+	for _, s := range statements {
+		if last, err = c.tx.Run(ctx, s); err != nil {
+			return nil, err
+		}
+	}
+	return last, nil
+}
+
+func argument(v driver.NamedValue) any {
+	if v.Name != "" {
+		return sql.Named(v.Name, v.Value)
+	}
+	return v.Value
+}
+
+type connTx struct {
+	ctx  context.Context // database/sql gives Commit none
+	conn *conn
+}
+
+func (t connTx) Commit() error {
+	_, err := t.conn.tx.Commit(t.ctx)
+	t.conn.tx = nil
+	return err
+}
+
+func (t connTx) Rollback() error {
+	t.conn.tx.Rollback()
+	t.conn.tx = nil
+	return nil
+}
+
+// connStmt is only text: the engine caches prepared statements by itself.
+type connStmt struct {
+	conn *conn
+	text string
+}
+
+var errNeedsContext = failure.New(ErrInvalid, "use the method that takes a context")
+
+func (s connStmt) Close() error                               { return nil }
+func (s connStmt) NumInput() int                              { return -1 }
+func (s connStmt) Exec([]driver.Value) (driver.Result, error) { return nil, errNeedsContext }
+func (s connStmt) Query([]driver.Value) (driver.Rows, error)  { return nil, errNeedsContext }
+
+func (s connStmt) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
+	return s.conn.ExecContext(ctx, s.text, args)
+}
+
+func (s connStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
+	return s.conn.QueryContext(ctx, s.text, args)
+}
+
+type connResult struct{ result *Result }
+
+func (r connResult) RowsAffected() (int64, error) {
+	return r.result.RowsAffected(), nil
+}
+
+func (r connResult) LastInsertId() (int64, error) {
+	id, _ := r.result.LastInsertID()
+	return id, nil
+}
+
+type connRows struct {
+	result *Result
+	next   int
+}
+
+func (r *connRows) Close() error { return nil }
+
+func (r *connRows) Columns() []string {
+	return convert(r.result.Columns, func(c Column) string { return c.Name })
+}
+
+func (r *connRows) ColumnTypeDatabaseTypeName(i int) string {
+	return strings.ToUpper(r.result.Columns[i].Type)
+}
+
+// Next gives a time.Time for a column that is declared as one, as other SQLite drivers do.
+func (r *connRows) Next(dest []driver.Value) error {
+	if r.next == len(r.result.Rows) {
+		return io.EOF
+	}
+	for i, value := range r.result.Rows[r.next] {
+		dest[i] = value
+		switch r.ColumnTypeDatabaseTypeName(i) {
+		case "DATE", "DATETIME", "TIMESTAMP":
+			if t, err := sqlite3.TimeFormatAuto.Decode(value); err == nil {
+				dest[i] = t
+			}
+		}
+	}
+	r.next++
+	return nil
+}

@@ -1,0 +1,64 @@
+package strandline
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// assign stores one of SQLite's values in *dest. database/sql exposes its conversions only through sql.Null.
+func assign(dest, value any) error {
+	switch dest := dest.(type) {
+	case sql.Scanner:
+		return dest.Scan(value)
+	case *any:
+		*dest = value
+		return nil
+	case *time.Time:
+		t, err := sqlite3.TimeFormatAuto.Decode(value)
+		*dest = t
+		return err
+	}
+	pointer := reflect.ValueOf(dest)
+	if pointer.Kind() != reflect.Pointer || pointer.IsNil() {
+		return errors.New("the destination is not a pointer")
+	}
+	to := pointer.Elem()
+	switch kind := to.Kind(); {
+	case value == nil && (kind == reflect.Pointer || kind == reflect.Slice):
+		to.SetZero()
+		return nil
+	case value == nil:
+		return fmt.Errorf("NULL doesn't fit a %s: use a pointer or sql.Null", to.Type())
+	case kind == reflect.Pointer:
+		to.Set(reflect.New(to.Type().Elem()))
+		return assign(to.Interface(), value)
+	case assigners[kind] == nil:
+		return fmt.Errorf("a %s is not supported", to.Type())
+	default:
+		return assigners[kind](to, value)
+	}
+}
+
+var assigners = map[reflect.Kind]func(to reflect.Value, value any) error{
+	reflect.Int: as[int], reflect.Int8: as[int8], reflect.Int16: as[int16], reflect.Int32: as[int32], reflect.Int64: as[int64],
+	reflect.Uint: as[uint], reflect.Uint8: as[uint8], reflect.Uint16: as[uint16], reflect.Uint32: as[uint32], reflect.Uint64: as[uint64],
+	reflect.Float32: as[float32], reflect.Float64: as[float64], reflect.Bool: as[bool], reflect.String: as[string], reflect.Slice: as[[]byte],
+}
+
+func as[T any](to reflect.Value, value any) error {
+	var converted sql.Null[T]
+	if err := converted.Scan(value); err != nil {
+		return err
+	}
+	v := reflect.ValueOf(converted.V)
+	if !v.CanConvert(to.Type()) {
+		return fmt.Errorf("a %s is not supported", to.Type())
+	}
+	to.Set(v.Convert(to.Type()))
+	return nil
+}

@@ -1,0 +1,112 @@
+package strandline
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
+)
+
+// Relays lists the addresses of the strand's relays.
+func (s *Strand) Relays() ([]string, error) {
+	r, err := s.strand.Roster()
+	if err != nil {
+		return nil, err
+	}
+	return append([]string{}, r.Relays...), nil
+}
+
+// AddRelay adds a relay, or replaces the entry of one that the strand already has.
+func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error) {
+	return positionOf(s.change(ctx, roster.AddRelay(address)))
+}
+
+// RemoveRelay takes a relay off the strand's list.
+func (s *Strand) RemoveRelay(ctx context.Context, address string) (Position, error) {
+	return positionOf(s.change(ctx, roster.RemoveRelay(address)))
+}
+
+// Hosts lists the ids of the devices that store the strand as hosts.
+func (s *Strand) Hosts() ([]string, error) {
+	r, err := s.strand.Roster()
+	if err != nil {
+		return nil, err
+	}
+	return convert(r.Active(func(d roster.Device) bool { return d.Host }), func(d roster.Device) string { return d.ID.String() }), nil
+}
+
+// AddHost makes the node with that [Node.HostAddress] a storage member. A host can read the whole strand.
+// It votes once it has copied the data. A strand with no relay takes the host's.
+func (s *Strand) AddHost(ctx context.Context, address string) error {
+	host, err := node.ParseHostAddress(address)
+	if err != nil {
+		return err
+	}
+	r, err := s.roster(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if _, _, stranger := r.Authority(host.Device); stranger == nil {
+		if r.Devices[host.Device].Host {
+			return nil
+		}
+		return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
+	}
+	if len(r.Relays) == 0 {
+		for _, address := range host.Relays {
+			if _, err := s.AddRelay(ctx, address); err != nil {
+				return err
+			}
+		}
+	}
+	l, _, err := s.issue(ctx, roster.Offer{Kind: roster.NewHost, Name: "host-" + host.Device.Short(), Lifetime: 10 * time.Minute})
+	if err != nil {
+		return err
+	}
+	if err := s.node.Enlist(ctx, address, l); err != nil {
+		_, _ = s.Revoke(ctx, l.ID()) // or else it expires
+		return err
+	}
+	return s.confirm(ctx, options{})
+}
+
+// RemoveHost removes a host, given its address or device id.
+func (s *Strand) RemoveHost(ctx context.Context, address string) (Position, error) {
+	if host, err := node.ParseHostAddress(address); err == nil {
+		address = host.Device.String()
+	}
+	r, err := s.roster(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	target, err := r.Find(address)
+	if err != nil || !slices.ContainsFunc(r.DevicesOf(target.Member), func(d roster.Device) bool { return d.Host }) {
+		return 0, failure.New(ErrNotFound, "the strand has no such host")
+	}
+	return s.remove(ctx, target.Member)
+}
+
+// Recovery reports what [Strand.Recover] did.
+type Recovery struct {
+	// Adopted is the position of the replica that the strand continues from, and Position the first one afterwards.
+	Adopted  Position `json:"adopted"`
+	Position Position `json:"position"`
+	// Warning says which promises the recovery suspended.
+	Warning string `json:"warning"`
+}
+
+// Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
+// Commits that only the lost devices held are lost.
+func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
+	r, err := s.strand.Recover(ctx)
+	if err != nil {
+		return Recovery{}, err
+	}
+	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: fmt.Sprintf(
+		"Any commit after position %d is lost, even if it was acknowledged, and that includes removals and redeemed invitations: check the members. "+
+			"A queued write among them may commit again. This device is now the only storage device: add more.", r.Adopted)}, nil
+}
