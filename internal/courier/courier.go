@@ -38,6 +38,8 @@ type Options struct {
 	Send   wire.Sender
 	// Council is the newest set of voters known so far.
 	Council *wire.Council
+	// JoinedAt is the position at which this device joined.
+	JoinedAt func() uint64
 	// MayRecover reports whether a device may start a new epoch.
 	MayRecover func(ids.Device) bool
 	// Learned is called with each newer council that voters prove, and the chain that proved it.

@@ -71,7 +71,7 @@ func (c *Courier) Deliver(ctx context.Context, m *wire.Submit) ([]Answer, error)
 }
 
 func (c *Courier) sendParcels(to ids.Device, m *wire.Submit, parcels []parcel) (size int) {
-	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered()}
+	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered(), JoinedAt: c.JoinedAt()}
 	c.mu.Lock()
 	for i := range parcels {
 		if p := &parcels[i]; p.Verdict == nil {

@@ -104,6 +104,7 @@ func Open(c Config) (*Node, error) {
 		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(), Donor: catchup.NewDonor(),
 		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call,
 	}
+	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()
 		return nil, errors.Join(err, disk.Close())
@@ -272,6 +273,12 @@ func (n *Node) Strand(name string) (*strand.Strand, error) {
 		}
 	}
 	return n.open(slot)
+}
+
+func (n *Node) damaged(id ids.Strand) {
+	if s, err := n.Strand(id.String()); err == nil {
+		s.Repair()
+	}
 }
 
 func (n *Node) slotOf(id ids.Strand) *slot {

@@ -90,7 +90,7 @@ func (r *Replica) apply(e *raftpb.Entry) error {
 	reshaped := next.Roster != prev.Roster || next.Config != prev.Config
 	if reshaped {
 		// A restart must not forget a removal that this device has acted on.
-		if err := r.secure(next.Index); err != nil {
+		if err := r.sync(next.Index); err != nil {
 			return err
 		}
 	}

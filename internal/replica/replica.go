@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -24,6 +22,9 @@ import (
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
+
+// ErrCopying says that the replica can't be read yet.
+var ErrCopying = failure.New(failure.CatchingUp, "this device is still copying the strand; try again soon, or read remotely")
 
 // State is a replica as of one log index. It is never changed.
 type State struct {
@@ -88,7 +89,10 @@ type Replica struct {
 	tables   []string // changed by the last batch that named any
 	advanced task.Signal
 
-	shown atomic.Uint64 // an index that a restart is sure to reach
+	// safe is the newest snapshot that a restart is sure to reach. Guarded by mu.
+	safe     Snapshot
+	securing *task.Worker
+	secured  task.Signal
 
 	upkeep       *task.Worker
 	restTimer    *time.Timer
@@ -99,7 +103,7 @@ type Replica struct {
 // Open loads a replica and replays its log. The replica of a strand that was never stored is empty.
 func Open(o Options) (*Replica, error) {
 	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{AnyTable}}
-	r.upkeep = task.NewWorker(r.tidy)
+	r.upkeep, r.securing = task.NewWorker(r.tidy), task.NewWorker(r.secureHead)
 	r.restTimer = time.AfterFunc(math.MaxInt64, r.upkeep.Kick)
 	r.restTimer.Stop()
 	var err error
@@ -155,6 +159,7 @@ func (r *Replica) Reload() error {
 	sound := *r.State()
 	sound.Damaged = false
 	r.publish(&sound, nil, nil)
+	r.secureHead()
 	r.advanced.Broadcast()
 	r.Changed()
 	return nil
@@ -226,50 +231,25 @@ func (s Snapshot) Read(n uint32, dst *pages.Page) error {
 // Head returns the newest snapshot, which the caller must Release. It must not be shown to an application: see Show.
 func (r *Replica) Head() (Snapshot, error) {
 	r.touch()
+	return r.head()
+}
+
+func (r *Replica) head() (Snapshot, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state, head := r.State(), r.pages.Head()
 	if !state.Usable() || head.Mark().Index != state.Index {
 		head.Release()
-		return Snapshot{}, failure.New(failure.CatchingUp, "this device is still copying the strand")
+		return Snapshot{}, ErrCopying
 	}
 	return Snapshot{state, head, r}, nil
-}
-
-// Show returns the newest snapshot once a restart is sure to reach it, so that positions never move backwards.
-func (r *Replica) Show() (Snapshot, error) {
-	head, err := r.Head()
-	if err != nil {
-		return Snapshot{}, err
-	}
-	if err := r.secure(head.Index); err != nil {
-		head.Release()
-		return Snapshot{}, err
-	}
-	return head, nil
-}
-
-// secure syncs only when a state is about to be seen, which keeps the disk off the path of unread commits.
-func (r *Replica) secure(index uint64) error {
-	if index <= max(r.shown.Load(), r.checkpointed.Load()) {
-		return nil
-	}
-	if r.log.State().GetCommit() < index {
-		if err := r.log.Append(nil, &raftpb.HardState{Commit: &index}); err != nil {
-			return err
-		}
-	}
-	commit := r.log.State().GetCommit()
-	if err := r.log.Sync(); err != nil {
-		return err
-	}
-	r.shown.Store(commit) // a racing, lower store only costs another sync
-	return nil
 }
 
 // Close checkpoints the pages, so that the next Open has nothing to replay.
 func (r *Replica) Close() error {
 	r.upkeep.Close()
+	r.securing.Close()
+	r.setSafe(Snapshot{})
 	r.restTimer.Stop()
 	r.Pool.Rest(r.Strand)
 	return r.checkpoint()

@@ -59,6 +59,7 @@ func (r *Replica) checkpoint() error {
 		return err
 	}
 	r.checkpointed.Store(mark.Index)
+	r.securing.Kick() // so that no older pages are kept for readers
 	keep, pinned := r.KeepLog()
 	if !keep {
 		return r.log.trim(mark.Index, 0)

@@ -120,6 +120,9 @@ func (h *head) judge(j *job) error {
 		return err
 	}
 	member, allowed, denial := h.roster.Authority(j.from)
+	if denial == nil && j.submit.GetJoinedAt() < h.roster.Devices[j.from].Since {
+		denial = failure.New(failure.Removed, "this device was removed, and has joined again since this copy of its data was made")
+	}
 	verdict, err := h.memory.recall(session, j, denial == nil)
 	switch {
 	case err != nil:

@@ -13,7 +13,9 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -54,6 +56,9 @@ func (s *Strand) copyPages(ctx context.Context) error {
 	// A first copy can't be older than anything that this device has shown.
 	return s.remember(func(m *wire.Membership) { m.Link, m.VerifiedDisk = "", s.device.Witness.Disk() })
 }
+
+// Repair takes the replica out of service until its pages have been checked against a peer's.
+func (s *Strand) Repair() { _ = s.replica.Damage(store.ErrDamaged) }
 
 // lowestAcceptable is the least index that keeps this device's positions from moving backwards.
 func (s *Strand) lowestAcceptable() uint64 {
@@ -125,7 +130,7 @@ func (s *Strand) keepAbandoned(ctx context.Context) error {
 		return nil
 	}
 	if m.GetCouncil().GetEpoch() != known.GetEpoch() {
-		return errCopying // where the recovery went on from is still being saved
+		return replica.ErrCopying // where the recovery went on from is still being saved
 	}
 	path := filepath.Join(s.device.Dir, fmt.Sprintf("abandoned-%s-%d.sqlite", s.id, head.Position))
 	if head.Index <= m.GetAdopted() || m.GetAbandonedCopy() == path {

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
@@ -110,7 +111,7 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 // resumeJoining finishes a redemption whose caller has gone.
 func (s *Strand) resumeJoining(ctx context.Context) error {
 	if !task.Sleep(ctx, time.Second) || s.redeeming.Load() > 0 {
-		return errCopying
+		return replica.ErrCopying
 	}
 	if s.Joined() {
 		return nil

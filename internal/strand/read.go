@@ -56,10 +56,7 @@ func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
 	if err := s.prepareRead(ctx, level); err != nil {
 		return nil, err
 	}
-	snapshot, err := s.replica.Show()
-	if err != nil && s.replica.State().Roster != nil && s.waitBriefly(ctx, ownWritesWait, 0) {
-		snapshot, err = s.replica.Show() // a copy was just being put in place
-	}
+	snapshot, err := s.show(ctx, level)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +67,22 @@ func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
 	}
 	r.Env.Stale = level != Fresh
 	return r, nil
+}
+
+// show returns the replica's present state once it is safe on disk. Only a fresh read insists on that very state.
+func (s *Strand) show(ctx context.Context, level Level) (replica.Snapshot, error) {
+	index, wait := s.replica.State().Index, courier.GiveUpAfter
+	if level != Fresh {
+		wait = max(ownWritesWait-s.device.Disk.Stalled(), 0)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	snapshot, err := s.replica.Show(ctx, index)
+	if err == nil && level == Fresh && snapshot.Index < index {
+		snapshot.Release()
+		return replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
+	}
+	return snapshot, err
 }
 
 func (s *Strand) prepareRead(ctx context.Context, level Level) error {
@@ -155,7 +168,7 @@ func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case now.Index == state.Index:
-			return errCopying
+			return replica.ErrCopying
 		}
 	}
 }
@@ -230,12 +243,12 @@ func passing(err error) bool {
 
 func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte) (*wire.Reply, error) {
 	if s.voter.Load() == nil {
-		return nil, errCopying
+		return nil, replica.ErrCopying
 	}
 	if _, err := s.catchUp(ctx); err != nil {
 		return nil, failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
 	}
-	snapshot, err := s.replica.Show()
+	snapshot, err := s.show(ctx, Fresh)
 	if err != nil {
 		return nil, err
 	}

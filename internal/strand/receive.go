@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -208,7 +209,7 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call) (*
 func (s *Strand) checkMember(d ids.Device) error {
 	state := s.replica.State()
 	if !state.Usable() {
-		return errCopying
+		return replica.ErrCopying
 	}
 	_, _, err := state.Roster.Authority(d)
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -38,7 +39,7 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 		return Recovery{}, err
 	}
 	if !s.exclusive.TryLock() {
-		return Recovery{}, errCopying
+		return Recovery{}, replica.ErrCopying
 	}
 	defer s.steward.Kick()
 	defer s.exclusive.Unlock()

@@ -38,7 +38,7 @@ func (s *Strand) Status() Status {
 		Ready: state.Usable() && s.verified(), Removed: s.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
 		Leader: s.courier.Leader(), Storage: council.Devices(s.courier.Voters()), Queued: s.outbox.Waiting(), CatchUp: s.copying.Load(),
 	}
-	if head, err := s.replica.Show(); err == nil {
+	if head, err := s.show(s.ctx, Stale); err == nil {
 		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), int64(head.Count())*pages.Size
 		head.Release()
 	}

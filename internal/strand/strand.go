@@ -76,6 +76,7 @@ type Strand struct {
 	sequencer atomic.Pointer[sequencer.Sequencer]
 	follower  atomic.Pointer[feed.Follower]
 	copying   atomic.Pointer[catchup.Progress]
+	opened    atomic.Bool
 	mustCopy  atomic.Bool
 	redeeming atomic.Int32
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
@@ -110,15 +111,14 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.membership.Store(m)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.steward = task.NewWorker(s.adjust)
-	s.exclusive.Lock()
 	var err error
 	s.replica, err = replica.Open(replica.Options{
-		Strand: id, Disk: d.Disk, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.steward.Kick,
+		Strand: id, Disk: d.Disk, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
 	})
 	if err == nil {
 		s.source = feed.NewSource(s.replica, s.send)
 		s.courier = courier.New(courier.Options{
-			Strand: id, Send: s.send, Council: m.GetCouncil(),
+			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
 			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
 		})
 		s.outbox, err = outbox.Open(outbox.Options{
@@ -127,14 +127,20 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	}
 	if err != nil {
 		s.cancel(err)
-		s.exclusive.Unlock()
-		s.steward.Close()
 		return nil, err
 	}
+	s.exclusive.Lock()
 	s.takeRole()
 	s.exclusive.Unlock()
+	s.opened.Store(true)
 	s.steward.Kick()
 	return s, nil
+}
+
+func (s *Strand) replicaChanged() {
+	if s.opened.Load() {
+		s.steward.Kick()
+	}
 }
 
 // Start has a strand find out what it has missed, and send what it has queued.
@@ -266,7 +272,7 @@ func (s *Strand) Roster() (*roster.Roster, error) {
 	if r := s.replica.State().Roster; r != nil {
 		return r, nil
 	}
-	return nil, errCopying
+	return nil, replica.ErrCopying
 }
 
 // View describes the voters for an invitation, whose holder starts trusting from there.
@@ -306,10 +312,7 @@ func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func(
 // Removed reports whether this device knows that it is no longer a member.
 func (s *Strand) Removed() bool { return s.membership.Load().GetRemoved() }
 
-var (
-	errCopying = failure.New(failure.CatchingUp, "this device is still copying the strand; try again soon, or read remotely")
-	errRemoved = failure.New(failure.Removed, "this device has been removed from the strand")
-)
+var errRemoved = failure.New(failure.Removed, "this device has been removed from the strand")
 
 // Rouse has the strand look for its voters afresh, after the device has slept, been suspended or changed networks.
 func (s *Strand) Rouse() {

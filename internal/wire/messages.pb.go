@@ -731,8 +731,10 @@ type Submit struct {
 	// The sender has the verdict of every lower sequence number, and the leader may forget them.
 	Floor uint64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Each transaction runs only after the one numbered before it, and rejections are kept for ever.
-	Ordered       bool           `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Transactions  []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Ordered      bool           `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Transactions []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// The position at which the sender joined. What it sent before a removal stays rejected after it has joined again.
+	JoinedAt      uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *Submit) GetTransactions() []*Transaction {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *Submit) GetJoinedAt() uint64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return 0
 }
 
 type Transaction struct {
@@ -2025,12 +2034,13 @@ const file_messages_proto_rawDesc = "" +
 	"removed_at\x18\x06 \x01(\x04R\tremovedAt\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05seats\x18\b \x03(\x06R\x05seats\"\t\n" +
-	"\aSummons\"\x9c\x01\n" +
+	"\aSummons\"\xb9\x01\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12@\n" +
-	"\ftransactions\x18\x04 \x03(\v2\x1c.strandline.wire.TransactionR\ftransactions\"\x9c\x01\n" +
+	"\ftransactions\x18\x04 \x03(\v2\x1c.strandline.wire.TransactionR\ftransactions\x12\x1b\n" +
+	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\"\x9c\x01\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +

@@ -21,6 +21,9 @@ import (
 // countEvery is the least time between two raises of the counter, each of which costs a sync.
 const countEvery = 100 * time.Millisecond
 
+// freshFor is how long a reading of a peer's clock counts towards the median.
+const freshFor = 2 * time.Second
+
 // ownKey holds this node's own Stamp, whose disk field is the salt that Disown changes.
 var ownKey = []byte{'w'}
 
@@ -164,17 +167,30 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) Finding {
 	return finding
 }
 
-// Time returns the median of this node's clock and those of the other voters that it has heard.
-// Between two it takes the earlier, since a strand's time never goes back from a mistake.
+// Time returns the median of this node's clock and those of the other voters, and between two the earlier, since a
+// strand's time never goes back from a mistake. Without a majority of fresh readings it takes the earliest of all.
 func (w *Witness) Time(others []ids.Device) time.Time {
-	clocks := append(make([]time.Time, 0, 8), w.now().Round(0))
+	earliest := w.now().Round(0)
+	fresh := append(make([]time.Time, 0, 8), earliest)
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, d := range others {
-		if p := w.peers[d]; p != nil && !p.at.IsZero() {
-			clocks = append(clocks, p.clock.Add(time.Since(p.at)))
+		p := w.peers[d]
+		if p == nil || p.at.IsZero() {
+			continue
+		}
+		age := time.Since(p.at)
+		clock := p.clock.Add(age)
+		if age < freshFor {
+			fresh = append(fresh, clock)
+		}
+		if clock.Before(earliest) {
+			earliest = clock
 		}
 	}
-	w.mu.Unlock()
-	slices.SortFunc(clocks, time.Time.Compare)
-	return clocks[(len(clocks)-1)/2]
+	if len(fresh) <= (len(others)+1)/2 {
+		return earliest
+	}
+	slices.SortFunc(fresh, time.Time.Compare)
+	return fresh[(len(fresh)-1)/2]
 }
