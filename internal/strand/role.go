@@ -211,26 +211,37 @@ func (s *Strand) lacksSeat(state *replica.State) bool {
 
 // takeSeat announces a Raft id. The leader then adds it as a learner, and later lets it vote.
 func (s *Strand) takeSeat(ctx context.Context) error {
-	state, seat := s.replica.State(), s.seat()
-	if !state.Usable() || !s.lacksSeat(state) {
-		return nil
-	}
-	if announced := state.Roster.Devices[s.device.Self].Seat; announced != 0 && seatIn(state, seat) != nil {
+	if state := s.replica.State(); state.Roster.Devices[s.device.Self].Seat != 0 && seatIn(state, s.seat()) != nil && s.lacksSeat(state) {
 		s.log.Warn("another copy of this device has asked for its vote; stop one of them")
 		task.Sleep(ctx, rivalPause)
 	}
-	// An id that has left the group never returns, so nothing said under it can count again.
-	if seatIn(s.replica.State(), seat) == nil {
-		seat = ids.Nonce()
-		if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk = seat, s.device.Witness.Disk() }); err != nil {
-			return err
-		}
+	seat, err := s.chooseSeat()
+	if seat == 0 {
+		return err
 	}
 	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.TakeSeat(seat)}, false)
 	if err != nil {
 		return err
 	}
 	return s.WaitApplied(ctx, receipt.Index)
+}
+
+// chooseSeat returns the id to announce, or 0 if there is no need.
+func (s *Strand) chooseSeat() (uint64, error) {
+	s.exclusive.Lock()
+	defer s.steward.Kick()
+	defer s.exclusive.Unlock()
+	state := s.replica.State()
+	if !state.Usable() || !s.lacksSeat(state) {
+		return 0, nil
+	}
+	// An id that has left the group never returns, so nothing said under it can count again.
+	if seatIn(state, s.seat()) == nil {
+		if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk = ids.Nonce(), s.device.Witness.Disk() }); err != nil {
+			return 0, err
+		}
+	}
+	return s.seat(), nil
 }
 
 // learned records voters that the replica doesn't know of yet.

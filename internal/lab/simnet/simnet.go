@@ -1,0 +1,163 @@
+// Package simnet is a network in memory, for running real nodes on the virtual clock of testing/synctest.
+package simnet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// Fate decides what happens to one message.
+type Fate func(from, to ids.Device, lane link.Lane, message []byte) (delay time.Duration, lost bool)
+
+// Net joins the devices that connect to it. It is safe for concurrent use.
+type Net struct {
+	mu      sync.Mutex
+	fate    Fate
+	ports   map[ids.Device]*port
+	records map[[32]byte]map[ids.Device][]byte
+	sent    int
+}
+
+// New returns a network on which every message meets the given fate.
+func New(fate Fate) *Net {
+	return &Net{fate: fate, ports: map[ids.Device]*port{}, records: map[[32]byte]map[ids.Device][]byte{}}
+}
+
+// SetFate changes what happens to messages sent from now on. Fate is called under the network's lock.
+func (n *Net) SetFate(fate Fate) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.fate = fate
+}
+
+// Sent counts the messages so far.
+func (n *Net) Sent() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.sent
+}
+
+// Unplug cuts a device's present connection off for good, as a crash does.
+func (n *Net) Unplug(d ids.Device) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.ports, d)
+}
+
+// Connect attaches a device, in place of any earlier connection with its key.
+func (n *Net) Connect(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := &port{net: n, self: ids.DeviceOf(key), handler: h, pipes: map[pipeName]*pipe{}}
+	n.ports[p.self] = p
+	return p, nil
+}
+
+type port struct {
+	net       *Net
+	self      ids.Device
+	handler   link.Handler
+	suspended bool
+	pipes     map[pipeName]*pipe
+}
+
+type pipeName struct {
+	to   ids.Device
+	lane link.Lane
+}
+
+type packet struct {
+	due     time.Time
+	message []byte
+}
+
+// pipe keeps one lane's messages in order.
+type pipe struct{ packets []packet }
+
+func (p *port) up() bool { return p != nil && !p.suspended && p.net.ports[p.self] == p }
+
+func (p *port) Send(to ids.Device, lane link.Lane, message []byte) {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	if !p.up() {
+		return
+	}
+	p.net.sent++
+	delay, lost := p.net.fate(p.self, to, lane, message)
+	if lost {
+		return
+	}
+	name := pipeName{to, lane}
+	if p.pipes[name] == nil {
+		p.pipes[name] = new(pipe)
+		go p.carry(name, p.pipes[name])
+	}
+	p.pipes[name].packets = append(p.pipes[name].packets, packet{time.Now().Add(delay), message})
+}
+
+func (p *port) carry(name pipeName, through *pipe) {
+	for {
+		p.net.mu.Lock()
+		if len(through.packets) == 0 {
+			delete(p.pipes, name)
+			p.net.mu.Unlock()
+			return
+		}
+		next := through.packets[0]
+		through.packets = through.packets[1:]
+		p.net.mu.Unlock()
+		time.Sleep(time.Until(next.due))
+		p.net.mu.Lock()
+		target := p.net.ports[name.to]
+		up := target.up()
+		p.net.mu.Unlock()
+		if up {
+			target.handler.Receive(p.self, name.lane, slices.Clone(next.message))
+		}
+	}
+}
+
+func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	if p.net.records[secret] == nil {
+		p.net.records[secret] = map[ids.Device][]byte{}
+	}
+	if p.net.records[secret][p.self] = record; record == nil {
+		delete(p.net.records[secret], p.self)
+	}
+}
+
+func (p *port) Lookup(_ context.Context, secret [32]byte, _ []string, found func(ids.Device, []byte)) error {
+	p.net.mu.Lock()
+	records := maps.Clone(p.net.records[secret])
+	p.net.mu.Unlock()
+	for _, publisher := range slices.SortedFunc(maps.Keys(records), ids.Device.Compare) {
+		found(publisher, records[publisher])
+	}
+	return nil
+}
+
+func (p *port) suspend(suspended bool) {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	p.suspended = suspended
+}
+
+func (p *port) Suspend()     { p.suspend(true) }
+func (p *port) Resume()      { p.suspend(false) }
+func (p *port) Close() error { p.suspend(true); return nil }
+
+func (*port) Cut(ids.Device)                      {}
+func (*port) SetCircle(ids.Strand, link.Circle)   {}
+func (*port) DropCircle(ids.Strand)               {}
+func (*port) Changed()                            {}
+func (*port) Path(ids.Device) link.Path           { return link.Path{Kind: "relayed"} }
+func (*port) Relays(ids.Strand) []link.RelayState { return nil }

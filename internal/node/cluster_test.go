@@ -1,0 +1,246 @@
+package node_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/lab/simnet"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// oneWay is the delay of every message, on a virtual clock.
+const oneWay = 20 * time.Millisecond
+
+func TestMain(m *testing.M) {
+	// The shared codec's channels must be made outside any bubble.
+	if _, err := pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
+
+// cluster is real nodes on a simulated network and simulated disks.
+type cluster struct {
+	*testing.T
+	net     *simnet.Net
+	devices []*device
+}
+
+type device struct {
+	*cluster
+	name string
+	fs   *vfs.MemFS
+	node *node.Node
+	id   ids.Device
+}
+
+func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, false }
+
+// run gives a test a strand with a table of one counter, on the given numbers of voters and other devices.
+func run(t *testing.T, voters, others int, test func(c *cluster)) {
+	t.Helper()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{T: t, net: simnet.New(healthy)}
+		defer func() {
+			for _, d := range c.devices {
+				d.stop()
+			}
+			time.Sleep(time.Minute) // for what is still in the network
+		}()
+		founder := c.newDevice()
+		_, err := founder.node.Create(t.Context(), "s", node.CreateOptions{})
+		c.must(err)
+		founder.mustExec("CREATE TABLE t(n INT CHECK(n >= 0), pad)", "INSERT INTO t VALUES(0, NULL)")
+		for i := 1; i < voters+others; i++ {
+			c.join(map[bool]string{true: "write,storage", false: "write"}[i < voters])
+		}
+		c.awaitVoters(voters, c.devices[:voters]...)
+		test(c)
+	})
+}
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatal("never happened:", what)
+		}
+	}
+}
+
+func (c *cluster) awaitVoters(n int, voters ...*device) {
+	c.Helper()
+	for _, d := range voters {
+		c.eventually(d.name+" votes", func() bool {
+			s, err := d.node.Strand("s")
+			return err == nil && len(s.Status().Storage) == n && slices.Contains(s.Status().Storage, d.id)
+		})
+	}
+}
+
+func (c *cluster) newDevice() *device {
+	d := &device{cluster: c, name: fmt.Sprint("d", len(c.devices)), fs: vfs.NewCrashableMem()}
+	c.devices = append(c.devices, d)
+	d.start()
+	return d
+}
+
+func (c *cluster) join(can string) *device {
+	c.Helper()
+	d := c.newDevice()
+	s, err := d.node.Join(c.Context(), c.devices[0].invite(can), d.name)
+	c.must(err)
+	c.must(s.WaitReady(c.Context()))
+	return d
+}
+
+func (c *cluster) leader() (leader *device) {
+	c.Helper()
+	c.eventually("a leader", func() bool {
+		for _, d := range c.devices {
+			if d.node != nil && d.strand().Reach(c.Context()) == nil && d.strand().Status().Leader == d.id {
+				leader = d
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+// isolate cuts the given devices off from all others.
+func (c *cluster) isolate(devices ...*device) {
+	inside := func(id ids.Device) bool { return slices.ContainsFunc(devices, func(d *device) bool { return d.id == id }) }
+	c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+		return oneWay, inside(from) != inside(to)
+	})
+}
+
+func (d *device) start() {
+	d.Helper()
+	logger := slog.New(slog.NewTextHandler(d.Output(), nil)).With("device", d.name)
+	var err error
+	d.node, err = node.Open(node.Config{Dir: "/data", FS: d.fs, Connect: d.net.Connect, Logger: logger})
+	d.must(err)
+	d.id = d.node.Device()
+}
+
+func (d *device) stop() {
+	if d.node != nil {
+		d.must(d.node.Close())
+		d.node = nil
+	}
+}
+
+// crash cuts the power: nothing more is sent, and what was not synced is lost.
+func (d *device) crash() {
+	d.net.Unplug(d.id)
+	survived := d.fs.CrashClone(vfs.CrashCloneCfg{})
+	d.stop()
+	d.fs = survived
+}
+
+func (d *device) strand() *strand.Strand {
+	d.Helper()
+	s, err := d.node.Strand("s")
+	d.must(err)
+	return s
+}
+
+func (d *device) op(op []byte) error {
+	_, err := d.strand().Submit(d.Context(), strand.Request{Op: op})
+	return err
+}
+
+func (d *device) invite(can string) invite.Link {
+	d.Helper()
+	public, key, err := ed25519.GenerateKey(nil)
+	d.must(err)
+	d.must(d.op(roster.Invite(roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse(can), Lifetime: 24 * time.Hour})))
+	return invite.Link{Strand: d.strand().ID(), Name: "s", Key: key, View: d.strand().View()}
+}
+
+func (d *device) remove(target *device) {
+	d.Helper()
+	d.must(d.op(roster.Unseat(target.id.String())))
+	d.eventually("the removal", func() bool { return d.op(roster.Remove(target.id.String())) == nil })
+}
+
+func (d *device) program(sql ...string) []byte {
+	d.Helper()
+	statements := make([]engine.Statement, len(sql))
+	for i := range sql {
+		statements[i].SQL = sql[i]
+	}
+	program, err := engine.OneShot(statements, engine.OneShotOptions{})
+	d.must(err)
+	return program
+}
+
+func (d *device) exec(sql ...string) (strand.Receipt, error) {
+	return d.strand().Submit(d.Context(), strand.Request{Program: d.program(sql...)})
+}
+
+func (d *device) mustExec(sql ...string) strand.Receipt {
+	d.Helper()
+	receipt, err := d.exec(sql...)
+	d.must(err)
+	return receipt
+}
+
+const increment = "UPDATE t SET n = n + 1"
+
+// count reads the counter.
+func (d *device) count(level strand.Level) (n int64, err error) {
+	reading, err := d.strand().Read(d.Context(), level)
+	if err != nil {
+		return 0, err
+	}
+	defer reading.Release()
+	err = d.node.Pool().System(reading.Base, func(s engine.System) error {
+		rows, err := s.Query("SELECT n FROM t")
+		if err == nil {
+			n, _ = rows[0][0].(int64)
+		}
+		return err
+	})
+	return n, err
+}
+
+func (d *device) wantCount(level strand.Level, want int64) {
+	d.Helper()
+	if got, err := d.count(level); got != want || err != nil {
+		d.Fatalf("%s counts %d (%v), want %d", d.name, got, err, want)
+	}
+}
+
+// converge waits until the devices, without being asked, hold the given count.
+func (c *cluster) converge(want int64, devices ...*device) {
+	c.Helper()
+	for _, d := range devices {
+		c.eventually(d.name+" converges", func() bool { n, err := d.count(strand.Stale); return n == want && err == nil })
+	}
+}
