@@ -1,0 +1,241 @@
+package strandline_test
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"iter"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+)
+
+func TestOneShotWrites(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "")
+	r := must(ada.Exec(n.ctx, "INSERT INTO notes(body) VALUES (:body) RETURNING body", sql.Named("body", "hello")))
+	if id, ok := r.LastInsertID(); id != 1 || !ok || r.RowsAffected() != 1 || r.Rows[0][0] != "hello" {
+		t.Errorf("the insert gave %+v", r)
+	}
+	if read := n.shows(n.root, "SELECT body FROM notes", "[[hello]]"); read.Position != r.Position || read.Stale {
+		t.Errorf("a fresh read after position %d is stamped %+v", r.Position, read.Stamp)
+	}
+
+	n.is(errOf(ada.Batch(n.ctx, statements("DELETE FROM notes", "SELECT require(0, 'no')"))), strandline.ErrRejected)
+	n.is(errOf(ada.Exec(n.ctx, "UPDATE accounts SET balance = -1")), strandline.ErrRejected)
+	n.is(errOf(ada.Exec(n.ctx, "DROP TABLE notes")), strandline.ErrForbidden)
+	n.is(errOf(ada.Exec(n.ctx, "SELEKT")), strandline.ErrSQL)
+	n.is(errOf(ada.Exec(n.ctx, "SELECT ?", struct{}{})), strandline.ErrInvalid)
+
+	deposit := statements("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+	first, again := must(ada.Batch(n.ctx, deposit, strandline.Key("k"))), must(ada.Batch(n.ctx, deposit, strandline.Key("k")))
+	if first.Position != again.Position {
+		t.Errorf("one key gave positions %d and %d", first.Position, again.Position)
+	}
+	n.shows(ada, "SELECT balance, (SELECT count(*) FROM notes) FROM accounts WHERE id = 1", "[[101 1]]")
+}
+
+func TestReadsAtEachLevel(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "read")
+	for name, level := range map[string][]strandline.Option{"fresh": nil, "stale": {strandline.Stale()}, "remote": {strandline.Remote()}} {
+		var sum, count int
+		stamp, err := ada.View(n.ctx, func(tx *strandline.Tx) error {
+			return errors.Join(tx.QueryRow("SELECT sum(balance) FROM accounts").Scan(&sum), tx.QueryRow("SELECT count(*) FROM accounts").Scan(&count))
+		}, level...)
+		if err != nil || sum != 300 || count != 3 || stamp.Position == 0 || stamp.Stale != (name == "stale") {
+			t.Errorf("%s: %d in %d accounts at %+v: %v", name, sum, count, stamp, err)
+		}
+		if errOf(n.root.Query(n.ctx, strandline.SQL("DELETE FROM accounts"), level...)) == nil {
+			t.Errorf("a %s query was allowed to write", name)
+		}
+	}
+	n.shows(ada, "SELECT count(*) FROM accounts", "[[3]]")
+}
+
+func TestOnlyWhatWasSeenConflicts(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "")
+	for name, c := range map[string]struct {
+		see  func(*strandline.Tx)
+		want error
+	}{
+		"a guard":          {func(tx *strandline.Tx) { must(tx.Query("SELECT balance >= 5 FROM accounts WHERE id = 1")) }, nil},
+		"a value":          {func(tx *strandline.Tx) { must(tx.Query("SELECT balance FROM accounts WHERE id = 1")) }, strandline.ErrConflict},
+		"an unread row id": {func(tx *strandline.Tx) { must(tx.Exec("INSERT INTO notes DEFAULT VALUES")) }, nil},
+		"a row id":         {func(tx *strandline.Tx) { must(tx.Exec("INSERT INTO notes DEFAULT VALUES")).LastInsertID() }, strandline.ErrConflict},
+		"an unread count":  {func(tx *strandline.Tx) { must(tx.Exec("UPDATE notes SET body = ''")) }, nil},
+		"a count":          {func(tx *strandline.Tx) { must(tx.Exec("UPDATE notes SET body = ''")).RowsAffected() }, strandline.ErrConflict},
+	} {
+		tx := must(ada.Begin(n.ctx))
+		c.see(tx)
+		must(tx.Exec("UPDATE accounts SET balance = balance + 1 WHERE id = 2"))
+		must(n.root.Batch(n.ctx, statements("UPDATE accounts SET balance = balance + 1", "INSERT INTO notes DEFAULT VALUES")))
+		if _, err := tx.Commit(n.ctx); !errors.Is(err, c.want) {
+			t.Errorf("having seen %s: got %v, want %v", name, err, c.want)
+		}
+		n.is(errOf(tx.Commit(n.ctx)), strandline.ErrInvalid)
+	}
+}
+
+func TestUpdateValidatesItsCallbacksError(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "")
+	errPoor, calls := errors.New("insufficient funds"), 0
+	spend := func(tx *strandline.Tx) error {
+		var balance int
+		n.is(tx.QueryRow("SELECT balance FROM accounts WHERE id = 1").Scan(&balance), nil)
+		must(tx.Exec("INSERT INTO notes(body) VALUES ('spent')"))
+		if calls++; calls == 1 {
+			must(n.root.Exec(n.ctx, "UPDATE accounts SET balance = 150 WHERE id = 1"))
+		}
+		if balance < 150 {
+			return errPoor
+		}
+		return errOf(tx.Exec("UPDATE accounts SET balance = ? WHERE id = 1", balance-150))
+	}
+	n.is(errOf(ada.Update(n.ctx, spend)), nil)
+	n.is(errOf(ada.Update(n.ctx, spend)), errPoor)
+	n.shows(ada, "SELECT balance, (SELECT count(*) FROM notes) FROM accounts WHERE id = 1", "[[0 1]]")
+}
+
+func TestUpdateDoesNotCommitAfterASwallowedRollback(t *testing.T) {
+	n := newNetwork(t)
+	_, err := n.root.Update(n.ctx, func(tx *strandline.Tx) error {
+		must(tx.Exec("INSERT INTO notes DEFAULT VALUES"))
+		n.is(errOf(tx.Exec("UPDATE OR ROLLBACK accounts SET balance = -1")), strandline.ErrRejected)
+		return nil
+	})
+	n.is(err, strandline.ErrRejected)
+	n.shows(n.root, "SELECT count(*) FROM notes", "[[0]]")
+}
+
+func TestWithoutAQuorum(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "")
+	n.root.node.Close()
+	ada.restart()
+
+	n.is(errOf(ada.Exec(n.ctx, "INSERT INTO notes(body) VALUES ('refused')")), strandline.ErrNoQuorum)
+	if r := n.shows(ada, "SELECT count(*) FROM accounts", "[[3]]", strandline.Stale()); !r.Stale {
+		t.Error("a stale read isn't labelled")
+	}
+	if findings := ada.node.Doctor(n.ctx); findings[0].Severity != strandline.Problem || !strings.Contains(findings[0].Summary, "0 of 1") {
+		t.Errorf("the doctor finds %+v", findings)
+	}
+	note := statements("INSERT INTO notes(body) VALUES ('queued')")
+	overdraft := must(ada.Queue(n.ctx, statements("UPDATE accounts SET balance = -1")))
+	expired := must(ada.Queue(n.ctx, note, strandline.Expires(time.Now().Add(-time.Minute))))
+	good := must(ada.Queue(n.ctx, note, strandline.Key("k")))
+	if again := must(ada.Queue(n.ctx, note, strandline.Key("k"))); again != good {
+		t.Errorf("one key queued %s and %s", good, again)
+	}
+	n.is(ada.Dismiss(good), strandline.ErrInvalid)
+
+	ada.restart()
+	n.root.restart()
+	for id, want := range map[string]strandline.WriteState{overdraft: strandline.Rejected, expired: strandline.Rejected, good: strandline.Committed} {
+		if w := must(ada.Await(n.ctx, id)); w.State != want || len(w.Statements) != 1 || (w.Reason == "") != (want == strandline.Committed) {
+			t.Errorf("got %+v, want it %s", w, want)
+		}
+		n.is(ada.Dismiss(id), nil)
+	}
+	n.shows(ada, "SELECT body FROM notes", "[[queued]]")
+	if left := must(ada.Outbox()); len(left) != 0 {
+		t.Errorf("the outbox still has %+v", left)
+	}
+}
+
+func TestSyncOnceWhileSuspended(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "")
+	ada.node.Suspend()
+	must(ada.Queue(n.ctx, statements("INSERT INTO notes(body) VALUES ('from ada')")))
+	must(n.root.Exec(n.ctx, "INSERT INTO notes(body) VALUES ('from root')"))
+	n.is(ada.node.SyncOnce(n.ctx), nil)
+	n.shows(ada, "SELECT body FROM notes", "[[from root] [from ada]]", strandline.Stale())
+}
+
+func TestWatchYieldsOnlyChanges(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "read")
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	next, stop := iter.Pull2(ada.Watch(ctx, strandline.SQL("SELECT balance FROM accounts WHERE id = 1")))
+	defer stop()
+	for _, want := range []int64{100, 101, 102} {
+		if r, err, _ := next(); err != nil || r.Rows[0][0] != want {
+			t.Fatalf("got %+v, %v; want %d", r, err, want)
+		}
+		must(n.root.Exec(n.ctx, "UPDATE accounts SET balance = balance + 1 WHERE id = 2"))
+		must(n.root.Exec(n.ctx, "UPDATE accounts SET balance = balance + 1 WHERE id = 1"))
+	}
+	must(n.root.Exec(n.ctx, "DROP TABLE accounts"))
+	n.shows(ada, "SELECT 1", "[[1]]")
+	_, err, _ := next()
+	n.is(err, strandline.ErrSQL)
+}
+
+func TestExportThenCreateFromIt(t *testing.T) {
+	n := newNetwork(t)
+	path := filepath.Join(t.TempDir(), "market.db")
+	must(n.root.Export(n.ctx, path))
+	copied := &peer{Strand: must(n.root.node.Create(n.ctx, "copy", strandline.CreateOptions{From: path}))}
+	n.shows(copied, "SELECT sum(balance), (SELECT name FROM strand_members) FROM accounts", "[[300 founder]]")
+	n.is(errOf(n.root.node.Create(n.ctx, "copy", strandline.CreateOptions{})), strandline.ErrInvalid)
+	n.is(errOf(n.root.node.Strand("nothing")), strandline.ErrNotFound)
+}
+
+func TestScan(t *testing.T) {
+	n := newNetwork(t)
+	type cents int32
+	var (
+		amount  cents
+		yes     bool
+		missing *string
+		at      time.Time
+		blob    []byte
+		small   int8
+	)
+	now := time.Now()
+	r := must(n.root.Query(n.ctx, strandline.SQL("SELECT ?, ?, ?, ?, ?", cents(300), true, missing, now, []byte{1})))
+	if err := r.Scan(&amount, &yes, &missing, &at, &blob); err != nil || amount != 300 || !yes || missing != nil || !at.Equal(now) || len(blob) != 1 {
+		t.Errorf("scanned %v %v %v %v %v: %v", amount, yes, missing, at, blob, err)
+	}
+	n.is(r.Scan(&small, &yes, &missing, &at, &blob), strandline.ErrInvalid)
+	n.is(r.Scan(&amount, &yes, &amount, &at, &blob), strandline.ErrInvalid)
+	n.is(r.Scan(&amount), strandline.ErrInvalid)
+	n.is(r.ScanRow(1, &amount), sql.ErrNoRows)
+}
+
+func TestDatabaseSQL(t *testing.T) {
+	n := newNetwork(t)
+	n.root.node.Close()
+	db := must(sql.Open("strandline", n.root.config.Dir+"?strand=market"))
+	defer db.Close()
+	now := time.Now()
+	if id := must(must(db.ExecContext(n.ctx, "INSERT INTO notes(at) VALUES (?)", now)).LastInsertId()); id != 1 {
+		t.Errorf("the row id is %d", id)
+	}
+	read := must(db.PrepareContext(n.ctx, "SELECT at FROM notes WHERE id = :id"))
+	defer read.Close()
+	var at time.Time
+	if err := read.QueryRowContext(n.ctx, sql.Named("id", 1)).Scan(&at); err != nil || !at.Equal(now) {
+		t.Errorf("read %v, %v", at, err)
+	}
+
+	winner, loser := must(db.BeginTx(n.ctx, nil)), must(db.BeginTx(n.ctx, nil))
+	for _, tx := range []*sql.Tx{winner, loser} {
+		var balance int
+		n.is(tx.QueryRowContext(n.ctx, "SELECT balance FROM accounts WHERE id = 1").Scan(&balance), nil)
+		must(tx.ExecContext(n.ctx, "UPDATE accounts SET balance = ? WHERE id = 1", balance-100))
+	}
+	n.is(winner.Commit(), nil)
+	n.is(loser.Commit(), strandline.ErrConflict)
+	n.is(errOf(db.ExecContext(n.ctx, "DELETE FROM notes; SELECT require(0, 'no')")), strandline.ErrRejected)
+	n.is(read.QueryRowContext(n.ctx, sql.Named("id", 1)).Scan(&at), nil)
+	n.is(errOf(sql.Open("strandline", "nowhere")), strandline.ErrInvalid)
+}
