@@ -39,10 +39,9 @@ type calling struct {
 	trying    []route
 	failures  int
 	notBefore time.Time
-	last      *session // the one most recently in use
 }
 
-func (c *calling) isBusy() bool { return c.running || len(c.trying) > 0 }
+func (c calling) isBusy() bool { return c.running || len(c.trying) > 0 }
 
 // call looks for a session, unless that is under way. The caller holds the lock.
 func (p *peer) call(c class) {
@@ -102,7 +101,7 @@ func (p *peer) giveUpOn(c class, waited time.Duration) {
 	switch {
 	case slices.ContainsFunc(p.sessions, func(s *session) bool { return s.class == c }):
 	case c == bulk && p.current[live] != nil:
-		p.bulkOnLive, p.queues[link.Bulk].offset = true, 0
+		p.bulkOnLive = true
 		signal(p.current[live].wake)
 	case waited > hold:
 		for lane := range p.queues {
@@ -125,9 +124,9 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	relays, pools := p.up.directory.whereabouts(p.id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if direct := p.directPath(); c == bulk && direct != nil {
+	if direct := p.directPath(); c != live && direct != nil {
 		routes = append(routes, candidate{route: route{direct: direct}})
-		if p.current[bulk] != nil {
+		if p.current[c] != nil {
 			return routes, 1
 		}
 	}
@@ -285,7 +284,7 @@ func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
 }
 
 func (up *uplink) hello(to ids.Device, c class) *meshpb.Hello {
-	return &meshpb.Hello{Instance: up.instance, Bulk: c == bulk, Storage: up.directory.storesFor(to)}
+	return &meshpb.Hello{Instance: up.instance, Class: uint32(c), Storage: up.directory.storesFor(to)}
 }
 
 // earlyMessages returns those that fit in a first flight, and the queue's count of messages once they are gone.
@@ -315,9 +314,8 @@ func (up *uplink) answer(from ids.Device, stream leg.Stream, r route) {
 	if err != nil {
 		return
 	}
-	c := live
-	if theirs.GetBulk() {
-		c = bulk
+	c := class(theirs.GetClass())
+	if c == bulk {
 		stream.Yield()
 	}
 	p := up.lockPeer(from)
@@ -341,6 +339,9 @@ func (up *uplink) respond(from ids.Device, stream leg.Stream) (h *handshake, the
 		}
 		if theirs, err = h.read(stream); err != nil {
 			return err
+		}
+		if theirs.GetClass() >= uint32(classes) {
+			return errors.New("unknown class of session")
 		}
 		flight, err := h.write(up.hello(from, live))
 		if err == nil {

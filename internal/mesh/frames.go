@@ -36,8 +36,9 @@ var errBadFrame = errors.New("malformed frame")
 // session left unfinished can start again on the next without being delivered twice.
 type queue struct {
 	messages [][]byte
-	head     int // messages before this are gone
-	offset   int // how much of the first has been taken
+	head     int      // messages before this are gone
+	offset   int      // how much of the first has been taken
+	taker    *session // and by whom
 	bytes    int
 	popped   uint64
 }
@@ -77,7 +78,10 @@ func (q *queue) clear() int {
 }
 
 // appendFrames moves messages into record until it would grow beyond limit.
-func (q *queue) appendFrames(record []byte, lane link.Lane, limit int) []byte {
+func (q *queue) appendFrames(record []byte, s *session, lane link.Lane, limit int) []byte {
+	if q.taker != s {
+		q.taker, q.offset = s, 0
+	}
 	for !q.isEmpty() && len(record)+maxFrameHeader < limit {
 		message := q.messages[q.head]
 		n := min(len(message)-q.offset, limit-len(record)-maxFrameHeader)

@@ -15,6 +15,7 @@ func TestFramesSurviveAnyCutsAndSessionChanges(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var q queue
 		var a assembler
+		var s *session
 		var want [][]byte
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(t *rapid.T) {
@@ -24,7 +25,7 @@ func TestFramesSurviveAnyCutsAndSessionChanges(t *testing.T) {
 			},
 			"write": func(t *rapid.T) {
 				limit := rapid.IntRange(maxFrameHeader+1, 100).Draw(t, "limit")
-				record := q.appendFrames(nil, link.Steady, limit)
+				record := q.appendFrames(nil, s, link.Steady, limit)
 				_, err := a.feed(record, link.MaxMessage, func(_ link.Lane, got []byte) {
 					if !bytes.Equal(got, want[0]) {
 						t.Fatalf("got %x, want %x", got, want[0])
@@ -36,7 +37,7 @@ func TestFramesSurviveAnyCutsAndSessionChanges(t *testing.T) {
 				}
 			},
 			"cut":            func(*rapid.T) { q.clear(); want = nil },
-			"change session": func(*rapid.T) { q.offset, a = 0, assembler{} },
+			"change session": func(*rapid.T) { s, a = &session{}, assembler{} },
 		})
 	})
 }

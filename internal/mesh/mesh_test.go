@@ -26,7 +26,7 @@ func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
 	_, relays := startRelays(t, 2)
 	a, b := pair(t, relays, relayedOnly)
 	random := rand.NewChaCha8([32]byte{1})
-	sizes := []int{0, 1, 100, 1 << 10, liveRecord, bulkRecord, 200_000}
+	sizes := []int{0, 1, 100, 1 << 10, liveRecord, largeRecord, 200_000}
 	var sent [link.Bulk + 1][][]byte
 	count := 0
 	for range 2 {

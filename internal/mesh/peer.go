@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -11,14 +12,20 @@ import (
 	"github.com/strandline/strandline/internal/link"
 )
 
-// class says which of a peer's two kinds of session carries a lane.
+// class says which of a peer's sessions carries a lane. Each has its own circuit, so that none waits behind another.
 type class uint8
 
 const (
 	live class = iota
 	bulk
+	// steady takes its lane over from live when there is much of it. Otherwise, on a lossy link, an answer would wait
+	// for every lost packet of the feed ahead of it.
+	steady
 	classes
 )
+
+// heavySteady is how many bytes in the steady lane make a session of its own worth while.
+const heavySteady = 32 << 10
 
 // queueLimits bounds the bytes waiting for one peer in each lane.
 var queueLimits = [lanes]int{link.Early: 1 << 20, link.Urgent: 16 << 20, link.Steady: 96 << 20, link.Bulk: 32 << 20, control: 4 << 10}
@@ -36,7 +43,7 @@ const (
 )
 
 const (
-	maxSessions = 8
+	maxSessions = 10
 	// peerMemory is how long a peer with no session is remembered, for its backoff and its last problem.
 	peerMemory = 2 * time.Minute
 )
@@ -53,6 +60,8 @@ type peer struct {
 	current [classes]*session
 	// bulkOnLive is set when no bulk session can be had.
 	bulkOnLive bool
+	// steadyBytes counts toward heavySteady.
+	steadyBytes int
 	// instance is the run of the device that spoke last. Sessions with other runs are not written to.
 	instance uint64
 	calls    [classes]calling
@@ -64,10 +73,14 @@ type peer struct {
 }
 
 func (p *peer) classOf(lane link.Lane) class {
-	if lane == link.Bulk && !p.bulkOnLive {
+	switch {
+	case lane == link.Bulk && !p.bulkOnLive:
 		return bulk
+	case lane == link.Steady && p.current[steady] != nil:
+		return steady
+	default:
+		return live
 	}
-	return live
 }
 
 func (p *peer) send(lane link.Lane, message []byte) (queued, retired bool) {
@@ -93,6 +106,12 @@ func (p *peer) enqueue(lane link.Lane, message []byte) bool {
 	}
 	if s == nil || s.isOutdated() {
 		p.call(c)
+	}
+	if lane == link.Steady && c == live {
+		if p.steadyBytes += len(message); p.steadyBytes > heavySteady {
+			p.steadyBytes = 0
+			p.call(steady)
+		}
 	}
 	return queued
 }
@@ -124,9 +143,7 @@ func (p *peer) adopt(s *session) {
 	p.sessions = append(p.sessions, s)
 	p.instance, p.problem = s.instance, nil
 	p.calls[s.class].failures, p.calls[s.class].notBefore = 0, time.Time{}
-	if p.bulkOnLive {
-		p.bulkOnLive, p.queues[link.Bulk].offset = false, 0
-	}
+	p.bulkOnLive = false
 	// A new session usually means that its caller has lost faith in the old.
 	if current := p.current[s.class]; current == nil || s.merit() >= current.merit() {
 		p.use(s.class, s)
@@ -136,7 +153,7 @@ func (p *peer) adopt(s *session) {
 }
 
 // choose picks the best session of each class, and keeps the present one among equals so that order is kept.
-// It calls if messages are left waiting.
+// Then it sees that whatever is queued will leave.
 func (p *peer) choose() {
 	for c := range classes {
 		best, merit := p.current[c], unusable
@@ -152,31 +169,23 @@ func (p *peer) choose() {
 			best = nil
 		}
 		p.use(c, best)
-		if best == nil && p.hasQueued(c) {
-			p.call(c)
+	}
+	for c, s := range p.current {
+		switch {
+		case !p.hasQueued(class(c)):
+		case s == nil:
+			p.call(class(c))
+		default:
+			signal(s.wake)
 		}
 	}
 }
 
 func (p *peer) use(c class, s *session) {
-	if p.current[c] == s {
-		return
+	if s != nil && s != p.current[c] {
+		signal(p.calls[c].answered)
 	}
 	p.current[c] = s
-	if s == nil {
-		return
-	}
-	signal(s.wake)
-	signal(p.calls[c].answered)
-	// An unfinished message goes on where it stopped only on the session that began it.
-	if p.calls[c].last != s {
-		p.calls[c].last = s
-		for lane := range p.queues {
-			if p.classOf(link.Lane(lane)) == c {
-				p.queues[lane].offset = 0
-			}
-		}
-	}
 }
 
 // admit reports whether a stranger's message is within its rate.
@@ -218,7 +227,7 @@ func (p *peer) startOver() {
 func (p *peer) retireIfIdle(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.sessions) > 0 || p.calls[live].isBusy() || p.calls[bulk].isBusy() || now.Sub(p.used) < peerMemory {
+	if len(p.sessions) > 0 || slices.ContainsFunc(p.calls[:], calling.isBusy) || now.Sub(p.used) < peerMemory {
 		return
 	}
 	p.retired = true
@@ -230,10 +239,7 @@ func (p *peer) retireIfIdle(now time.Time) {
 func (p *peer) path() link.Path {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := p.current[live]
-	if s == nil {
-		s = p.current[bulk]
-	}
+	s := cmp.Or(p.current[:]...)
 	switch {
 	case s == nil && p.problem != nil:
 		return link.Path{Kind: "none", Problem: p.problem.Error()}

@@ -126,7 +126,7 @@ func (s *session) merit() int {
 
 // isOutdated reports whether a better session could be had.
 func (s *session) isOutdated() bool {
-	return s.route.isLeaving() || (s.class == bulk && !s.route.isDirect() && s.peer.directPath() != nil)
+	return s.route.isLeaving() || (s.class != live && !s.route.isDirect() && s.peer.directPath() != nil)
 }
 
 func (s *session) hasWork() bool { return s.peer.current[s.class] == s && s.peer.hasQueued(s.class) }

@@ -16,14 +16,14 @@ const (
 	lengthBytes = 2
 	tagBytes    = 16
 	// liveRecord bounds how much of a large message an urgent one waits behind.
-	liveRecord = 16 << 10
-	bulkRecord = 60 << 10
+	liveRecord  = 16 << 10
+	largeRecord = 60 << 10
 )
 
 // precedence is the order in which lanes fill a record.
 var precedence = [lanes]link.Lane{control, link.Early, link.Urgent, link.Steady, link.Bulk}
 
-var recordBuffers = sync.Pool{New: func() any { return new([lengthBytes + bulkRecord + tagBytes]byte) }}
+var recordBuffers = sync.Pool{New: func() any { return new([lengthBytes + largeRecord + tagBytes]byte) }}
 
 // writeLoop sends all that has queued up since its last write as one record, so a busy session makes few writes.
 func (s *session) writeLoop() {
@@ -37,7 +37,7 @@ func (s *session) writeLoop() {
 }
 
 func (s *session) drain() (finishing bool, err error) {
-	buffer := recordBuffers.Get().(*[lengthBytes + bulkRecord + tagBytes]byte)
+	buffer := recordBuffers.Get().(*[lengthBytes + largeRecord + tagBytes]byte)
 	defer recordBuffers.Put(buffer)
 	for {
 		plain, due, finishing := s.gather(buffer[lengthBytes:lengthBytes])
@@ -65,10 +65,13 @@ func (s *session) gather(record []byte) (_ []byte, due, finishing bool) {
 		return nil, false, true
 	}
 	if p.current[s.class] == s {
-		limit := [classes]int{live: liveRecord, bulk: bulkRecord}[s.class]
+		limit := largeRecord
+		if s.class == live {
+			limit = liveRecord
+		}
 		for _, lane := range precedence {
 			if p.classOf(lane) == s.class {
-				record = p.queues[lane].appendFrames(record, lane, limit)
+				record = p.queues[lane].appendFrames(record, s, lane, limit)
 			}
 		}
 	}

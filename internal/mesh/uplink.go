@@ -247,7 +247,7 @@ func (up *uplink) flush() {
 	for end := time.Now().Add(farewell); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 		waiting := false
 		up.eachSession(func(s *session) {
-			if !s.suspect && s.class == live {
+			if !s.suspect && s.class != bulk {
 				waiting = true
 				if !s.hasWork() {
 					s.finish()

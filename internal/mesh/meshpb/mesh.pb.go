@@ -28,8 +28,8 @@ type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each run of the device.
 	Instance uint64 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
-	// The session is for the bulk lane.
-	Bulk bool `protobuf:"varint,2,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// What the session carries, from the caller only: 0 live lanes, 1 bulk, 2 a heavy steady lane.
+	Class uint32 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
 	// The sender stores a strand that the receiver is in. Sessions between two such devices stay open longer.
 	Storage bool `protobuf:"varint,3,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Messages of the early lane, from the caller only.
@@ -75,11 +75,11 @@ func (x *Hello) GetInstance() uint64 {
 	return 0
 }
 
-func (x *Hello) GetBulk() bool {
+func (x *Hello) GetClass() uint32 {
 	if x != nil {
-		return x.Bulk
+		return x.Class
 	}
-	return false
+	return 0
 }
 
 func (x *Hello) GetStorage() bool {
@@ -164,10 +164,10 @@ var File_mesh_proto protoreflect.FileDescriptor
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"mesh.proto\x12\x0fstrandline.mesh\"g\n" +
+	"mesh.proto\x12\x0fstrandline.mesh\"i\n" +
 	"\x05Hello\x12\x1a\n" +
-	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
-	"\x04bulk\x18\x02 \x01(\bR\x04bulk\x12\x18\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
+	"\x05class\x18\x02 \x01(\rR\x05class\x12\x18\n" +
 	"\astorage\x18\x03 \x01(\bR\astorage\x12\x14\n" +
 	"\x05early\x18\x04 \x03(\fR\x05early\"S\n" +
 	"\x05Punch\x12\x14\n" +
