@@ -24,7 +24,10 @@ func (p *Pages) Checkpoint() (m Mark, err error) {
 func (p *Pages) writing(name string, operation func() error) error {
 	p.writer.Lock()
 	defer p.writer.Unlock()
-	err := operation()
+	err := p.root.settle()
+	if err == nil {
+		err = operation()
+	}
 	if err == nil {
 		return nil
 	}

@@ -80,6 +80,18 @@ func (f folder) write(name string, data []byte) error {
 	return f.sync()
 }
 
+// probe fails unless size bytes can be written.
+func (f folder) probe(size int64) error {
+	file, err := f.fs.Create(f.path("probe"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for chunk := make([]byte, 64<<10); size > 0 && err == nil; size -= int64(len(chunk)) {
+		_, err = file.Write(chunk)
+	}
+	return errors.Join(err, file.Close(), f.fs.Remove(f.path("probe")))
+}
+
 func (f folder) rename(from, to string) error {
 	if err := f.fs.Rename(f.path(from), f.path(to)); err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -16,9 +18,10 @@ const (
 
 // health knows whether the disk is taking writes. It runs no goroutine and no timer of its own.
 type health struct {
-	folder folder
-	log    *slog.Logger
-	stop   func()
+	folder     folder
+	log        *slog.Logger
+	stop       func()
+	complaints rate.Sometimes
 	// stopped is closed once failing writes should give up.
 	stopped chan struct{}
 
@@ -32,6 +35,7 @@ type health struct {
 
 func newHealth(f folder, log *slog.Logger) *health {
 	h := &health{folder: f, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
+	h.complaints.Interval = time.Minute
 	h.stop = sync.OnceFunc(func() { close(h.stopped) })
 	return h
 }
@@ -100,7 +104,7 @@ func (h *health) retry(err error, write func() error) error {
 	if err == nil {
 		return nil
 	}
-	h.log.Error("the disk refused a write; waiting until it takes it", "error", err)
+	h.complaints.Do(func() { h.log.Error("the disk refused a write; waiting until it takes it", "error", err) })
 	for ; err != nil; err = write() {
 		err = h.note(err)
 		select {
@@ -109,7 +113,6 @@ func (h *health) retry(err error, write func() error) error {
 		case <-time.After(recheck):
 		}
 	}
-	h.log.Info("the disk is taking writes again")
 	return nil
 }
 

@@ -16,7 +16,8 @@ type keyValues struct {
 	fs      *patientFS
 	seal    seal
 	syncs   syncGroup
-	damaged atomic.Bool
+	damaged atomic.Bool // found while running
+	rebuilt bool
 
 	mu       sync.Mutex
 	unused   sync.Cond // users fell to 0
@@ -48,19 +49,39 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 
 // open opens Pebble for writing if there is room, and else for reading.
 func (kv *keyValues) open() error {
-	existed := kv.folder.has(pebbleFolder)
-	if !existed || !kv.lowOnSpace() {
-		if err := kv.note(kv.openAs(false)); !existed || !errors.Is(err, ErrFull) {
-			return err
-		}
+	if !kv.folder.has(pebbleFolder) {
+		return kv.openAs(false)
+	}
+	err := kv.checkRoom()
+	if err == nil {
+		err = kv.openAs(false)
+	}
+	if !errors.Is(kv.note(err), ErrFull) {
+		return err
 	}
 	kv.log.Warn("the disk is full; writes will wait for space")
 	return kv.openAs(true)
 }
 
+// checkRoom fails unless Pebble could flush its logs, which it does when opened for writing.
+// It writes that much to be sure, since a quota doesn't show in the free space.
+func (kv *keyValues) checkRoom() error {
+	if kv.lowOnSpace() {
+		return ErrFull
+	}
+	logs, size := kv.folder.sub(pebbleFolder), int64(64<<10)
+	names, _ := logs.list() // Pebble reports what is wrong with its folder
+	for _, name := range names {
+		if info, err := logs.fs.Stat(logs.path(name)); err == nil && isWAL(name) {
+			size += info.Size()
+		}
+	}
+	return kv.folder.probe(size)
+}
+
 // openAs sets kv.db, which nobody is using.
 func (kv *keyValues) openAs(readOnly bool) error {
-	db, err := kv.openPebble(readOnly)
+	db, err := kv.openPebble(pebbleFolder, readOnly)
 	if err != nil {
 		return err
 	}
@@ -115,7 +136,7 @@ func (kv *keyValues) reading(use func(*pebble.DB) error) error {
 // writing is like reading, but first waits until the database is writable.
 func (kv *keyValues) writing(use func(*pebble.DB) error) error {
 	defer kv.watch()()
-	if err := kv.retry(kv.upgrade(), kv.upgrade); err != nil {
+	if err := kv.retry(kv.writable(), kv.writable); err != nil {
 		return err
 	}
 	if err := kv.fs.err(); err != nil {
@@ -124,18 +145,17 @@ func (kv *keyValues) writing(use func(*pebble.DB) error) error {
 	return errors.Join(kv.reading(use), kv.fs.err())
 }
 
-// upgrade reopens a read-only database for writing if there is room now.
-func (kv *keyValues) upgrade() error {
+// writable fails if writes should wait. It reopens a read-only database for writing once there is room.
+func (kv *keyValues) writable() error {
+	if kv.fs.refused.Load() > 0 && kv.Full() {
+		return ErrFull
+	}
 	kv.mu.Lock()
 	defer kv.mu.Unlock()
 	if !kv.readOnly || kv.closed {
 		return nil
 	}
-	if kv.lowOnSpace() {
-		return ErrFull
-	}
-	// A quota doesn't show in the free space.
-	if err := errors.Join(kv.folder.write("probe", make([]byte, 1<<16)), kv.folder.remove("probe")); err != nil {
+	if err := kv.checkRoom(); err != nil {
 		return err
 	}
 	for kv.users > 0 {

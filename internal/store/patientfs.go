@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,24 +15,32 @@ type patientFS struct {
 	health *health
 	// running is false while Pebble opens, when it can still report errors.
 	running atomic.Bool
-	// abandoned holds the error of a log write that gave up. The log then ends there, as at a power cut.
+	// refused counts the writes that are waiting. Commits stay out of Pebble meanwhile, where they couldn't be cancelled.
+	refused atomic.Int32
+	// abandoned holds the error of a write that gave up. The write-ahead log then ends there, as at a power cut.
 	// Pebble is told that later writes succeed, and the store's callers are told the truth.
 	abandoned atomic.Pointer[error]
 }
 
-func isWAL(name string) bool { return strings.HasSuffix(name, ".log") }
+func isWAL(name string) bool   { return strings.HasSuffix(name, ".log") }
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// insist runs a write, repeating it if Pebble is running.
+// insist runs a write, and repeats it unless Pebble can report its failure.
 func (p *patientFS) insist(name string, write func() error) error {
 	if isWAL(name) && p.err() != nil {
 		return nil
 	}
 	err := write()
-	if err == nil || !p.running.Load() {
+	// Even while opening, Pebble would repeat a failed flush for ever, and without a pause.
+	if err == nil || !p.running.Load() && !isTable(name) {
 		return err
 	}
-	if err = p.health.retry(err, write); err != nil && isWAL(name) {
-		p.abandoned.CompareAndSwap(nil, &err)
+	p.refused.Add(1)
+	defer p.refused.Add(-1)
+	if err = p.health.retry(err, write); err == nil {
+		return nil
+	}
+	if p.abandoned.CompareAndSwap(nil, &err); isWAL(name) {
 		return nil
 	}
 	return err
@@ -47,7 +56,16 @@ func (p *patientFS) err() error {
 func (p *patientFS) Unwrap() vfs.FS { return p.FS }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.create(name, func() (vfs.File, error) { return p.FS.Create(name, category) })
+	return p.create(name, func() (vfs.File, error) {
+		// Pebble creates a manifest and the marker that points to it with no sync of the directory in between.
+		// A power cut could keep the marker alone, which would pass for damage.
+		if strings.HasPrefix(p.PathBase(name), "marker.") {
+			if err := (folder{p.FS, p.PathDir(name)}).sync(); err != nil {
+				return nil, err
+			}
+		}
+		return p.FS.Create(name, category)
+	})
 }
 
 func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -71,7 +89,7 @@ func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasSuffix(name, ".sst") {
+	if isTable(name) {
 		return tableFile{file, p, name}, nil
 	}
 	return &logFile{tableFile: tableFile{file, p, name}}, nil
@@ -95,6 +113,14 @@ func (f tableFile) Write(b []byte) (int, error) {
 		return len(b) - len(rest), err
 	}
 	return len(b), nil
+}
+
+func (f tableFile) SyncData() error {
+	err := f.File.SyncData()
+	if err != nil {
+		time.Sleep(recheck)
+	}
+	return err
 }
 
 // Preallocate does nothing. Pebble would reserve megabytes for the log of every idle node.

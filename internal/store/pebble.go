@@ -14,6 +14,7 @@ const (
 	pebbleFolder = "kv"
 	// damagedFolder holds the last key-value space that was set aside.
 	damagedFolder = "kv.damaged"
+	rebuiltFolder = "kv.new"
 	// damageFlag is a file that carries damage found while running to the next start.
 	damageFlag = "kv.is-damaged"
 	// verifyBelow is the size up to which the whole key-value space is read when it opens.
@@ -45,7 +46,7 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 }
 
 // openPebble opens the key-value space. Its error is [ErrDamaged] if trying again could never help.
-func (kv *keyValues) openPebble(readOnly bool) (db *pebble.DB, err error) {
+func (kv *keyValues) openPebble(name string, readOnly bool) (db *pebble.DB, err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			cause, ok := r.(error)
@@ -56,7 +57,7 @@ func (kv *keyValues) openPebble(readOnly bool) (db *pebble.DB, err error) {
 		}
 	}()
 	kv.fs.running.Store(false)
-	if db, err = pebble.Open(kv.folder.path(pebbleFolder), kv.pebbleOptions(readOnly)); err != nil {
+	if db, err = pebble.Open(kv.folder.path(name), kv.pebbleOptions(readOnly)); err != nil {
 		return nil, classify(err)
 	}
 	if err := verify(db); err != nil {
@@ -94,8 +95,32 @@ func (kv *keyValues) rebuild(keep func(key []byte) bool) error {
 	if err := kv.setAside(); err != nil {
 		return err
 	}
+	saved, err := salvageKeys(kv.folder.sub(damagedFolder), keep)
+	if err != nil {
+		return err
+	}
+	if err := kv.folder.remove(rebuiltFolder); err != nil {
+		return err
+	}
+	db, err := kv.openPebble(rebuiltFolder, false)
+	if err != nil {
+		return err
+	}
+	kv.log.Warn("starting a new key-value space", "salvaged_keys", saved.Count())
+	kv.fs.running.Store(true)
+	if err := errors.Join(db.Apply(saved, pebble.Sync), db.Close()); err != nil {
+		return err
+	}
+	if err := kv.folder.rename(rebuiltFolder, pebbleFolder); err != nil {
+		return err
+	}
+	kv.rebuilt = true
+	kv.damaged.Store(false)
 	return kv.folder.remove(damageFlag)
 }
+
+// Rebuilt reports that Open found the key-value space damaged, so that only salvaged keys remain.
+func (kv *keyValues) Rebuilt() bool { return kv.rebuilt }
 
 func (kv *keyValues) setAside() error {
 	if err := kv.folder.write(damageFlag, nil); err != nil {
@@ -105,7 +130,7 @@ func (kv *keyValues) setAside() error {
 	if err := kv.folder.remove(sealFile); err != nil {
 		return err
 	}
-	if !kv.folder.has(pebbleFolder) {
+	if !kv.folder.has(pebbleFolder) { // a crash came after the rename below
 		return nil
 	}
 	if err := kv.folder.remove(damagedFolder); err != nil {

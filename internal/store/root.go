@@ -37,9 +37,10 @@ type root struct {
 	file       *slotFile
 	generation uint64
 	good       uint32 // the root slot known to hold the current generation
-	// held is the rest of the manifest, and all that a failed commit may have made reachable.
-	held   bitmap
-	linked bool // the file's name is durable
+	held       bitmap // the rest of the manifest
+	linked     bool   // the file's name is durable
+	// inDoubt says that a restart might find another root than the good one. No slot may be reused until settle.
+	inDoubt bool
 }
 
 // commit makes s durable, atomically.
@@ -57,16 +58,32 @@ func (r *root) commit(s state) error {
 		}
 		r.linked = true
 	}
-	for _, slots := range []bitmap{chain, s.head.used, s.staged.used} {
-		r.held.addAll(slots)
-	}
+	r.inDoubt = true
 	if err := errors.Join(r.file.write(1-r.good, first[:]), r.file.sync()); err != nil {
 		return err
 	}
-	r.good, r.held = 1-r.good, chain
+	r.good, r.held, r.inDoubt = 1-r.good, chain, false
 	// With a second copy, a root that rots later isn't taken for a torn one, which would undo this commit.
 	// Nothing depends on it yet, so it needs no sync and may fail.
 	_ = r.file.write(1-r.good, first[:])
+	return nil
+}
+
+// settle ends any doubt by making both root slots hold the good root, durably.
+func (r *root) settle() error {
+	if !r.inDoubt {
+		return nil
+	}
+	good := new(pages.Page)
+	if err := r.file.readSlot(r.good, good); err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	for _, slot := range []uint32{r.good, 1 - r.good} {
+		if err := errors.Join(r.file.write(slot, good[:]), r.file.sync()); err != nil {
+			return err
+		}
+	}
+	r.inDoubt = false
 	return nil
 }
 
@@ -137,10 +154,10 @@ func (r *root) newest() (*pages.Page, error) {
 		return nil, fmt.Errorf("%w: the page file has no root", ErrDamaged)
 	}
 	r.linked = true
-	if copies[0] != copies[1] {
-		// The process may have died between writing this root and syncing it.
-		return &copies[r.good], r.file.sync()
-	}
+	// If the copies differ, the process may have died between writing this root and syncing it.
+	// A disk that refuses the remedy can still be read, and the next writer tries again.
+	r.inDoubt = copies[0] != copies[1]
+	_ = r.settle()
 	return &copies[r.good], nil
 }
 
