@@ -20,6 +20,8 @@ const (
 )
 
 // Codes that only the command line gives.
+//
+//nolint:errname // they are named as package failure's are
 const (
 	codeUsage       failure.Code = "usage"
 	codeInterrupted failure.Code = "interrupted"

@@ -81,14 +81,14 @@ func (l *lifetime) String() string {
 }
 
 func (l *lifetime) Set(text string) error {
-	scale := time.Duration(1)
-	if days, ok := strings.CutSuffix(text, "d"); ok {
+	scale := lifetime(1)
+	if days, ok := strings.CutSuffix(text, "d"); ok && !strings.ContainsAny(days, "hms") {
 		text, scale = days+"h", 24
 	}
 	d, err := time.ParseDuration(text)
-	if err != nil || d <= 0 || d > math.MaxInt64/scale {
+	if err != nil || d <= 0 || lifetime(d) > math.MaxInt64/scale {
 		return errors.New("it should be a length of time, as in 30m, 24h or 7d")
 	}
-	*l = lifetime(d * scale)
+	*l = lifetime(d) * scale
 	return nil
 }

@@ -74,10 +74,10 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 		return explainListen(err)
 	}
 	log.Info("relay started", "version", version(), "listen", o.listen, "data", dir)
-	a.note("The relay is running. Give this address to `strandline node --relay`, and only to people you mean to serve:")
 	if err := a.tell(object{"address": server.Address()}, "%s", server.Address()); err != nil {
 		return errors.Join(err, server.Close())
 	}
+	a.note("The relay is running. Give its address to `strandline node --relay`, and only to people you mean to serve.")
 
 	<-ctx.Done()
 	log.Info("relay draining; interrupt again to stop at once", "limit", o.drain)

@@ -45,7 +45,7 @@ func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
 }
 
 // ballast is never touched, so it takes no real memory, but the collector counts it as live.
-var ballast []byte
+var ballast []byte //nolint:unused // being reachable is its use
 
 // tuneCollector lets 32 MB more garbage gather between collections. A node's live heap is small and its turnover high,
 // so by default it would collect many times a second. Raising GOGC would do that too, but multiply a big server's heap.

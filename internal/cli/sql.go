@@ -92,7 +92,8 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		if err != nil {
 			return uncertain(err)
 		}
-		return a.tell(object{"id": id}, "Queued as %s. `strandline outbox %s` shows its outcome.", id, name)
+		a.note("Queued. `strandline outbox %s` shows its outcome.", name)
+		return a.tell(object{"id": id}, "%s", id)
 	}
 	t.Read = o.level()
 	result, err := s.Run(ctx, t)

@@ -136,7 +136,7 @@ func listOrEdit(thing string, verbs ...string) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		switch {
 		case len(args) > 1 && !slices.Contains(verbs, args[1]):
-			return fmt.Errorf("%q should be %s", args[1], strings.Join(verbs, " or "))
+			return fmt.Errorf("%q should be one of: %s", args[1], strings.Join(verbs, ", "))
 		case len(args) == 2:
 			return fmt.Errorf("missing %s", thing)
 		}

@@ -10,7 +10,7 @@ import (
 
 func TestSafe(t *testing.T) {
 	for text, want := range map[string]string{
-		`café "東京" 👩‍👧 \n`:       `café "東京" 👩‍👧 \n`, //nolint:staticcheck // the joiner belongs to the emoji
+		`café "東京" 👩‍👧 \n`:       `café "東京" 👩‍👧 \n`,
 		"\x1b]0;title\a":         `\x1b]0;title\a`,
 		"one\r\ntwo\tthree":      `one\r\ntwo\tthree`,
 		"pay \u202e001\u2066":    `pay \u202e001\u2066`,
