@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 const capsHelp = `CAPS is a comma-separated list of:
@@ -89,7 +91,7 @@ func (a *app) invitationsCommand() *cobra.Command {
 		Use: "invitations NAME", Short: "List the invitations that can still be used",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
-			invitations, err := s.Invitations(ctx, "")
+			invitations, stale, err := freshIfAble(ctx, a, s.Invitations)
 			if err != nil {
 				return err
 			}
@@ -101,7 +103,7 @@ func (a *app) invitationsCommand() *cobra.Command {
 				}
 				table.Add(i.ID, who, grants(i), clock(i.Expires))
 			}
-			return a.answer(object{"invitations": list(invitations)}, func() error {
+			return a.answer(object{"invitations": list(invitations), "stale": stale}, func() error {
 				return a.show(table, "No open invitations. Make one with `strandline invite "+args[0]+"`.")
 			})
 		}),
@@ -124,11 +126,11 @@ func (a *app) membersCommand() *cobra.Command {
 		Use: "members NAME", Short: "List a strand's members, their devices, and what they may do",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, _ []string) error {
-			members, err := s.Members(ctx, "")
+			members, stale, err := freshIfAble(ctx, a, s.Members)
 			if err != nil {
 				return err
 			}
-			return a.answer(object{"members": list(members)}, func() error {
+			return a.answer(object{"members": list(members), "stale": stale}, func() error {
 				status, err := s.Status(ctx)
 				if err != nil {
 					return err
@@ -137,6 +139,17 @@ func (a *app) membersCommand() *cobra.Command {
 			})
 		}),
 	}
+}
+
+// freshIfAble falls back on this device's copy, since who the members are matters most when they can't be reached.
+func freshIfAble[T any](ctx context.Context, a *app, read func(context.Context, client.Level) (T, error)) (_ T, stale bool, _ error) {
+	value, err := read(ctx, client.Fresh)
+	if !errors.Is(err, failure.NoQuorum) && !errors.Is(err, failure.Removed) {
+		return value, false, err
+	}
+	a.note("This list is stale: %s.", err.Error())
+	value, err = read(ctx, client.Stale)
+	return value, true, err
 }
 
 func membersTable(members []strandline.Member, self string) *screen.Table {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -134,11 +135,16 @@ func (a *app) watchCommand() *cobra.Command {
 
 func (a *app) exportCommand() *cobra.Command {
 	var o sqlOptions
+	var agreed bool
 	cmd := &cobra.Command{
 		Use: "export NAME FILE", Short: "Write a snapshot as an ordinary SQLite file",
-		Long: "Has the node write a snapshot of the strand to a new file, which any SQLite program can open.",
+		Long: "Has the node write a snapshot of the strand to a file, which any SQLite program can open.",
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			_, absent := os.Stat(args[1])
+			if err := a.confirm(ctx, agreed || absent != nil, "That file exists, and will be replaced."); err != nil {
+				return err
+			}
 			stamp, err := s.Export(ctx, args[1], o.level())
 			if errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.Removed) {
 				return withHint(err, "Add --stale to export this device's copy as it is.")
@@ -149,5 +155,6 @@ func (a *app) exportCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&o.stale, "stale", false, "export this device's copy as it is; works offline")
+	yesFlag(cmd, &agreed)
 	return cmd
 }
