@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -27,6 +28,26 @@ func New(epoch, number uint64, devices ...ids.Device) *wire.Council {
 		c.Devices = append(c.Devices, d[:])
 	}
 	return c
+}
+
+// First returns a new strand's first council, and the strand's id, which is a hash of it.
+func First(founder ids.Device) (ids.Strand, *wire.Council) {
+	c := New(0, 0, founder)
+	c.Salt = ids.Nonce()
+	return identity(c), c
+}
+
+func identity(first *wire.Council) ids.Strand {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(statement(ids.Strand{}, first), first.GetSalt()))
+	return ids.Strand(sum[:len(ids.Strand{})])
+}
+
+// FromIdentity returns the newest council that chain proves from a strand's id alone, or nil.
+func FromIdentity(strand ids.Strand, chain []*wire.Council) *wire.Council {
+	if len(chain) == 0 || identity(chain[0]) != strand {
+		return nil
+	}
+	return Advance(strand, chain[0], chain, func(ids.Device) bool { return false })
 }
 
 // Devices lists the voters.
@@ -99,8 +120,9 @@ func HandsOver(strand ids.Strand, prev, next *wire.Council) bool {
 }
 
 // Advance returns the newest council that chain proves to descend from known, or known itself.
-// A new epoch needs no voter's consent, only the signature of a device that mayRecover.
-func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayRecover func(ids.Device) bool) *wire.Council {
+// A new epoch needs no voter's consent, only the signature of an admin. A voter is taken at its word that it is one.
+func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, isAdmin func(ids.Device) bool) *wire.Council {
+	mayRecover := func(d ids.Device) bool { return Has(known, d) || isAdmin(d) }
 	for _, next := range After(chain, known) {
 		recovered := next.GetEpoch() > known.GetEpoch() && next.GetNumber() == 0 && Signers(strand, next, mayRecover) > 0
 		if !recovered && !HandsOver(strand, known, next) {

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
@@ -39,9 +40,8 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 	if n.freeName(name) != name {
 		return nil, taken
 	}
-	id := ids.NewStrand()
-	founding := roster.Founding{Strand: id, Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, Relays: n.config.Relays}
-	m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}))
+	founding := roster.Founding{Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, Relays: n.config.Relays}
+	id, m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}))
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,8 @@ func (n *Node) invited(l invite.Link, memberName string) (s *strand.Strand, isNe
 		if s, err = n.open(slot); err != nil || !s.Removed() {
 			return s, false, err
 		}
-		if err := n.forget(s); err != nil {
+		// The outbox stays, since the application may not have seen its last rejections.
+		if err := n.drop(s); err != nil {
 			return nil, false, err
 		}
 	}
@@ -125,14 +126,13 @@ func (n *Node) invited(l invite.Link, memberName string) (s *strand.Strand, isNe
 func (n *Node) Forget(s *strand.Strand) error {
 	n.changing.Lock()
 	defer n.changing.Unlock()
-	return n.forget(s)
-}
-
-func (n *Node) forget(s *strand.Strand) error {
 	if waiting := s.Outbox().Waiting(); waiting > 0 {
 		return failure.New(failure.Invalid, "%d queued writes of %q have no outcome yet; try again once the outbox has settled", waiting, s.Name())
 	}
-	return n.drop(s)
+	if err := n.drop(s); err != nil {
+		return err
+	}
+	return outbox.Erase(n.device.Disk, s.ID())
 }
 
 func (n *Node) drop(s *strand.Strand) error {
@@ -152,7 +152,8 @@ func (n *Node) drop(s *strand.Strand) error {
 
 // restore takes back a strand that this device joined before it lost its disk. Its own signature proves that it did.
 func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
-	if !council.Has(t.GetCouncil(), from) || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
+	voters := council.FromIdentity(id, t.GetCouncils())
+	if !council.Has(voters, from) || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
 		return
 	}
 	n.changing.Lock()
@@ -164,7 +165,7 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 		return
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", t.GetName())
-	m := &wire.Membership{Name: n.freeName(t.GetName()), Relays: t.GetRelays(), Council: t.GetCouncil(), JoinedAt: max(t.GetJoinedAt(), 1)}
+	m := &wire.Membership{Name: n.freeName(t.GetName()), Relays: t.GetRelays(), Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)}
 	if _, err := n.add(id, m); err != nil {
 		n.device.Logger.Error("the strand could not be restored", "error", err)
 	}

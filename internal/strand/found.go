@@ -20,13 +20,14 @@ import (
 )
 
 // Found writes a new strand whose only voter is this device, starting from the given database, and returns its
-// membership for the caller to save.
-func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source) (*wire.Membership, error) {
+// id and its membership for the caller to save.
+func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source) (ids.Strand, *wire.Membership, error) {
 	if from.Count() > sequencer.MaxStrandPages {
-		return nil, failure.New(failure.TooLarge, "a strand holds at most %d GiB", sequencer.MaxStrandPages*pages.Size>>30)
+		return ids.Strand{}, nil, failure.New(failure.TooLarge, "a strand holds at most %d GiB", sequencer.MaxStrandPages*pages.Size>>30)
 	}
+	var first *wire.Council
+	f.Strand, first = council.First(d.Self)
 	f.Device, f.Seat, f.Consent, f.Now = d.Self, ids.Nonce(), roster.SignConsent(d.Key, f.Strand), d.Now()
-	first := council.New(0, 0, d.Self)
 	p, err := d.Disk.Pages(f.Strand)
 	if err == nil {
 		err = beginEpoch(ctx, p, from, f.Seat, []*wire.Council{first}, func(s engine.System) error {
@@ -34,10 +35,10 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source)
 		})
 	}
 	if err != nil {
-		return nil, errors.Join(err, d.Disk.DropPages(f.Strand))
+		return ids.Strand{}, nil, errors.Join(err, d.Disk.DropPages(f.Strand))
 	}
 	disk := d.Witness.Disk()
-	return &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, VerifiedDisk: disk, JoinedAt: 1}, nil
+	return f.Strand, &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, VerifiedDisk: disk, JoinedAt: 1}, nil
 }
 
 // beginEpoch installs from, with one change by the system, as the first state of the last council's epoch.

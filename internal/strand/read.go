@@ -197,9 +197,19 @@ func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
 	if s.Removed() {
 		return Receipt{}, errRemoved
 	}
+	began := time.Now()
 	if err := s.courier.Find(ctx); err != nil {
 		return Receipt{}, err
 	}
+	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watch := time.AfterFunc(hedgeAfter/2-time.Since(began), func() {
+		if _, err := s.courier.ReadIndex(ctx); err != nil {
+			cancel(err)
+		}
+	})
+	defer watch.Stop()
 	reply, err := s.askStorage(ctx, &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}})
 	return Receipt{reply.GetPosition(), reply.GetIndex(), reply.GetBody()}, err
 }

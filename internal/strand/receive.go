@@ -147,7 +147,7 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	}
 	if state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since
-	} else if state.Usable() {
+	} else if state.Usable() && state.Admits(to) {
 		standing.Applied = state.Index
 	}
 	for _, seat := range state.Config.GetSeats() {
@@ -220,7 +220,7 @@ func (s *Strand) SendTicket(to ids.Device) {
 	if state := s.replica.State(); state.Admits(to) && s.voter.Load() != nil {
 		s.source.Unsubscribe(to)
 		s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
-			Name: state.Roster.Name, Relays: state.Roster.Relays, Council: state.Council(),
+			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: state.Config.GetCouncils(),
 			Consent: state.Roster.Devices[to].Consent, JoinedAt: state.Roster.Devices[to].Since,
 		}}})
 	}

@@ -172,7 +172,11 @@ var spread = maphash.MakeSeed()
 // sources lists the voters that can give this device data.
 func (s *Strand) sources(failed bool) []ids.Device {
 	answers := s.courier.Vouched()
-	maps.DeleteFunc(answers, func(d ids.Device, a *wire.Standing) bool { return d == s.device.Self || a.GetApplied() == 0 })
+	delete(answers, s.device.Self)
+	// A voter that is copying, or has yet to hear of this device, gives no progress. After a join, none has given any.
+	if slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(a *wire.Standing) bool { return a.GetApplied() > 0 }) {
+		maps.DeleteFunc(answers, func(_ ids.Device, a *wire.Standing) bool { return a.GetApplied() == 0 })
+	}
 	if failed || len(answers) == 0 {
 		s.probeSoon()
 	}

@@ -119,7 +119,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.source = feed.NewSource(s.replica, s.send)
 		s.courier = courier.New(courier.Options{
 			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
-			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
+			IsAdmin: s.isAdmin, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
 		})
 		s.outbox, err = outbox.Open(outbox.Options{
 			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Settled: s.settled,
@@ -167,11 +167,11 @@ func (s *Strand) Close() error {
 	return s.replica.Close()
 }
 
-// Erase closes the strand, and deletes all that the device holds of it but its membership.
+// Erase closes the strand, and deletes its replica.
 func (s *Strand) Erase() error {
 	_ = s.Close() // its last checkpoint no longer matters
 	s.withdraw()
-	return errors.Join(replica.Erase(s.device.Disk, s.id), outbox.Erase(s.device.Disk, s.id))
+	return replica.Erase(s.device.Disk, s.id)
 }
 
 // enter registers work that Close must wait for, unless the strand is closed. The caller ends it with s.busy.Done.
@@ -242,12 +242,10 @@ func (s *Strand) keepLog() (keep bool, pinned uint64) {
 	return state.Roster == nil || state.Roster.Devices[s.device.Self].Storage, pinned
 }
 
-// mayRecover takes a device's word that it has recovered the strand if it was an admin when last seen.
-// A joiner knows no admins yet, but hears only from devices that hold its invitation's secret.
-func (s *Strand) mayRecover(d ids.Device) bool {
+func (s *Strand) isAdmin(d ids.Device) bool {
 	r := s.replica.State().Roster
 	if r == nil {
-		return true
+		return false
 	}
 	_, allowed, err := r.Authority(d)
 	return err == nil && allowed.Has(caps.Admin)

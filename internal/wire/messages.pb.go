@@ -398,7 +398,9 @@ type Council struct {
 	Devices    [][]byte               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
 	Signatures []*Signature           `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// In the first council of an epoch: the log index from which the recovery went on.
-	Adopted       uint64 `protobuf:"varint,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Adopted uint64 `protobuf:"varint,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// In a strand's first council: what makes the strand's id, which is a hash of that council, unique.
+	Salt          uint64 `protobuf:"fixed64,6,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *Council) GetSignatures() []*Signature {
 func (x *Council) GetAdopted() uint64 {
 	if x != nil {
 		return x.Adopted
+	}
+	return 0
+}
+
+func (x *Council) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
 	}
 	return 0
 }
@@ -1857,10 +1866,11 @@ func (*Unknown) Descriptor() ([]byte, []int) {
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
 type Ticket struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Relays  []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
-	Council *Council               `protobuf:"bytes,3,opt,name=council,proto3" json:"council,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Relays []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Every council since the first.
+	Councils []*Council `protobuf:"bytes,3,rep,name=councils,proto3" json:"councils,omitempty"`
 	// The device's own signature, made when it joined.
 	Consent       []byte `protobuf:"bytes,4,opt,name=consent,proto3" json:"consent,omitempty"`
 	JoinedAt      uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
@@ -1912,9 +1922,9 @@ func (x *Ticket) GetRelays() []string {
 	return nil
 }
 
-func (x *Ticket) GetCouncil() *Council {
+func (x *Ticket) GetCouncils() []*Council {
 	if x != nil {
-		return x.Council
+		return x.Councils
 	}
 	return nil
 }
@@ -2008,7 +2018,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
-	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\xa7\x01\n" +
+	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\xbb\x01\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2016,7 +2026,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1a.strandline.wire.SignatureR\n" +
 	"signatures\x12\x18\n" +
-	"\aadopted\x18\x05 \x01(\x04R\aadopted\"A\n" +
+	"\aadopted\x18\x05 \x01(\x04R\aadopted\x12\x12\n" +
+	"\x04salt\x18\x06 \x01(\x06R\x04salt\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"O\n" +
@@ -2113,11 +2124,11 @@ const file_messages_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x122\n" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\"\t\n" +
-	"\aUnknown\"\x9f\x01\n" +
+	"\aUnknown\"\xa1\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06relays\x18\x02 \x03(\tR\x06relays\x122\n" +
-	"\acouncil\x18\x03 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x18\n" +
+	"\x06relays\x18\x02 \x03(\tR\x06relays\x124\n" +
+	"\bcouncils\x18\x03 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x18\n" +
 	"\aconsent\x18\x04 \x01(\fR\aconsent\x12\x1b\n" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\"%\n" +
 	"\vWhereabouts\x12\x16\n" +
@@ -2190,7 +2201,7 @@ var file_messages_proto_depIdxs = []int32{
 	2,  // 23: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
 	20, // 24: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
 	1,  // 25: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	2,  // 26: strandline.wire.Ticket.council:type_name -> strandline.wire.Council
+	2,  // 26: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
