@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 )
 
 // These ports are below every system's ephemeral range, so no outgoing connection takes one while its process is down.
@@ -18,6 +19,9 @@ const (
 	firstPort = 10000
 	lastPort  = 32000
 )
+
+// drawn holds the addresses of all of this process's networks. One looks free until its node has started, and while it is down.
+var drawn sync.Map
 
 // portBook hands out loopback addresses, and remembers them in the network's folder: a relay's address is part of
 // its strands, so it has to come back on the same one.
@@ -49,7 +53,7 @@ func (b *portBook) address(name string) (string, error) {
 	taken := slices.Collect(maps.Values(b.addresses))
 	for range 1000 {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.N(lastPort-firstPort))
-		if !slices.Contains(taken, address) && free(address) {
+		if _, repeat := drawn.LoadOrStore(address, true); !repeat && !slices.Contains(taken, address) && free(address) {
 			b.addresses[name] = address
 			return address, writeJSON(b.path, b.addresses)
 		}

@@ -72,8 +72,8 @@ func (c *checker) checkAnswers() {
 			from, removed := removedFrom[op.Device]
 			fits = removed && from < op.End
 		case failure.Conflict:
-			// A restart ends the transactions that were open.
-			fits = len(op.Saw) > 0 || c.suffered(op.Node, op.Start, op.End, Down)
+			// A restart ends the transactions that were open. checkSettled judges verdicts.
+			fits = len(op.Saw) > 0 || op.Kind == Settle || c.suffered(op.Node, op.Start, op.End, Down)
 		case failure.Internal, failure.NotFound:
 			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost)
 		case failure.SQL, failure.Forbidden, failure.Invalid, failure.TooLarge:

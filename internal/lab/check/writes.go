@@ -150,13 +150,14 @@ func (c *checker) checkSettled(op *Op, verdicts []*Op) {
 	for _, v := range verdicts {
 		c.expect(v.succeeded() == verdicts[0].succeeded(), Settled, "a verdict changed", op, verdicts[0], v)
 		c.expect(v.succeeded() || v.Message != "", Settled, "a rejection has no reason", op, v)
+		c.expect(v.Code != failure.Conflict || len(op.Saw) > 0, Settled, "a write that read nothing had a conflict", op, v)
 		passing := op.Kind == Queue && slices.Contains(passingFailures, v.Code)
 		c.expect(!passing, Settled, "a passing failure rejected a queued write", op, v)
 	}
 }
 
 var passingFailures = []failure.Code{
-	failure.NoQuorum, failure.UnknownOutcome, failure.Overloaded, failure.CatchingUp, failure.DiskFull, failure.Conflict, failure.Internal,
+	failure.NoQuorum, failure.UnknownOutcome, failure.Overloaded, failure.CatchingUp, failure.DiskFull, failure.Internal,
 }
 
 // outlived reports whether an outbox that accepted op was seen empty afterwards, with its disk unharmed.

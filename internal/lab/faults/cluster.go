@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,8 +152,17 @@ func (c *cluster) watch(m *machine) {
 	go func() {
 		if <-exited; !m.down.Load() && exited == m.process.Exited() {
 			c.breach(check.Answered, "%s crashed; see %s", m.name, m.process.Log)
+			c.giveUp(m)
 		}
 	}()
+}
+
+// giveUp stops expecting anything of a machine whose death has been reported, so that one cause is reported once.
+func (c *cluster) giveUp(m *machine) {
+	c.dismiss(m.node)
+	for _, effect := range []check.Effect{check.Down, check.DiskLost} {
+		c.AddFault(check.Fault{Name: "dead", Node: m.name, Effect: effect, Start: c.now() - time.Second, End: check.Forever})
+	}
 }
 
 // takeDown ends a process by stop, calls meanwhile, and starts it again.
@@ -170,6 +180,7 @@ func (c *cluster) takeDown(ctx context.Context, m *machine, stop func(*devnet.Pr
 	if err := m.process.Restart(starting); err != nil {
 		if ctx.Err() == nil {
 			c.breach(check.Converges, "%s doesn't start again: %v", m.name, err)
+			c.giveUp(m)
 		}
 		return nil
 	}
@@ -208,9 +219,19 @@ func (c *cluster) leader(ctx context.Context) *machine {
 	return leader.Load()
 }
 
+func (c *cluster) awaitLeader(ctx context.Context) (leader *machine, err error) {
+	c.await(ctx, check.Converges, "a leader", func(ctx context.Context) error {
+		if leader, err = c.leader(ctx), nil; leader == nil {
+			err = errors.New("no voter says that it leads")
+		}
+		return err
+	})
+	return leader, cmp.Or(ctx.Err(), err)
+}
+
 // awaitWhole waits until a node has a current replica, and every storage node votes.
 func (c *cluster) awaitWhole(ctx context.Context, m *machine) bool {
-	return c.await(ctx, check.Converges, m.name+" to be whole", func(ctx context.Context) error {
+	return m.process.Running() && c.await(ctx, check.Converges, m.name+" to be whole", func(ctx context.Context) error {
 		if err := failureOf(c.read(m.node, check.Fresh)); err != nil || m.process.Role != devnet.Storage {
 			return err
 		}

@@ -72,14 +72,9 @@ func measureFailover(ctx context.Context, o Options) (_ *check.Record, _ Failove
 
 // loseLeader returns when the leader was lost, once it is back.
 func (c *cluster) loseLeader(ctx context.Context, silently bool) (at time.Duration, err error) {
-	var leader *machine
-	if !c.await(ctx, check.Converges, "a leader", func(ctx context.Context) error {
-		if leader = c.leader(ctx); leader == nil {
-			return errors.New("no voter says that it leads")
-		}
-		return nil
-	}) {
-		return 0, errors.New("there is no leader to lose")
+	leader, err := c.awaitLeader(ctx)
+	if err != nil {
+		return 0, err
 	}
 	c.logf("losing the leader %s, silently: %v", leader.name, silently)
 	stayAway := func() error {

@@ -143,6 +143,9 @@ func runFaults(ctx context.Context, o Options) (_ *check.Record, counts map[stri
 	if c.breached.Load() {
 		c.keepStacks()
 	}
+	for _, m := range c.lasting(devnet.Storage, devnet.Device) {
+		m.stopLoad() // the dead are no longer among the session's nodes
+	}
 	record := c.converge(ctx)
 	if closeErr := c.close(); closeErr != nil {
 		record.Findings = append(record.Findings, check.Violation{Promise: check.Answered, Detail: closeErr.Error()})

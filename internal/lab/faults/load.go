@@ -119,8 +119,9 @@ func (u *user) keyed() (op check.Op) {
 	return op
 }
 
-func (u *user) queue() check.Op {
-	t := u.transfer()
+func (u *user) queue() check.Op { return u.enqueue(u.transfer()) }
+
+func (u *user) enqueue(t check.Transfer) check.Op {
 	return u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
 		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(t.Relative())})
 		return err

@@ -30,6 +30,7 @@ type session struct {
 	strand string
 	seed   uint64
 	began  time.Time
+	log    *log.Logger
 
 	transfers atomic.Int64
 	streams   atomic.Uint64
@@ -49,7 +50,7 @@ type node struct {
 }
 
 func newSession(strand string, seed uint64) *session {
-	return &session{strand: strand, seed: seed, began: time.Now()}
+	return &session{strand: strand, seed: seed, began: time.Now(), log: log.Default()}
 }
 
 func (s *session) now() time.Duration { return time.Since(s.began) }
@@ -58,7 +59,7 @@ func (s *session) now() time.Duration { return time.Since(s.began) }
 func (s *session) random() *rand.Rand { return rand.New(rand.NewPCG(s.seed, s.streams.Add(1))) }
 
 func (s *session) logf(format string, args ...any) {
-	log.Printf("%7.2fs "+format, append([]any{s.now().Seconds()}, args...)...)
+	s.log.Printf("%7.2fs "+format, append([]any{s.now().Seconds()}, args...)...)
 }
 
 func (s *session) connect(name, device, url, token string) *node {

@@ -1,0 +1,68 @@
+//go:build namespaces
+
+package faults
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// These scenarios mount file systems, and so need root.
+
+// A crash skipped entries, or lost what was acknowledged but not synced:
+// github.com/etcd-io/etcd/blob/main/Documentation/postmortems/v3.5-data-inconsistency.md,
+// jepsen.io/blog/2025-12-08-nats-2.12.1.
+func TestPowerCuts(t *testing.T) {
+	s := newStage(t, false)
+	s.loadAll()
+	for range 5 {
+		leader, _ := s.leaderAndFollowers()
+		for _, m := range []*machine{leader, s.devices[1]} {
+			s.wait(200*time.Millisecond, time.Second)
+			s.must(s.takeDown(s.ctx, m, kill, s.volume(m).losePower))
+		}
+		s.commit(s.devices[0])
+		s.wait(200*time.Millisecond, time.Second)
+		s.must(s.blackout())
+	}
+}
+
+// After a full disk a node wouldn't start, even with space freed: github.com/canonical/dqlite/issues/309.
+func TestFullDiskRefusesAndResumes(t *testing.T) {
+	s := newStage(t, false)
+	s.loadAll()
+	leader, _ := s.leaderAndFollowers()
+	for _, m := range []*machine{leader, s.devices[1]} {
+		end := s.suffer("full", m.node, check.DiskFull)
+		s.must(s.volume(m).fill(0))
+		s.bloat(40) // so that it meets the limit while it appends, checkpoints and catches up
+		s.must(s.volume(m).fill(0))
+		s.crash(m)
+		s.await(s.ctx, check.Answered, m.name+" to refuse a queued write", func(context.Context) error {
+			if op := s.newUser(m.node).queue(); op.Code != failure.DiskFull {
+				return failure.New(failure.Invalid, "it answered %q", op.Code)
+			}
+			return nil
+		})
+		s.must(failureOf(s.read(m.node, check.Stale)))
+		s.must(s.volume(m).unfill())
+		s.awaitWhole(s.ctx, m)
+		end()
+	}
+	s.sameBloat(s.devices[0], leader, s.devices[1])
+}
+
+// A leader with a hung disk kept its followers content while nothing committed: github.com/hashicorp/raft/issues/503.
+func TestLeaderWithHungDiskIsReplaced(t *testing.T) {
+	s := newStage(t, false)
+	s.loadAll()
+	leader, _ := s.leaderAndFollowers()
+	defer s.suffer("hung", leader.node, check.Stalled)()
+	s.must(s.volume(leader).freeze())
+	s.within(5*time.Second, "committing without the leader's disk", func() { s.commit(s.devices[0]) })
+	s.must(s.volume(leader).thaw())
+}
