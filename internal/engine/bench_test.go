@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -147,6 +148,31 @@ func BenchmarkTx(b *testing.B) {
 				}
 				tx.Close()
 			}
+		})
+	}
+}
+
+// BenchmarkPlainFile runs BenchmarkTx's reads, prepared once, on an ordinary file.
+func BenchmarkPlainFile(b *testing.B) {
+	path := filepath.Join(b.TempDir(), "plain.db")
+	must(b, Export(b.Context(), newStrand(b, ledger).head, path))
+	db, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READONLY)
+	must(b, err)
+	defer func() { must(b, db.Close()) }()
+	for name, sql := range map[string]string{
+		"point": `SELECT * FROM ledger WHERE seq = 777`, "scan": `SELECT sum(amount) FROM ledger`, "100k rows": `SELECT * FROM ledger`,
+	} {
+		b.Run(name, func(b *testing.B) {
+			stmt, _, err := db.Prepare(sql)
+			for err == nil && b.Loop() {
+				var rows [][]any
+				for err == nil && stmt.Step() {
+					rows = append(rows, make([]any, stmt.ColumnCount()))
+					err = stmt.Columns(rows[len(rows)-1]...)
+				}
+				err = errors.Join(err, stmt.Reset())
+			}
+			must(b, errors.Join(err, stmt.Close()))
 		})
 	}
 }

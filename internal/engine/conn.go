@@ -19,7 +19,7 @@ const databaseName = "strand"
 
 // Settings of every connection. The journal is needed for savepoints, and secure_delete keeps deleted rows
 // out of the pages that later members fetch.
-const commonSettings = `PRAGMA journal_mode=MEMORY; PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA temp_store=FILE;`
+const commonSettings = `PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA temp_store=FILE;`
 
 // maxKeptMemory is the most that a connection may hold between transactions. A module never gives memory back,
 // so one that has grown past this is replaced.

@@ -80,7 +80,7 @@ type Base struct {
 // Budget bounds one program. A zero field sets no bound.
 type Budget struct {
 	Time time.Duration
-	// SchemaTime replaces Time once a permitted schema change starts.
+	// SchemaTime replaces Time, if it is longer, once a permitted schema change starts.
 	SchemaTime time.Duration
 	// MaxPages is the strand's size limit. A program that doesn't grow the database still works at or past it.
 	MaxPages uint32

@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/ncruces/go-sqlite3"
-	"github.com/ncruces/go-sqlite3/vfs"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -15,6 +14,7 @@ import (
 // file is the database as one connection sees it: a source that it never changes, under the pages that the
 // open transaction has written. Whatever happens to the connection, dropping those pages undoes the transaction.
 type file struct {
+	private
 	base    pages.Source
 	written map[uint32]*pages.Page
 	count   uint32
@@ -22,12 +22,12 @@ type file struct {
 
 	// first is the base's page 0, which SQLite reads in pieces before each transaction.
 	first pages.Page
-	// scratch keeps the source's code away from SQLite's memory, which the watchdog may freeze.
-	scratch pages.Page
+	// buffer keeps the source's code away from SQLite's memory, which the watchdog may freeze.
+	buffer pages.Page
 
-	maxCount   uint32 // 0 means no limit
-	maxWritten int    // likewise
-	tempBytes  int64
+	maxCount     uint32 // 0 means no limit
+	maxWritten   int    // likewise
+	scratchBytes int64
 
 	// err explains the last I/O error that SQLite was given: a limit that was passed, or a fault of the source.
 	err error
@@ -55,6 +55,14 @@ func (f *file) forgetWritten() {
 		f.written = map[uint32]*pages.Page{} // clearing a large map would cost its size every time
 	} else if len(f.written) > 0 {
 		clear(f.written)
+	}
+}
+
+// stock sets aside buffers for a typical transaction. Allocating them in the middle of one costs more: whenever the
+// runtime samples an allocation, it has to unwind SQLite's enormous interpreter function.
+func (f *file) stock() {
+	for len(f.spare) < 16 {
+		f.spare = append(f.spare, new(pages.Page))
 	}
 }
 
@@ -95,7 +103,7 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 		clear(p)
 		return len(p), nil
 	default:
-		page = &f.scratch
+		page = &f.buffer
 		if err := f.base.Read(n, page); err != nil {
 			f.err = fmt.Errorf("read page %d: %w", n, err)
 			return 0, sqlite3.IOERR_READ
@@ -156,14 +164,5 @@ func (f *file) Truncate(size int64) error {
 	return nil
 }
 
-func (f *file) Size() (int64, error)           { return int64(f.count) * pages.Size, nil }
-func (*file) Close() error                     { return nil }
-func (*file) Sync(vfs.SyncFlag) error          { return nil }
-func (*file) Lock(vfs.LockLevel) error         { return nil }
-func (*file) Unlock(vfs.LockLevel) error       { return nil }
-func (*file) CheckReservedLock() (bool, error) { return false, nil }
-func (*file) SectorSize() int                  { return 512 }
-
-func (*file) DeviceCharacteristics() vfs.DeviceCharacteristic {
-	return vfs.IOCAP_POWERSAFE_OVERWRITE | vfs.IOCAP_SUBPAGE_READ
-}
+func (f *file) Size() (int64, error) { return int64(f.count) * pages.Size, nil }
+func (*file) Close() error           { return nil }

@@ -119,11 +119,11 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 
 // authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
 func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, _, _, _ string) sqlite3.AuthorizerReturnCode {
-	switch {
-	case action == sqlite3.AUTH_ATTACH:
+	switch action {
+	case sqlite3.AUTH_ATTACH:
 		f.world.refusal = forbid(action, "", "", "")
 		return sqlite3.AUTH_DENY
-	case action == sqlite3.AUTH_PRAGMA:
+	case sqlite3.AUTH_PRAGMA:
 		switch strings.ToLower(name) {
 		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "temp_store_directory":
 			return sqlite3.AUTH_IGNORE

@@ -20,7 +20,7 @@ const (
 	// MaxMemory bounds SQLite's memory for one transaction: 256 MiB, or 96 MiB in a 32-bit process.
 	// Each connection reserves this much address space, and touches only what it needs.
 	MaxMemory = (96 + 160*is64Bit) << 20
-	// MaxTemp bounds the temporary files of one transaction's sorts and intermediate tables.
+	// MaxTemp bounds the temporary files of one transaction: its journal, sorts and intermediate tables.
 	MaxTemp = 2000 << 20
 	// MaxOpen bounds the transactions that are open at once in a Pool. One more is refused as overloaded.
 	MaxOpen = 12 + 2036*is64Bit

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -72,7 +73,7 @@ func TestSizeLimits(t *testing.T) {
 	big := make([]byte, MaxValue)
 	for reason, statements := range map[string][]Statement{
 		"statement":   {stmt(`SELECT 1` + strings.Repeat(" ", MaxSQL))},
-		"argument":    {stmt(`SELECT ?`, append(big, 0))},
+		"argument":    {stmt(`SELECT ?`, make([]byte, MaxValue+1))},
 		"transaction": {stmt(`SELECT ?`, big), stmt(`SELECT ?`, big)},
 	} {
 		_, err := OneShot(statements, OneShotOptions{})
@@ -145,6 +146,21 @@ func TestLargeSortsSpillToDisk(t *testing.T) {
 	if used := tx.conn.module.memoryUsed(); used > maxKeptMemory {
 		t.Errorf("sorting 40 MB took %d MB of memory", used>>20)
 	}
+}
+
+func TestLargeJournalStillUndoes(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(n, pad); INSERT INTO t SELECT 1, zeroblob(3000) FROM generate_series(1, 6000)`)
+	const change = `UPDATE t SET n = n + 1; SAVEPOINT a; UPDATE t SET n = 100; ROLLBACK TO a`
+	s.exec(change + `; SAVEPOINT b; DELETE FROM t; ROLLBACK TO b`)
+	s.exec(`SAVEPOINT a; DELETE FROM t; ROLLBACK TO a`)
+	s.want(`SELECT (SELECT sum(n) FROM t), * FROM pragma_integrity_check`, "12000|ok")
+
+	for _, name := range []string{"TMPDIR", "TMP"} {
+		t.Setenv(name, filepath.Join("no", "such", "folder"))
+	}
+	wantFailure(t, s.try(admin, change), failure.TooLarge, "temporary files")
+	s.exec(`UPDATE t SET n = 0 WHERE rowid <= 1000`)
+	s.want(`SELECT sum(n) FROM t`, "10000")
 }
 
 func TestPoolIsBoundedAndEmptiesItself(t *testing.T) {

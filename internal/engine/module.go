@@ -15,10 +15,10 @@ import (
 // This file holds all that depends on how the library is built.
 type module struct{ *sqlite3.ExtEnv }
 
-func (module) Xsqlite3_extension_init(_, _, _ int32) int32 { return 0 } //nolint:revive,staticcheck // the library's name
+func (module) Xsqlite3_extension_init(_, _, _ int32) int32 { return 0 } //nolint:revive // the library's name
 
 func moduleOf(db *sqlite3.Conn) (m module, err error) {
-	err = sqlite3.ExtensionInit(db,
+	err = sqlite3.ExtensionInit(db, //nolint:staticcheck // its replacement needs Go 1.27
 		func(env *sqlite3.ExtEnv) module { m = module{env}; return m },
 		func() (_, _, _, _ int64) { return })
 	return m, err

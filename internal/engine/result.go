@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -54,6 +55,9 @@ func appendColumns(b []byte, columns []Column) []byte {
 }
 
 func (o *output) addRow(stmt *sqlite3.Stmt, columns int) error {
+	if len(o.buf) > cap(o.buf)/8*7 {
+		o.buf = slices.Grow(o.buf, len(o.buf)) // append would grow a large result in many small steps
+	}
 	o.buf = append(o.buf, 1)
 	o.values += columns
 	for i := range columns {

@@ -30,7 +30,6 @@ type prepared struct {
 
 	cached   bool
 	lastUsed uint64
-	lastCut  uint64 // the Writer's batch that last listed writes
 }
 
 // statementCache keeps the most recently used short statements.

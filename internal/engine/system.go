@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"math"
+	"time"
 )
 
 // system implements [System] on a connection whose transaction is open.
@@ -69,4 +70,29 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 		c.system.add(p)
 	}
 	return p, tail, err
+}
+
+// runSystem runs fn in a transaction. Once the connection has failed, so does the transaction, whatever fn returns.
+func (c *conn) runSystem(fn func(System) error, commit bool) error {
+	ctx := context.Background()
+	err := c.guard(ctx, 0, func() error { return asFault(c.begin(Env{Now: time.Now()}, !commit, Budget{})) })
+	if err == nil {
+		err = fn(system{c})
+	}
+	if c.file.err != nil {
+		return c.file.err
+	}
+	ended := c.guard(ctx, 0, func() (failed error) {
+		if commit && err == nil {
+			if failed = c.commit(); failed == nil {
+				return nil
+			}
+		}
+		c.rollback()
+		return failed
+	})
+	if err != nil {
+		return err
+	}
+	return ended
 }

@@ -13,7 +13,7 @@ type transaction struct {
 	readOnly bool
 	budget   Budget
 	rows     rowWatch
-	written  []*prepared // the statements that may have written
+	written  []string // the tables that may have changed
 
 	schemaChanged    bool
 	checkForeignKeys bool // at the commit, because they weren't enforced throughout
@@ -21,7 +21,6 @@ type transaction struct {
 }
 
 func (c *conn) begin(env Env, readOnly bool, budget Budget) error {
-	clear(c.written)
 	c.transaction = transaction{readOnly: readOnly, budget: budget, written: c.written[:0]}
 	c.file.maxCount, c.file.maxWritten = budget.MaxPages, budget.MaxDirtyPages
 	c.world.enter(c.db, env)
@@ -43,14 +42,16 @@ func (c *conn) rollback() {
 	if len(c.file.written) > 0 {
 		c.spoiled = true
 	}
-	if !c.spoiled && !c.db.GetAutocommit() && c.exec("ROLLBACK") != nil || len(c.file.written) > 0 {
-		c.spoiled = true
+	if !c.spoiled && !c.db.GetAutocommit() {
+		c.spoiled = c.exec("ROLLBACK") != nil || len(c.file.written) > 0
 	}
 }
 
 func (c *conn) noteWrites(p *prepared) {
-	if n := len(c.written); len(p.writes) > 0 && (n == 0 || c.written[n-1] != p) {
-		c.written = append(c.written, p)
+	if p.class == classChange {
+		for _, name := range p.writes {
+			c.written = addName(c.written, name)
+		}
 	}
 }
 

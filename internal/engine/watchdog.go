@@ -56,12 +56,12 @@ func (w *watchdog) start(ctx context.Context, limit time.Duration) {
 	w.armed = true
 }
 
-// extend raises the present run's limit. Zero removes it.
+// extend raises the present run's limit, if it has one.
 func (w *watchdog) extend(limit time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.limit != 0 && (limit == 0 || limit > w.limit) {
-		w.limit = limit
+	if w.limit != 0 {
+		w.limit = max(w.limit, limit)
 	}
 }
 

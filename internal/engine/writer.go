@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/strandline/strandline/internal/pages"
 )
@@ -20,14 +19,13 @@ type Writer struct {
 	conn   *conn         // nil until it is next needed, after one was spoiled
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
-	cuts   uint64
 	closed bool
 }
 
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
 // before the next call. Nothing else may change head.
 func NewWriter(head pages.Source) (*Writer, error) {
-	w := &Writer{tables: map[string]struct{}{}, cuts: 1}
+	w := &Writer{tables: map[string]struct{}{}}
 	w.batch.Base = head
 	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
 	if err := w.connect(); err != nil {
@@ -72,25 +70,17 @@ func (w *Writer) settle(committed bool) {
 	if committed && len(c.file.written) > 0 {
 		cookie := c.file.schemaCookie()
 		c.file.moveTo(&w.batch.Changes)
+		c.file.stock()
 		if c.schemaChanged || c.file.schemaCookie() != cookie {
 			w.tables[anyTable] = struct{}{}
 		}
-		for _, p := range c.written {
-			w.listWrites(p)
+		for _, name := range c.written {
+			w.tables[name] = struct{}{}
 		}
 	}
 	if !c.reusable() {
 		c.close()
 		w.conn = nil
-	}
-}
-
-func (w *Writer) listWrites(p *prepared) {
-	if p.lastCut != w.cuts && p.class != classSchema {
-		p.lastCut = w.cuts
-		for _, name := range p.writes {
-			w.tables[name] = struct{}{}
-		}
 	}
 }
 
@@ -103,7 +93,6 @@ func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	c, tables = w.batch.Changes, slices.Sorted(maps.Keys(w.tables))
 	w.batch.Changes.Pages = make(map[uint32]*pages.Page, min(len(c.Pages), 256))
 	clear(w.tables)
-	w.cuts++
 	return c, tables
 }
 
@@ -113,29 +102,4 @@ func (w *Writer) Close() {
 		w.conn.close()
 		w.conn = nil
 	}
-}
-
-// runSystem runs fn in a transaction. Once the connection has failed, so does the transaction, whatever fn returns.
-func (c *conn) runSystem(fn func(System) error, commit bool) error {
-	ctx := context.Background()
-	err := c.guard(ctx, 0, func() error { return asFault(c.begin(Env{Now: time.Now()}, !commit, Budget{})) })
-	if err == nil {
-		err = fn(system{c})
-	}
-	if c.file.err != nil {
-		return c.file.err
-	}
-	ended := c.guard(ctx, 0, func() (failed error) {
-		if commit && err == nil {
-			if failed = c.commit(); failed == nil {
-				return nil
-			}
-		}
-		c.rollback()
-		return failed
-	})
-	if err != nil {
-		return err
-	}
-	return ended
 }
