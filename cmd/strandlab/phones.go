@@ -22,7 +22,7 @@ const (
 	messagesAtOnce  = 64
 	phonePatience   = time.Minute
 	growthPatience  = 15 * time.Minute
-	phoneStatusPoll = 2 * time.Second
+	phoneStatusPoll = 4 * time.Second
 )
 
 // phones are devices that sleep while their strands grow, queue payments, and then all come back at once.
@@ -55,18 +55,18 @@ type phonesResult struct {
 
 func (ph *phones) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&ph.count, "phones", ph.count, "phones that come back")
-	flags.IntVar(&ph.strands, "phone-strands", ph.strands, "strands that they belong to, the busiest among them")
+	flags.IntVar(&ph.strands, "phone-strands", ph.strands, "strands that they belong to")
 	flags.IntVar(&ph.behindMB, "behind-mb", ph.behindMB, "how far each of those grows meanwhile, in incompressible megabytes")
 	flags.IntVar(&ph.queued, "queued", ph.queued, "payments that each phone queues meanwhile")
 }
 
-// addTo deals the phones, as further devices, to the members of strand 0 and of new strands.
-func (ph *phones) addTo(plan *crowd.Plan, serversOf func(strand int) []int) {
+// addTo deals the phones, as further devices, to the members of the given strands and of as many new ones as are needed.
+func (ph *phones) addTo(plan *crowd.Plan, serversOf func(strand int) []int, strands ...int) {
 	if ph.count == 0 {
 		return
 	}
 	const members = 40
-	ph.indexes = []int{0}
+	ph.indexes = strands
 	for len(ph.indexes) < ph.strands {
 		ph.indexes = append(ph.indexes, plan.AddStrand(serversOf(len(plan.Strands)), plan.AddDevices(min(members, ph.count))))
 	}
@@ -272,7 +272,9 @@ func (one *phone) catchUp(ctx context.Context, had, behind int64, start time.Tim
 		case status.State == strandline.Ready && status.CatchUp == nil && status.Bytes >= behind:
 			return time.Since(start), status.Bytes - had
 		case status.CatchUp != nil:
-			useful = status.CatchUp.DoneBytes
+			useful = status.Bytes - had + status.CatchUp.DoneBytes
+		default:
+			useful = status.Bytes - had
 		}
 	}
 	return -1, useful

@@ -73,7 +73,7 @@ func (s *storm) run(ctx context.Context, env rig.Env) (stormResult, error) {
 	for i := range s.busy {
 		plan.AddStrand(serversOf(i), plan.AddDevices(s.members))
 	}
-	s.phones.addTo(&plan, serversOf)
+	s.phones.addTo(&plan, serversOf, 0)
 	s.layout.Cap = netlab.Rate(s.capMbit) * netlab.Mbit
 	return crowd.Run(ctx, env, s.layout.Fit(plan), plan, crowd.Script[stormResult]{Conduct: s.conduct, Storage: s.phones.prepareStorage, Device: s.play})
 }

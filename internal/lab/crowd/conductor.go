@@ -14,11 +14,13 @@ const meetingLead = time.Second
 type Conductor struct {
 	Crowd
 	failed map[int]bool // relays
+	// meeting lists the roles that come to meetings. While the script runs, those are the ones that it has a function for.
+	meeting []Role
 }
 
 // Meet is the conductor's side of Part.Meet.
 func (c *Conductor) Meet(ctx context.Context, name string) (time.Time, error) {
-	if _, err := Gather[bool](ctx, &c.Crowd, "at/"+name, c.Layout.Parts(Storage, Device)); err != nil {
+	if _, err := Gather[bool](ctx, &c.Crowd, "at/"+name, c.Layout.Parts(c.meeting...)); err != nil {
 		return time.Time{}, err
 	}
 	moment := time.Now().Add(meetingLead)

@@ -1,8 +1,14 @@
 package crowd
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"log"
 	"os"
+	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -90,4 +96,24 @@ func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 		}
 	}
 	return costs
+}
+
+// profile saves one set of profiles after another, each named for the time of day at which it ends.
+func (p *Part) profile(ctx context.Context) {
+	const length = 15 * time.Second
+	for ctx.Err() == nil {
+		var cpu, heap, goroutines bytes.Buffer
+		err := pprof.StartCPUProfile(&cpu)
+		load.SleepUntil(ctx, time.Now().Add(length))
+		pprof.StopCPUProfile()
+		err = errors.Join(err, pprof.Lookup("heap").WriteTo(&heap, 0), pprof.Lookup("goroutine").WriteTo(&goroutines, 0))
+		for kind, profile := range map[string][]byte{"cpu": cpu.Bytes(), "heap": heap.Bytes(), "goroutines": goroutines.Bytes()} {
+			name := fmt.Sprintf("%s-%s-%s.prof", p.ID.Role, time.Now().Format("150405"), kind)
+			err = errors.Join(err, os.WriteFile(filepath.Join(p.Layout.Profiles, name), profile, 0o644))
+		}
+		if err != nil {
+			log.Print("save profiles: ", err)
+			return
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -27,6 +28,10 @@ type Script[R any] struct {
 	Device  func(context.Context, *Part) error
 	// Relay runs beside each relay. It takes no part in meetings.
 	Relay func(context.Context, *Part) error
+}
+
+func (s Script[R]) of(role Role) func(context.Context, *Part) error {
+	return map[Role]func(context.Context, *Part) error{Relay: s.Relay, Storage: s.Storage, Device: s.Device}[role]
 }
 
 // Crowd is what the conductor and the parts all know.
@@ -46,9 +51,7 @@ func Run[R any](ctx context.Context, env rig.Env, layout Layout, plan Plan, scri
 	}
 	c := Crowd{Env: env, Layout: layout, Plan: plan}
 	if ticket := os.Getenv(ticketVariable); ticket != "" {
-		os.Exit(runPart(ctx, c, ticket, map[Role]func(context.Context, *Part) error{
-			Relay: script.Relay, Storage: script.Storage, Device: script.Device,
-		}))
+		os.Exit(runPart(ctx, c, ticket, script.of))
 	}
 
 	at := layout.boardAddress(env)
@@ -84,10 +87,11 @@ func conclude[R any](ctx context.Context, c Crowd, script Script[R]) (result R, 
 		}
 		return result, err
 	}
-	conductor := &Conductor{Crowd: c, failed: map[int]bool{}}
+	conductor := &Conductor{Crowd: c, failed: map[int]bool{}, meeting: []Role{Storage, Device}}
 	if err := conductor.form(ctx); err != nil {
 		return result, err
 	}
+	conductor.meeting = slices.DeleteFunc(conductor.meeting, func(role Role) bool { return script.of(role) == nil })
 	if result, err = script.Conduct(ctx, conductor); err != nil {
 		return result, err
 	}

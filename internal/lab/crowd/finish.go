@@ -33,6 +33,7 @@ type audited struct {
 
 // Finish waits for the parts' scripts to end, runs the race for the last credit, and has every replica audited.
 func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
+	c.meeting = []Role{Storage, Device}
 	if _, err := c.Meet(ctx, "done"); err != nil {
 		return o, err
 	}

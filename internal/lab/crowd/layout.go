@@ -47,6 +47,8 @@ type Layout struct {
 	Self string
 	// Port is the board's. Relays take the ones after it.
 	Port int
+	// Profiles is a folder in which the first part of each role saves profiles as it goes.
+	Profiles string
 }
 
 // AddFlags lets the command line change a layout.
@@ -61,6 +63,7 @@ func (l *Layout) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&l.StorageMachines, "storage-machines", nil, "machines for the storage servers")
 	flags.StringSliceVar(&l.DeviceMachines, "device-machines", nil, "machines for the devices")
 	flags.StringVar(&l.Self, "self", "", "which of those machines this is")
+	flags.StringVar(&l.Profiles, "cpu-profiles", "", "a folder for CPU, heap and goroutine profiles of one process of each role")
 	flags.IntVar(&l.Port, "port", 7400, "the first of the ports used on the relay machines")
 }
 

@@ -90,7 +90,7 @@ func (p *Part) Note(strand int, r load.Record) {
 	p.records[strand] = append(p.records[strand], r)
 }
 
-// Meet waits until the conductor and every storage and device part have called it with this name.
+// Meet waits until the conductor and every storage and device part that has a script have called it with this name.
 // It returns the same moment to all of them, shortly ahead.
 func (p *Part) Meet(ctx context.Context, name string) (time.Time, error) {
 	if err := Report(ctx, p, "at/"+name, true); err != nil {
@@ -115,7 +115,7 @@ func Each[T any](ctx context.Context, items []T, do func(context.Context, T) err
 }
 
 // runPart returns the process's exit status. Its nodes are not closed: their folders are about to be deleted.
-func runPart(ctx context.Context, c Crowd, encoded string, scripts map[Role]func(context.Context, *Part) error) int {
+func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) func(context.Context, *Part) error) int {
 	var t ticket
 	err := json.Unmarshal([]byte(encoded), &t)
 	if err == nil {
@@ -128,11 +128,14 @@ func runPart(ctx context.Context, c Crowd, encoded string, scripts map[Role]func
 	ctx, cancel := c.board.untilFailure(ctx)
 	defer cancel()
 	p := &Part{Crowd: c, ID: t.ID, records: map[int][]load.Record{}}
-	script := scripts[t.ID.Role]
+	script := scriptOf(t.ID.Role)
 	if script == nil {
 		script = func(context.Context, *Part) error { return nil }
 	}
 	go p.meter(ctx)
+	if p.Layout.Profiles != "" && p.ID.Index == 0 {
+		go p.profile(ctx)
+	}
 	if t.ID.Role == Relay {
 		err = p.playRelay(ctx, t.Listen, script)
 	} else {
