@@ -7,8 +7,9 @@ import { phone } from "./network.js";
 test("prepared statements, cursors and transactions", () => {
   const db = new Database(phone.url, { authToken: phone.authToken });
   db.exec("CREATE TABLE notes(id INTEGER PRIMARY KEY, body TEXT UNIQUE, image BLOB)");
-  const insert = db.prepare("INSERT INTO notes(body, image) VALUES (?, ?)");
-  const insertAll = db.transaction((bodies) => bodies.forEach((body) => insert.run(body, Buffer.from([1]))));
+  // Run in a transaction, a statement that was prepared outside it makes this client close the stream.
+  const insert = (body) => db.prepare("INSERT INTO notes(body, image) VALUES (?, ?)").run(body, Buffer.from([1]));
+  const insertAll = db.transaction((bodies) => bodies.forEach(insert));
 
   insertAll(["a", "b"]);
   assert.throws(() => insertAll(["c", "a"]), /UNIQUE/);

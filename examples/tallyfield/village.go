@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/strandline/strandline"
 )
@@ -27,7 +28,7 @@ func startVillage(ctx context.Context) (*village, error) {
 		return nil, err
 	}
 	v := &village{dir: dir}
-	for _, step := range []func(context.Context) error{v.openPhones, v.formCircle, v.trade} {
+	for _, step := range []func(context.Context) error{v.openPhones, v.formCircle, v.trade, v.awaitVoters} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, v.close())
 		}
@@ -91,6 +92,16 @@ func (v *village) trade(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitVoters waits until Ben and Cleo vote. Until then, Ada going offline would stop everyone.
+func (v *village) awaitVoters(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		if status, err := v.wallets[0].circle().Status(ctx); err != nil || len(status.Storage) == len(villagers) {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (v *village) close() (err error) {

@@ -24,6 +24,7 @@ before(async () => {
   [ada, ben, newcomer] = await Promise.all(
     ["ada", "ben", "new-phone"].map(async (phone) => {
       const page = await browser.newPage({ viewport: { width: 1180, height: 680 }, deviceScaleFactor: 1.5, locale: "en-GB" });
+      page.setDefaultTimeout(15_000);
       page.on("pageerror", (error) => scriptErrors.push(error));
       await page.goto(new URL(`../${phone}/`, greeting.match(/http\S+/)[0]).href);
       return page;

@@ -39,7 +39,7 @@ export function draw({ ledger, outbox, fresh, confirmedAt, position }, actions) 
 
   $("#owner").textContent = `${me.name}’s balance`;
   $("#balance").textContent = signed(me.balance);
-  $("#spendable").textContent = `${number(Math.max(0, me.balance + me.credit))} to spend, with a credit limit of ${number(me.credit)}`;
+  $("#spendable").textContent = `${number(Math.max(0, me.balance + me.credit))} to spend · credit limit ${number(me.credit)}`;
   $("#account").classList.toggle("stale", !fresh);
   $("#freshness").textContent = fresh
     ? `Up to date at position ${number(position)}`
