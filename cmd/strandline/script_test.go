@@ -36,6 +36,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"serve": serve, "signal": signal, "exits": exits, "eventually": eventually, "field": field, "spell": spell,
+			"type": typeKeys, "screen": screen,
 		},
 	})
 }
@@ -50,8 +51,8 @@ func serve(ts *testscript.TestScript, _ bool, args []string) {
 	log, err := os.Create(ts.MkAbs(name + ".log"))
 	ts.Check(err)
 	defer log.Close()
-	cmd := command(ts, append([]string{"--data", name}, args[1:]...))
-	cmd.Stdout, cmd.Stderr = out, log
+	cmd := exec.Command("strandline", append([]string{"--data", name}, args[1:]...)...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = ts.MkAbs("."), out, log
 	ts.Check(cmd.Start())
 	running(ts)[name] = cmd
 	ts.Defer(func() {
@@ -117,16 +118,20 @@ func spell(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(text), 0o600))
 }
 
+// type KEY... presses keys in the script's tmux window.
+func typeKeys(ts *testscript.TestScript, _ bool, keys []string) {
+	ts.Check(ts.Exec("tmux", append([]string{"-S", "socket", "send-keys"}, keys...)...))
+}
+
+// screen PATTERN waits until the text in that window ends with a match.
+func screen(ts *testscript.TestScript, _ bool, args []string) {
+	eventually(ts, false, []string{args[0] + `\s*\z`, "tmux", "-S", "socket", "capture-pane", "-p"})
+}
+
 type serversKey struct{}
 
 func running(ts *testscript.TestScript) map[string]*exec.Cmd {
 	return ts.Value(serversKey{}).(map[string]*exec.Cmd)
-}
-
-func command(ts *testscript.TestScript, args []string) *exec.Cmd {
-	cmd := exec.Command("strandline", args...)
-	cmd.Dir = ts.MkAbs(".")
-	return cmd
 }
 
 func await(done func() bool) bool {

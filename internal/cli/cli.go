@@ -114,14 +114,21 @@ func (a *app) run(body func(ctx context.Context, args []string) error) func(*cob
 	}
 }
 
-// arguments checks their number, and names what is missing in the words of the command's usage line.
+// arguments checks them, and says what is wrong in the words of the command's usage line.
 func arguments(least, most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
+		names := strings.Fields(cmd.Use)[1:]
 		switch {
 		case len(args) < least:
-			return fmt.Errorf("missing %s", strings.Join(strings.Fields(cmd.Use)[1+len(args):1+least], " and "))
+			return fmt.Errorf("missing %s", strings.Join(names[len(args):least], " and "))
 		case len(args) > most:
 			return fmt.Errorf("unexpected argument %q; text with spaces needs quotes around it", args[most])
+		}
+		for i, arg := range args {
+			// These name nothing, and in a URL they would lead to some other request. An unset variable gives the first.
+			if name := strings.Trim(names[i], "[]"); slices.Contains([]string{"", ".", ".."}, clean(arg)) && name != "SQL" && name != "LINK" {
+				return fmt.Errorf("%s can't be %q", name, arg)
+			}
 		}
 		return nil
 	}

@@ -55,7 +55,7 @@ func (a *app) inviteCommand() *cobra.Command {
 				return uncertain(err)
 			}
 			if !a.json && !noQR {
-				if err := screen.QR(a.stderr, invitation.Link); err != nil {
+				if err := screen.QR(a.stderr, forQR(invitation.Link)); err != nil {
 					a.note("No QR code: %v.", err)
 				}
 			}
@@ -75,6 +75,12 @@ func (a *app) inviteCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("name", "for")
 	must(cmd.RegisterFlagCompletionFunc("can", completeCaps))
 	return cmd
+}
+
+// forQR spells a link's last part in capitals, which mean the same and take 5.5 bits each in a QR code rather than 8.
+func forQR(link string) string {
+	start := strings.LastIndex(link, "/") + 1
+	return link[:start] + strings.ToUpper(link[start:])
 }
 
 func clock(t time.Time) string { return t.Local().Format("2006-01-02 15:04 MST") }

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/engine"
 )
 
 func (a *app) outboxCommand() *cobra.Command {
@@ -42,14 +43,21 @@ func (a *app) listOutbox(ctx context.Context, s *client.Strand) error {
 	return a.answer(object{"writes": list(writes)}, func() error {
 		table := screen.Table{Header: []string{"id", "outcome", "write"}}
 		for _, w := range writes {
-			var words []string
-			for _, statement := range w.Statements {
-				words = append(words, strings.Fields(statement.SQL)...)
-			}
-			table.Add(w.ID, outcome(w), runewidth.Truncate(strings.Join(words, " "), 60, "..."))
+			table.Add(w.ID, outcome(w), gist(w))
 		}
 		return a.show(table, "The outbox is empty.")
 	})
+}
+
+// gist is the start of a write's SQL, on one line.
+func gist(w client.Write) string {
+	var statements []string
+	for _, s := range w.Statements {
+		if engine.Classify(s.SQL) != engine.Empty {
+			statements = append(statements, strings.Join(strings.Fields(s.SQL), " "))
+		}
+	}
+	return runewidth.Truncate(strings.Join(statements, "; "), 60, "...")
 }
 
 func outcome(w client.Write) string {

@@ -54,7 +54,7 @@ A read is fresh unless you say otherwise: it reflects every commit acknowledged 
 			return nil
 		},
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
-			if len(args) == 1 && screen.IsTerminal(a.stdin) && !a.json && o.key == "" {
+			if len(args) == 1 && screen.IsTerminal(a.stdin) && screen.IsTerminal(a.stdout) && !a.json && o.key == "" {
 				return a.runShell(ctx, node, args[0], o)
 			}
 			script, err := a.script(ctx, args[1:])
@@ -77,6 +77,9 @@ A read is fresh unless you say otherwise: it reflects every commit acknowledged 
 // script returns the SQL on the command line, or else standard input.
 func (a *app) script(ctx context.Context, args []string) (string, error) {
 	if len(args) == 0 || args[0] == "-" {
+		if screen.IsTerminal(a.stdin) {
+			a.note("Type the SQL, and end with Ctrl-D.")
+		}
 		return readText(ctx, a.stdin)
 	}
 	return args[0], checkText([]byte(args[0]))
@@ -105,6 +108,9 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		return locate(uncertain(err), script, statements)
 	case err != nil:
 		return locate(err, script, statements)
+	}
+	if len(statements) == 0 {
+		a.note("There was no statement to run, only comments or nothing.")
 	}
 	return a.showResult(result, wrote)
 }
