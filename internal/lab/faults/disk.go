@@ -95,7 +95,7 @@ func (f *fault) damageDisk() error {
 // harmDisk changes a node's folder while it is down, and waits for it to mend. Half the time it is killed on the way.
 func (f *fault) harmDisk(m *machine, harm func(*machine) error) error {
 	defer f.suffer(f.name, m.node, check.DiskLost)()
-	if err := f.takeDown(f.ctx, m, kill, func() error { return harm(m) }); err != nil {
+	if err := f.takeDown(f.ctx, m, kill, func() error { return errors.Join(harm(m), f.flush(m)) }); err != nil {
 		return err
 	}
 	if f.random.IntN(2) == 0 {
@@ -107,6 +107,14 @@ func (f *fault) harmDisk(m *machine, harm func(*machine) error) error {
 	}
 	f.awaitWhole(f.ctx, m)
 	return nil
+}
+
+// flush keeps a later power cut from undoing part of what was done to a disk.
+func (f *fault) flush(m *machine) error {
+	if f.options.Unprivileged {
+		return nil
+	}
+	return command("sync", "-f", m.process.Data)
 }
 
 // clone runs a copy of a node beside it, under the same key, and loads both.
@@ -196,13 +204,8 @@ func filesIn(dir string) (files []string, err error) {
 	return files, err
 }
 
-// copyFolder is cp, which keeps holes and modes, and sync, since a backup that was put back is assumed to be whole.
-func copyFolder(to, from string) error {
-	if err := command("cp", "-Rp", from+"/.", to); err != nil {
-		return err
-	}
-	return command("sync", "-f", to)
-}
+// copyFolder uses cp, which keeps modes and times as a backup tool would.
+func copyFolder(to, from string) error { return command("cp", "-Rp", from+"/.", to) }
 
 func command(name string, args ...string) error {
 	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
