@@ -41,7 +41,8 @@ type chain struct {
 
 // chainAt recognizes a chain that starts at steps[begin] and is worth running as one.
 func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
-	if !s.autocommit() || s.replyBytes > maxReplyBytes {
+	const shortest = 3 // BEGIN, a statement and COMMIT
+	if len(steps)-begin < shortest || !s.autocommit() || s.replyBytes > maxReplyBytes {
 		return c, false
 	}
 	first, err := s.resolve(&steps[begin].Stmt)

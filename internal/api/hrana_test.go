@@ -1,12 +1,10 @@
 package api_test
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/strandline/strandline"
@@ -297,41 +295,9 @@ func TestHranaMistakes(t *testing.T) {
 		want(t, 200, "STRANDLINE_TOO_LARGE")
 }
 
-func benchmarkPayments(b *testing.B, pay func(db *client.DB, writes []client.Stmt) error) {
-	d := startBank(b)
-	db := d.DB("bank", client.Fresh)
-	must(db.Exec(b.Context(), "UPDATE accounts SET balance = 1e12"))
-	var ids atomic.Int64
-	b.SetParallelism(16)
-	b.ReportAllocs()
-	b.ResetTimer()
-	b.RunParallel(func(pb *testing.PB) {
-		for pb.Next() {
-			if err := pay(db, []client.Stmt{
-				client.SQL("UPDATE accounts SET balance = balance - ? WHERE id = ?", 7, 1),
-				client.SQL("UPDATE accounts SET balance = balance + ? WHERE id = ?", 7, 2),
-				client.SQL("INSERT INTO ledger VALUES (?, ?)", fmt.Sprint(ids.Add(1)), 7),
-			}); err != nil {
-				b.Error(err)
-				return
-			}
-		}
-	})
-}
-
-func BenchmarkOneShotPayment(b *testing.B) {
-	benchmarkPayments(b, func(db *client.DB, writes []client.Stmt) error { return errOf(db.Batch(b.Context(), "", writes...)) })
-}
-
-func BenchmarkInteractivePayment(b *testing.B) {
-	benchmarkPayments(b, func(db *client.DB, writes []client.Stmt) error {
-		tx := db.BeginImmediate()
-		_, err := tx.Exec(b.Context(), "SELECT balance >= ? FROM accounts WHERE id = ?", 7, 1)
-		return errors.Join(err, errOf(tx.Commit(b.Context(), writes...)))
-	})
-}
-
-// BenchmarkEmptyRequest is the cost of HTTP and of Hrana's framing, at both ends.
-func BenchmarkEmptyRequest(b *testing.B) {
-	benchmarkPayments(b, func(db *client.DB, _ []client.Stmt) error { return errOf(db.Exec(b.Context(), "ROLLBACK")) })
+func TestAReplyIsBounded(t *testing.T) {
+	t.Parallel()
+	const big = "SELECT zeroblob(15e6)"
+	got, _ := runBatch(t, startBank(t).DB("bank", client.Stale), "", loose(append(slices.Repeat([]string{big}, 9), debit)...))
+	equal(t, got, strings.Repeat("ok ", 9)+"too_large")
 }

@@ -150,7 +150,11 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	target, isHrana := parseHranaPath(r.URL.Path)
-	switch status, refusal := s.guard.check(w, r); {
+	status, refusal := s.guard.check(w, r)
+	if refusal != nil {
+		w.Header().Set("Connection", "close") // a stranger doesn't get to keep one of the connections
+	}
+	switch {
 	case refusal != nil && isHrana:
 		writeHranaError(w, status, refusal)
 	case refusal != nil:

@@ -58,10 +58,13 @@ func (s *stream) close() {
 }
 
 // note records where an answer came from. A reply has the position of its last answer, and is stale if any was.
-func (t *turn) note(stamp strandline.Stamp) {
-	stamp.Stale = stamp.Stale || t.last.Stale
-	stamp.LacksOwnWrites = stamp.LacksOwnWrites || t.last.LacksOwnWrites
-	t.last, t.stamped = stamp, true
+func (s *stream) note(stamp strandline.Stamp) {
+	if s.level == jsonapi.Remote && stamp == (strandline.Stamp{}) {
+		return // a remote transaction has no snapshot before its first statement
+	}
+	stamp.Stale = stamp.Stale || s.last.Stale
+	stamp.LacksOwnWrites = stamp.LacksOwnWrites || s.last.LacksOwnWrites
+	s.last, s.stamped = stamp, true
 }
 
 // stamp labels the reply, unless the request never reached the database.
