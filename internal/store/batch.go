@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -121,10 +122,10 @@ func (b *Batch) Commit(sync bool) error {
 func (kv *keyValues) Sync() error {
 	return kv.syncs.await(func(commits uint64) error {
 		return kv.writing(func(db *pebble.DB) error {
-			if err := errors.Join(db.Set(pulseKey, encodePulse(commits), pebble.Sync), kv.fs.err()); err != nil {
+			if err := errors.Join(db.Set(pulseKey, binary.AppendUvarint(nil, commits), pebble.Sync), kv.fs.err()); err != nil {
 				return err
 			}
-			kv.seal.beat(commits)
+			kv.seal.pulse.commitsSynced(commits)
 			return nil
 		})
 	})

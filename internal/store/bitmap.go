@@ -16,8 +16,10 @@ func (b *bitmap) add(slot uint32) {
 	(*b)[slot/64] |= 1 << (slot % 64)
 }
 
+func (b bitmap) has(slot uint32) bool { return int(slot/64) < len(b) && b[slot/64]>>(slot%64)&1 == 1 }
+
 func (b bitmap) remove(slot uint32) {
-	if int(slot/64) < len(b) {
+	if b.has(slot) {
 		b[slot/64] &^= 1 << (slot % 64)
 	}
 }

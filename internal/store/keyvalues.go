@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -29,7 +30,7 @@ type keyValues struct {
 
 func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}}
-	kv.fs = &patientFS{FS: f.fs, health: kv.health}
+	kv.fs = &patientFS{FS: f.fs, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
 	if err := checkFormat(f); err != nil {
 		return nil, err
@@ -47,20 +48,28 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	return kv, err
 }
 
-// open opens Pebble for writing if there is room, and else for reading.
+// open checks Pebble while it is read-only, because opening it for writing deletes whatever a damaged manifest
+// has forgotten. It stays read-only for as long as the disk is full.
 func (kv *keyValues) open() error {
-	if !kv.folder.has(pebbleFolder) {
+	err := pebble.ErrDBDoesNotExist
+	if kv.folder.has(pebbleFolder) {
+		err = kv.openAs(true)
+	}
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		if last, _ := readPulse(kv.folder); last.commits > 0 {
+			return fmt.Errorf("%w: the key-value space is missing", ErrDamaged)
+		}
 		return kv.openAs(false)
-	}
-	err := kv.checkRoom()
-	if err == nil {
-		err = kv.openAs(false)
-	}
-	if !errors.Is(kv.note(err), ErrFull) {
+	} else if err != nil {
 		return err
 	}
-	kv.log.Warn("the disk is full; writes will wait for space")
-	return kv.openAs(true)
+	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && !kv.closed {
+		kv.log.Warn("the disk is full; writes will wait for space")
+		return nil
+	} else if err != nil {
+		return errors.Join(err, kv.close())
+	}
+	return nil
 }
 
 // checkRoom fails unless Pebble could flush its logs, which it does when opened for writing.
@@ -86,19 +95,22 @@ func (kv *keyValues) openAs(readOnly bool) error {
 		return err
 	}
 	if kv.seal.id == 0 {
-		err = kv.checkSeal(db)
+		err = kv.check(db)
 	}
 	if kv.fs.running.Store(true); err == nil && !readOnly {
-		err = kv.seal.arm(db)
+		err = kv.seal.arm(db, kv.syncs.committed.Load())
 	}
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
-	kv.db, kv.readOnly = db, readOnly
+	kv.db, kv.readOnly, kv.closed = db, readOnly, false
 	return nil
 }
 
-func (kv *keyValues) checkSeal(db *pebble.DB) error {
+func (kv *keyValues) check(db *pebble.DB) error {
+	if err := verify(db); err != nil {
+		return classify(err)
+	}
 	sealed := kv.folder.has(sealFile)
 	commits, broken, err := kv.seal.check(db)
 	if broken != "" && sealed {
@@ -181,5 +193,5 @@ func (kv *keyValues) close() error {
 	if kv.db == nil {
 		return nil
 	}
-	return errors.Join(kv.db.Close(), kv.seal.close())
+	return errors.Join(kv.db.Close(), kv.seal.pulse.close())
 }

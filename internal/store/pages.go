@@ -14,9 +14,11 @@ type limits struct {
 	memory int
 	// disk is on top of one whole copy of the strand, so a lone reader never expires for it.
 	disk int
+	// spare free slots, and a quarter of the strand, stay in the file for reuse.
+	spare int
 }
 
-var defaultLimits = limits{memory: 256 << 20 / pages.Size, disk: 64 << 20 / pages.Size}
+var defaultLimits = limits{memory: 256 << 20 / pages.Size, disk: 64 << 20 / pages.Size, spare: 4 << 20 / pages.Size}
 
 // Pages is one strand's pages: the head, which changes in memory, over a checkpoint in a copy-on-write file.
 type Pages struct {
@@ -134,7 +136,7 @@ func (p *Pages) Dirty() int {
 	return p.head.view.Load().recent.size * pages.Size
 }
 
-// Rest releases the descriptor and the caches of an idle strand. Any use wakes it.
+// Rest releases the descriptor, the caches and the spare disk of an idle strand. Any use wakes it.
 func (p *Pages) Rest() {
 	if !p.writer.TryLock() {
 		return
@@ -143,8 +145,21 @@ func (p *Pages) Rest() {
 	p.saved.head.forget()
 	p.saved.staged.forget()
 	if p.stage == nil {
+		p.reclaim()
 		// Nothing unsynced is at stake.
 		_ = p.file.release(false)
+	}
+}
+
+// reclaim gives free slots back to the file system, if there are many more than the strand is likely to need soon.
+func (p *Pages) reclaim() {
+	if !p.file.written || p.root.inDoubt {
+		return
+	}
+	// Snapshots may have been released since the free slots were worked out.
+	if p.file.busy = nil; p.findFreeSlots() == nil {
+		// The file is merely larger than it need be if this fails.
+		_ = p.file.punchFree(p.limits.spare + p.file.busy.count()/4)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 )
 
 // patientFS is the file system as Pebble sees it. Pebble can't survive a failed write to its write-ahead log,
@@ -13,6 +14,8 @@ import (
 type patientFS struct {
 	vfs.FS
 	health *health
+	// vouch is told what each sync of a manifest has made durable.
+	vouch func(manifestPrefix)
 	// running is false while Pebble opens, when it can still report errors.
 	running atomic.Bool
 	// refused counts the writes that are waiting. Commits stay out of Pebble meanwhile, where they couldn't be cancelled.
@@ -56,16 +59,7 @@ func (p *patientFS) err() error {
 func (p *patientFS) Unwrap() vfs.FS { return p.FS }
 
 func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return p.create(name, func() (vfs.File, error) {
-		// Pebble creates a manifest and the marker that points to it with no sync of the directory in between.
-		// A power cut could keep the marker alone, which would pass for damage.
-		if strings.HasPrefix(p.PathBase(name), "marker.") {
-			if err := (folder{p.FS, p.PathDir(name)}).sync(); err != nil {
-				return nil, err
-			}
-		}
-		return p.FS.Create(name, category)
-	})
+	return p.create(name, func() (vfs.File, error) { return p.FS.Create(name, category) })
 }
 
 func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -92,7 +86,11 @@ func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File
 	if isTable(name) {
 		return tableFile{file, p, name}, nil
 	}
-	return &logFile{tableFile: tableFile{file, p, name}}, nil
+	log := &logFile{tableFile: tableFile{file, p, name}}
+	if strings.HasPrefix(p.PathBase(name), "MANIFEST-") {
+		return &manifestFile{logFile: log}, nil
+	}
+	return log, nil
 }
 
 // tableFile waits out failed writes. If its sync fails, Pebble writes the table again.
@@ -160,5 +158,32 @@ func (f *logFile) sync(sync func() error) error {
 	if f.unsynced = f.unsynced[:0]; cap(f.unsynced) > 64<<10 {
 		f.unsynced = nil
 	}
+	return nil
+}
+
+// manifestFile closes two gaps in how Pebble keeps its list of tables.
+type manifestFile struct {
+	*logFile
+	hash xxh3.Hasher
+}
+
+func (f *manifestFile) Write(b []byte) (int, error) {
+	_, _ = f.hash.Write(b)
+	return f.logFile.Write(b)
+}
+
+func (f *manifestFile) Sync() error {
+	// Pebble creates a manifest and then the marker that points to it, with no sync of the directory in between.
+	// A power cut could keep the marker alone, which would pass for damage.
+	if f.synced == 0 {
+		if err := f.fs.insist(f.name, folder{f.fs.FS, f.fs.PathDir(f.name)}.sync); err != nil {
+			return err
+		}
+	}
+	if err := f.logFile.Sync(); err != nil {
+		return err
+	}
+	// Pebble takes a last record that has rotted for one that was torn, and silently loses the tables that it added.
+	f.fs.vouch(manifestPrefix{f.fs.PathBase(f.name), f.synced, f.hash.Sum64()})
 	return nil
 }

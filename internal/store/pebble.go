@@ -31,6 +31,7 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 		MemTableSize:                4 << 20,
 		MemTableStopWritesThreshold: 4,
 		CacheSize:                   12 << 20,
+		MaxManifestFileSize:         4 << 20,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { kv.flagDamage(info.Details) },
@@ -59,9 +60,6 @@ func (kv *keyValues) openPebble(name string, readOnly bool) (db *pebble.DB, err 
 	kv.fs.running.Store(false)
 	if db, err = pebble.Open(kv.folder.path(name), kv.pebbleOptions(readOnly)); err != nil {
 		return nil, classify(err)
-	}
-	if err := verify(db); err != nil {
-		return nil, errors.Join(classify(err), db.Close())
 	}
 	return db, nil
 }
@@ -127,10 +125,10 @@ func (kv *keyValues) setAside() error {
 		return err
 	}
 	// Whatever is salvaged, the old disk id must not come back.
-	if err := kv.folder.remove(sealFile); err != nil {
+	if err := kv.seal.destroy(); err != nil {
 		return err
 	}
-	if !kv.folder.has(pebbleFolder) { // a crash came after the rename below
+	if !kv.folder.has(pebbleFolder) { // it was deleted, or a crash came after the rename below
 		return nil
 	}
 	if err := kv.folder.remove(damagedFolder); err != nil {

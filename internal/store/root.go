@@ -26,6 +26,9 @@ const (
 	payloadAt    = lengthAt + 4
 )
 
+// erased is a root slot that holds no root, and differs from one that was never written.
+var erased = pages.Page{1}
+
 // state is what a restart finds.
 type state struct {
 	mark         Mark
@@ -59,17 +62,16 @@ func (r *root) commit(s state) error {
 		r.linked = true
 	}
 	r.inDoubt = true
-	if err := errors.Join(r.file.write(1-r.good, first[:]), r.file.sync()); err != nil {
+	if err := r.writeDurably(1-r.good, first); err != nil {
 		return err
 	}
-	r.good, r.held, r.inDoubt = 1-r.good, chain, false
-	// With a second copy, a root that rots later isn't taken for a torn one, which would undo this commit.
-	// Nothing depends on it yet, so it needs no sync and may fail.
-	_ = r.file.write(1-r.good, first[:])
+	r.good, r.held = 1-r.good, chain
+	r.mirror(first)
 	return nil
 }
 
-// settle ends any doubt by making both root slots hold the good root, durably.
+// settle ends any doubt by writing the good root again and erasing the other. The two are made equal only once that is
+// durable, because load takes equal roots to be beyond doubt.
 func (r *root) settle() error {
 	if !r.inDoubt {
 		return nil
@@ -78,13 +80,28 @@ func (r *root) settle() error {
 	if err := r.file.readSlot(r.good, good); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	for _, slot := range []uint32{r.good, 1 - r.good} {
-		if err := errors.Join(r.file.write(slot, good[:]), r.file.sync()); err != nil {
-			return err
-		}
+	if err := r.writeDurably(r.good, good); err != nil {
+		return err
 	}
-	r.inDoubt = false
+	if err := r.writeDurably(1-r.good, &erased); err != nil {
+		return err
+	}
+	r.mirror(good)
 	return nil
+}
+
+func (r *root) writeDurably(slot uint32, link *pages.Page) error {
+	if err := r.file.write(slot, link[:]); err != nil {
+		return err
+	}
+	return r.file.sync()
+}
+
+// mirror copies a root that is durable. Without a copy, a root that rots would be taken for a torn one, which would
+// undo its commit. Nothing depends on the copy yet, so it needs no sync and may fail.
+func (r *root) mirror(good *pages.Page) {
+	r.inDoubt = false
+	_ = r.file.write(1-r.good, good[:])
 }
 
 // writeChain writes all of the manifest but its first link, which it returns.
@@ -150,15 +167,28 @@ func (r *root) newest() (*pages.Page, error) {
 			r.generation, r.good = generation, slot
 		}
 	}
-	if r.generation == 0 {
+	if copies[0] != copies[1] {
+		if err := r.confirm(); err != nil {
+			return nil, err
+		}
+	}
+	if r.linked = r.generation > 0; !r.linked {
 		return nil, fmt.Errorf("%w: the page file has no root", ErrDamaged)
 	}
-	r.linked = true
-	// If the copies differ, the process may have died between writing this root and syncing it.
-	// A disk that refuses the remedy can still be read, and the next writer tries again.
-	r.inDoubt = copies[0] != copies[1]
-	_ = r.settle()
 	return &copies[r.good], nil
+}
+
+// confirm makes the good root durable before anyone sees it: the process may have died between writing and syncing it.
+// A full disk that refuses to have it written again can still sync it, once it has reported any earlier failure.
+func (r *root) confirm() (err error) {
+	r.inDoubt = true
+	for range 10 {
+		if err = r.settle(); err == nil || r.file.sync() == nil {
+			r.inDoubt = false
+			return nil
+		}
+	}
+	return err
 }
 
 func (s state) encode() *storepb.Manifest {

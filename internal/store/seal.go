@@ -9,8 +9,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/ids"
 )
@@ -46,8 +44,8 @@ type seal struct {
 	folder folder
 	device ids.Device
 	id     uint64
-	intact bool     // id is on disk
-	pulse  vfs.File // nil until the key-value space is writable
+	intact bool // id is on disk
+	pulse  pulse
 }
 
 // checkFormat refuses a folder from a later version, which might otherwise be set aside as damaged.
@@ -64,19 +62,21 @@ func checkFormat(f folder) error {
 func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	record, err1 := get(db, sealKey)
 	count, err2 := get(db, pulseKey)
-	pulse, err3 := s.folder.read(pulseFile)
+	last, err3 := readPulse(s.folder)
 	fingerprint, err4 := s.fingerprint()
 	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		return 0, "", err
 	}
-	commits = decodePulse(count)
+	commits, _ = binary.Uvarint(count)
 	switch {
+	case len(record) >= 8 && !bytes.Equal(record[8:], fingerprint):
+		broken = "it was copied or restored, or its files' owner or mode changed"
+	case last.commits > commits:
+		return 0, "", fmt.Errorf("%w: writes that were synced are missing", ErrDamaged)
+	case last.manifest.isDamaged(s.folder.sub(pebbleFolder)):
+		return 0, "", fmt.Errorf("%w: %s is not as it was written", ErrDamaged, last.manifest.name)
 	case len(record) < 8:
 		broken = "it is new or was emptied"
-	case !bytes.Equal(record[8:], fingerprint):
-		broken = "it was copied or restored, or its files' owner or mode changed"
-	case decodePulse(pulse) > commits:
-		broken = "it has lost writes that were synced"
 	default:
 		s.id, s.intact = binary.LittleEndian.Uint64(record), true
 		return commits, "", nil
@@ -99,14 +99,13 @@ func (s *seal) fingerprint() ([]byte, error) {
 }
 
 // arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
-func (s *seal) arm(db *pebble.DB) (err error) {
+func (s *seal) arm(db *pebble.DB, commits uint64) error {
 	if !s.intact {
 		if err := s.renew(db); err != nil {
 			return fmt.Errorf("seal the folder: %w", err)
 		}
 	}
-	s.pulse, err = s.folder.fs.OpenReadWrite(s.folder.path(pulseFile), vfs.WriteCategoryUnspecified)
-	return err
+	return s.pulse.open(s.folder, commits)
 }
 
 // renew replaces the seal first, so that a crash part-way leaves it broken rather than the evidence erased.
@@ -114,7 +113,7 @@ func (s *seal) renew(db *pebble.DB) error {
 	if err := s.folder.write(sealFile, []byte(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
 		return err
 	}
-	if err := s.folder.write(pulseFile, encodePulse(0)); err != nil {
+	if err := s.folder.write(pulseFile, beat{}.encode()); err != nil {
 		return err
 	}
 	fingerprint, err := s.fingerprint()
@@ -126,27 +125,8 @@ func (s *seal) renew(db *pebble.DB) error {
 	return err
 }
 
-// beat notes that a count of commits is durable. The pulse itself is never synced, since lagging is harmless.
-func (s *seal) beat(commits uint64) {
-	_, _ = s.pulse.WriteAt(encodePulse(commits), 0)
-}
-
-func (s *seal) close() error {
-	if s.pulse == nil {
-		return nil
-	}
-	return s.pulse.Close()
-}
-
-func encodePulse(commits uint64) []byte {
-	b := binary.LittleEndian.AppendUint64(nil, commits)
-	return binary.LittleEndian.AppendUint64(b, xxh3.Hash(b))
-}
-
-// decodePulse returns 0 for anything torn.
-func decodePulse(b []byte) uint64 {
-	if len(b) != 16 || binary.LittleEndian.Uint64(b[8:]) != xxh3.Hash(b[:8]) {
-		return 0
-	}
-	return binary.LittleEndian.Uint64(b)
+// destroy makes the next check give a new disk id.
+func (s *seal) destroy() error {
+	s.id, s.intact = 0, false
+	return errors.Join(s.folder.remove(sealFile), s.folder.remove(pulseFile))
 }

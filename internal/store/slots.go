@@ -38,8 +38,9 @@ type slotFile struct {
 	closed bool
 
 	// These belong to the strand's one writer.
-	busy   bitmap // slots that can't be written; nil until it has been worked out
-	cursor uint32 // every slot below it is busy
+	busy    bitmap // slots that can't be written; nil until it has been worked out
+	cursor  uint32 // every slot below it is busy
+	written bool   // since the file was opened, or last punched
 }
 
 // use runs an operation on the open file.
@@ -113,6 +114,7 @@ func (f *slotFile) read(at pointer, dst *pages.Page) error {
 }
 
 func (f *slotFile) write(slot uint32, data []byte) error {
+	f.written = true
 	return f.use(func(file vfs.File) error {
 		_, err := file.WriteAt(data, offset(slot))
 		return err
@@ -126,6 +128,27 @@ func (f *slotFile) allocate() uint32 {
 	f.cursor = f.busy.nextAbsent(max(f.cursor, rootSlots))
 	f.busy.add(f.cursor)
 	return f.cursor
+}
+
+// punchFree turns the free slots into holes, unless the file takes up no more than keep slots beyond the busy ones.
+func (f *slotFile) punchFree(keep int) error {
+	return f.use(func(file vfs.File) error {
+		info, err := file.Stat()
+		if err != nil || allocated(info) <= offset(uint32(f.busy.count()+keep)) {
+			return err
+		}
+		f.written = false
+		end := uint32(info.Size() / pages.Size)
+		for from := f.busy.nextAbsent(rootSlots); from < end && err == nil; {
+			to := from + 1
+			for to < end && !f.busy.has(to) {
+				to++
+			}
+			err = punch(file, offset(from), offset(to-from))
+			from = f.busy.nextAbsent(to)
+		}
+		return err
+	})
 }
 
 // slotWriter puts pages in free slots, and joins neighbours into one write. Its first error sticks.

@@ -17,12 +17,6 @@ type Staging struct{ p *Pages }
 
 // Stage returns the strand's staging area, holding whatever was written and flushed before, even by an earlier run.
 func (p *Pages) Stage() (*Staging, error) {
-	p.mu.Lock()
-	unsaved := p.unsaved
-	p.mu.Unlock()
-	if !unsaved {
-		return &Staging{p}, nil
-	}
 	// After a restart, what was staged must still lie on top of this head.
 	if err := p.writing("stage", func() error { return p.checkpoint(p.saved.staged) }); err != nil {
 		return nil, err

@@ -255,7 +255,7 @@ func TestDamagedKeyValuesAreSetAside(t *testing.T) {
 		}
 		first, m = s, m.advance(p, rng, 5, 5)
 		checkpoint(t, p)
-		ok(t, s.seal.pulse.Sync())
+		ok(t, s.seal.pulse.file.Sync())
 		ok(t, s.Close())
 	}
 	names, err := clean.List("data/kv")

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// beat is what the pulse file says has been made durable. The key-value space may be ahead of it, but never behind.
+type beat struct {
+	commits  uint64
+	manifest manifestPrefix
+}
+
+// manifestPrefix describes the start of one of Pebble's manifests.
+type manifestPrefix struct {
+	name string
+	size int64
+	hash uint64
+}
+
+const beatFormat = "%d commits, %q %d %x"
+
+// encode gives every beat the same length, so that one can overwrite another.
+func (b beat) encode() []byte {
+	text := fmt.Sprintf(beatFormat, b.commits, b.manifest.name, b.manifest.size, b.manifest.hash)
+	return fmt.Appendf(nil, "%-110s %016x\n", text, xxh3.HashString(text))
+}
+
+// readPulse returns the zero beat if the file is missing or torn.
+func readPulse(f folder) (b beat, err error) {
+	text, err := f.read(pulseFile)
+	_, _ = fmt.Sscanf(string(text), beatFormat, &b.commits, &b.manifest.name, &b.manifest.size, &b.manifest.hash)
+	if string(b.encode()) != string(text) {
+		return beat{}, err
+	}
+	return b, err
+}
+
+// isDamaged reports that the manifest still exists, and no longer starts that way.
+func (m manifestPrefix) isDamaged(f folder) bool {
+	file, err := f.fs.Open(f.path(m.name))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	hash := xxh3.New()
+	_, err = io.Copy(hash, io.LimitReader(file, m.size))
+	return m.size > 0 && err == nil && hash.Sum64() != m.hash
+}
+
+// pulse keeps the pulse file current. The file is never synced and its errors are ignored, since lagging is harmless.
+type pulse struct {
+	mu   sync.Mutex
+	file vfs.File // nil until the key-value space is writable
+	last beat
+}
+
+func (p *pulse) open(f folder, commits uint64) error {
+	file, err := f.fs.OpenReadWrite(f.path(pulseFile), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		p.update(func() { p.file, p.last.commits = file, commits })
+	}
+	return err
+}
+
+func (p *pulse) commitsSynced(commits uint64) { p.update(func() { p.last.commits = commits }) }
+
+func (p *pulse) manifestSynced(m manifestPrefix) { p.update(func() { p.last.manifest = m }) }
+
+func (p *pulse) update(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if change(); p.file != nil {
+		_, _ = p.file.WriteAt(p.last.encode(), 0)
+	}
+}
+
+// close is called after Pebble's, so nothing else is using the pulse.
+func (p *pulse) close() error {
+	if p.file == nil {
+		return nil
+	}
+	return p.file.Close()
+}
