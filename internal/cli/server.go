@@ -48,7 +48,7 @@ func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
 var ballast []byte //nolint:unused // being reachable is its use
 
 // tuneCollector lets 32 MB more garbage gather between collections. A node's live heap is small and its turnover high,
-// so by default it would collect many times a second. Raising GOGC would do that too, but multiply a big server's heap.
+// so by default it would collect several times a second. Raising GOGC would do that too, but multiply a big server's heap.
 func tuneCollector() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, 32<<20)
