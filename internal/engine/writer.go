@@ -11,7 +11,7 @@ import (
 
 // In exclusive mode SQLite neither rereads the header before a transaction nor counts commits in it,
 // so most commits leave page 0 alone.
-const writerSettings = `PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=-8192;`
+const writerSettings = `PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=-4096;`
 
 // Writer is the leader's connection. It commits programs one after another on top of a head, and hands over the
 // changed pages in batches. One goroutine uses it.
