@@ -181,9 +181,6 @@ func (s Set) Allows(verb Verb, table string) bool {
 	return false
 }
 
-// MayChange reports whether s can change any data or schema at all.
-func (s Set) MayChange() bool { return s.Has(Write) || s.Has(Schema) || s.tables != "" }
-
 // Covers reports whether s allows everything that other does.
 func (s Set) Covers(other Set) bool {
 	if !s.Has(other.held) {

@@ -237,3 +237,14 @@ func TestUnreadablePageIsNoVerdict(t *testing.T) {
 	src.err = nil
 	must(t, w.Run(admin, script(t, `DELETE FROM accounts`), Budget{}).Err)
 }
+
+// SQLite never writes the page at 1 GiB, where its lock bytes are.
+func TestSkippedPagesAreHandedOver(t *testing.T) {
+	f := newFile()
+	must(t, f.attach(pages.Empty{}))
+	_, err := f.WriteAt(bytes.Repeat([]byte{1}, pages.Size), pages.Size)
+	must(t, err)
+	changes := pages.Changes{Pages: map[uint32]*pages.Page{}}
+	f.moveTo(&changes)
+	equal(t, []any{changes.Count, changes.Pages[0]}, []any{uint32(2), &pages.Page{}})
+}
