@@ -77,7 +77,9 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 	if err := a.tell(object{"address": server.Address()}, "%s", server.Address()); err != nil {
 		return errors.Join(err, server.Close())
 	}
-	a.note("The relay is running. Give its address to `strandline node --relay`, and only to people you mean to serve.")
+	if o.log.format != "json" { // which programs read from the same stream
+		a.note("The relay is running. Give its address to `strandline node --relay`, and only to people you mean to serve.")
+	}
 
 	<-ctx.Done()
 	log.Info("relay draining; interrupt again to stop at once", "limit", o.drain)

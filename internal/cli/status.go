@@ -81,7 +81,9 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 	table.Add("position", fmt.Sprint(s.Position))
 	table.Add("size", humanize.Bytes(uint64(s.Bytes)))
 	table.Add("you", fmt.Sprintf("%s on device %s", cmp.Or(owners[s.Device], short(s.Member)), short(s.Device)))
-	table.Add("you can", s.Can)
+	if s.Can != "" { // which is not known until the copy has arrived
+		table.Add("you can", s.Can)
+	}
 	if s.Queued > 0 {
 		table.Add("outbox", screen.Count(s.Queued, "queued write"))
 	}
