@@ -20,6 +20,8 @@ func commands() []*cobra.Command {
 		peakCommand(),
 		coldCommand(),
 		natCommand(),
+		rehomeCommand(),
+		relayCostCommand(),
 		stormCommand(),
 		tallyfieldCommand(),
 		faultsCommand(),

@@ -45,6 +45,7 @@ type Conn interface {
 	// Accept fails once the connection has ended.
 	Accept() (Stream, error)
 	Close(Code)
+	Ended() bool
 }
 
 // Stream is a reliable byte stream. Every stream must end in Reset, or in CloseWrite and a read that fails.

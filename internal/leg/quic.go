@@ -164,6 +164,7 @@ func (c *quicConn) Remote() netip.AddrPort   { return addrPort(c.conn.RemoteAddr
 func (c *quicConn) OverUDP() bool            { return true }
 func (c *quicConn) RoundTrip() time.Duration { return c.conn.ConnectionStats().SmoothedRTT }
 func (c *quicConn) Received() uint64         { return c.conn.ConnectionStats().PacketsReceived }
+func (c *quicConn) Ended() bool              { return c.conn.Context().Err() != nil }
 func (c *quicConn) Close(code Code)          { _ = c.conn.CloseWithError(quic.ApplicationErrorCode(code), "") }
 
 func (c *quicConn) Open() (Stream, error) {

@@ -61,10 +61,10 @@ func (up *uplink) settle(next *earliest) {
 // chooseHomes wants each relay in turn until enough of them are likely to work. Those passed over stay wanted,
 // so a device returns by itself to where its fellow members look first.
 func (up *uplink) chooseHomes(n need, next *earliest) {
-	held := 0
-	for _, a := range n.homes {
+	held, findable := 0, false
+	for place, a := range n.homes {
 		if st := up.stations[a]; st != nil && st.isHome() {
-			held++
+			held, findable = held+1, findable || place < searchDepth
 		}
 	}
 	missing := n.count
@@ -74,7 +74,7 @@ func (up *uplink) chooseHomes(n need, next *earliest) {
 		}
 		st := up.station(a)
 		h := &st.home
-		if held < n.count {
+		if held < n.count || !findable {
 			h.calmUntil = time.Time{}
 		} else if !h.asked && next.now.Sub(h.wantedAt) > overlap {
 			h.calmUntil = next.now.Add(rand.N(calmSpread))

@@ -106,6 +106,7 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
 		defer close(outbound)
 		g.server.forward(callee, caller, flow{to, bulk})
 	}()
+	broken := false
 	if err := awaitConsent(callee); err != nil {
 		_ = caller.SetWriteDeadline(time.Now().Add(exchangeTimeout))
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_CONNECTION_FAILED))
@@ -114,9 +115,12 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
 	} else {
 		g.server.metrics.opened.Inc()
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
-		g.server.forward(caller, callee, flow{g.device, bulk})
+		broken = !g.server.forward(caller, callee, flow{g.device, bulk})
 	}
 	<-outbound
+	if broken && (g.conn.Ended() || target.conn.Ended()) {
+		g.server.metrics.cut.Inc()
+	}
 	return nil
 }
 
@@ -147,7 +151,7 @@ func awaitConsent(callee leg.Stream) error {
 }
 
 // forward copies one direction of a circuit. A clean end is passed on, and a failure ends both directions.
-func (s *Server) forward(to, from leg.Stream, f flow) {
+func (s *Server) forward(to, from leg.Stream, f flow) (clean bool) {
 	forwarded := s.metrics.live
 	if f.bulk {
 		forwarded = s.metrics.bulk
@@ -158,8 +162,9 @@ func (s *Server) forward(to, from leg.Stream, f flow) {
 	})
 	if errors.Is(err, io.EOF) && to.CloseWrite() == nil {
 		_ = to.SetReadDeadline(time.Now().Add(lingerTimeout))
-		return
+		return true
 	}
 	to.Reset()
 	from.Reset()
+	return false
 }

@@ -3,11 +3,11 @@ package relay
 import "github.com/prometheus/client_golang/prometheus"
 
 type metrics struct {
-	refusals   *prometheus.CounterVec
-	opened     prometheus.Counter
-	live, bulk prometheus.Counter
-	all        []prometheus.Collector
-	registerer prometheus.Registerer
+	refusals    *prometheus.CounterVec
+	opened, cut prometheus.Counter
+	live, bulk  prometheus.Counter
+	all         []prometheus.Collector
+	registerer  prometheus.Registerer
 }
 
 func newMetrics(s *Server) *metrics {
@@ -21,11 +21,12 @@ func newMetrics(s *Server) *metrics {
 	m := &metrics{
 		refusals: prometheus.NewCounterVec(counter("refusals_total", "Requests refused, by what was refused."), []string{"what"}),
 		opened:   prometheus.NewCounter(counter("circuits_total", "Circuits opened.")),
+		cut:      prometheus.NewCounter(counter("circuits_cut_total", "Circuits that ended because a connection did.")),
 		live:     forwarded.WithLabelValues("live"),
 		bulk:     forwarded.WithLabelValues("bulk"),
 	}
 	m.all = []prometheus.Collector{
-		m.refusals, m.opened, forwarded,
+		m.refusals, m.opened, m.cut, forwarded,
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
 		gauge("max_reservations", "The limit on reservations.", func() int { return s.registry.maxReservations }),

@@ -226,12 +226,31 @@ func (p *Part) openNodes(ctx context.Context) error {
 	}
 	return Each(ctx, p.Nodes, func(_ context.Context, n *Node) (err error) {
 		c := config
+		if c.Relays, err = p.weighed(c.Relays, n.Number); err != nil {
+			return err
+		}
 		c.Dir, c.Logger = filepath.Join(p.Env.Dir, fmt.Sprint(n.Number)), logger().With(string(p.ID.Role), n.Number)
 		if n.Node, err = strandline.Open(c); err == nil && p.ID.Role == Device {
 			n.release()
 		}
 		return err
 	})
+}
+
+// weighed returns the relays as one server lists them.
+func (p *Part) weighed(relays []string, server int) (weighed []string, err error) {
+	if p.Plan.Weigh == nil {
+		return relays, nil
+	}
+	for i, text := range relays {
+		address, err := relay.ParseAddress(text)
+		if err != nil {
+			return nil, err
+		}
+		address.Weight = p.Plan.Weigh(server, i)
+		weighed = append(weighed, address.String())
+	}
+	return weighed, nil
 }
 
 // Node returns one of the role's nodes by its number, or nil if another part holds it.

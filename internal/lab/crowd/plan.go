@@ -12,6 +12,8 @@ type Plan struct {
 	// Servers and Devices count the nodes, which are numbered from 0.
 	Servers, Devices int
 	Strands          []Strand
+	// Weigh, if set, gives a relay's weight in the strands that a server founds.
+	Weigh func(server, relay int) int
 }
 
 // Strand is one strand of a plan, known by its index there.
