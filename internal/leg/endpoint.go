@@ -176,16 +176,18 @@ type dialed struct {
 func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	results := make(chan dialed, 2)
+	results, quicFailed := make(chan dialed, 2), make(chan struct{})
 	go func() {
 		conn, err := e.dialQUIC(ctx, to)
 		if isRefusal(err) {
 			cancel() // TCP would only add to the load of a relay that said no
+		} else if err != nil {
+			close(quicFailed)
 		}
 		results <- dialed{conn, err}
 	}()
 	go func() {
-		conn, err := e.dialTCPLater(ctx, to)
+		conn, err := e.dialTCPLater(ctx, to, quicFailed)
 		if err != nil && ctx.Err() == nil {
 			time.AfterFunc(afterTCPFails, cancel)
 		}
@@ -198,7 +200,7 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 				late.conn.Close(0)
 			}
 		}()
-	} else if second := <-results; second.err == nil || errors.Is(first.err, context.Canceled) {
+	} else if second := <-results; second.err == nil || isRefusal(second.err) || IsImpostor(second.err) {
 		first = second
 	}
 	if first.err == nil && to.Name == "" {
@@ -207,17 +209,18 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 	return first.conn, first.err
 }
 
-func (e *Endpoint) dialTCPLater(ctx context.Context, to Target) (Conn, error) {
+func (e *Endpoint) dialTCPLater(ctx context.Context, to Target, quicFailed <-chan struct{}) (Conn, error) {
 	wait := quicHeadStart
 	if e.udpBlocked.Load() {
 		wait /= 20 // QUIC needs fewer round trips, so it still wins once it works again
 	}
 	select {
 	case <-time.After(wait):
-		return e.dialTCP(ctx, to)
+	case <-quicFailed:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	return e.dialTCP(ctx, to)
 }
 
 func addrPort(a net.Addr) netip.AddrPort {

@@ -10,11 +10,14 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-yamux/v5"
 	"github.com/multiformats/go-multistream"
+	"github.com/quic-go/quic-go"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/ids"
@@ -45,7 +48,6 @@ type Conn interface {
 	// Accept fails once the connection has ended.
 	Accept() (Stream, error)
 	Close(Code)
-	Ended() bool
 }
 
 // Stream is a reliable byte stream. Every stream must end in Reset, or in CloseWrite and a read that fails.
@@ -58,6 +60,13 @@ type Stream interface {
 	Yield()
 	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
+}
+
+// IsCut reports whether a stream failed because its whole connection ended.
+func IsCut(err error) bool {
+	_, quicReset := errors.AsType[*quic.StreamError](err)
+	_, tcpReset := errors.AsType[*yamux.StreamError](err)
+	return err != nil && !quicReset && !tcpReset && !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, yamux.ErrTimeout)
 }
 
 // PeerID is libp2p's name for a device.

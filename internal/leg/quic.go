@@ -142,10 +142,10 @@ func (e *Endpoint) Punch(to netip.AddrPort) {
 	_, _ = e.quic.WriteTo([]byte{0}, net.UDPAddrFromAddrPort(to))
 }
 
-// isRefusal reports whether the other end answered, and said no.
+// isRefusal reports whether the other end answered, and won't do. A local firewall's refusal says nothing about TCP.
 func isRefusal(err error) bool {
-	_, ok := errors.AsType[*quic.TransportError](err)
-	return ok
+	refusal, ok := errors.AsType[*quic.TransportError](err)
+	return ok && (refusal.Remote || refusal.ErrorCode.IsCryptoError())
 }
 
 // IsBusy reports whether a dial failed because the other end had no room.
@@ -164,7 +164,6 @@ func (c *quicConn) Remote() netip.AddrPort   { return addrPort(c.conn.RemoteAddr
 func (c *quicConn) OverUDP() bool            { return true }
 func (c *quicConn) RoundTrip() time.Duration { return c.conn.ConnectionStats().SmoothedRTT }
 func (c *quicConn) Received() uint64         { return c.conn.ConnectionStats().PacketsReceived }
-func (c *quicConn) Ended() bool              { return c.conn.Context().Err() != nil }
 func (c *quicConn) Close(code Code)          { _ = c.conn.CloseWithError(quic.ApplicationErrorCode(code), "") }
 
 func (c *quicConn) Open() (Stream, error) {

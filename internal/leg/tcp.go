@@ -130,7 +130,6 @@ func (c *tcpConn) Peer() ids.Device         { return c.peer }
 func (c *tcpConn) Remote() netip.AddrPort   { return addrPort(c.raw.RemoteAddr()) }
 func (c *tcpConn) OverUDP() bool            { return false }
 func (c *tcpConn) RoundTrip() time.Duration { return c.session.RTT() }
-func (c *tcpConn) Ended() bool              { return c.session.IsClosed() }
 func (c *tcpConn) Received() uint64         { return c.raw.received.Load() }
 
 func (c *tcpConn) Close(code Code) {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"io"
 	"time"
 
@@ -101,12 +100,9 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
 	}
 	// What the caller sent ahead goes on without waiting for the callee's consent, which saves a round trip.
 	setDeadline(caller, time.Time{})
-	outbound := make(chan struct{})
-	go func() {
-		defer close(outbound)
-		g.server.forward(callee, caller, flow{to, bulk})
-	}()
-	broken := false
+	outbound := make(chan error, 1)
+	go func() { outbound <- g.server.forward(callee, caller, flow{to, bulk}) }()
+	var inbound error
 	if err := awaitConsent(callee); err != nil {
 		_ = caller.SetWriteDeadline(time.Now().Add(exchangeTimeout))
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_CONNECTION_FAILED))
@@ -115,10 +111,9 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
 	} else {
 		g.server.metrics.opened.Inc()
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
-		broken = !g.server.forward(caller, callee, flow{g.device, bulk})
+		inbound = g.server.forward(caller, callee, flow{g.device, bulk})
 	}
-	<-outbound
-	if broken && (g.conn.Ended() || target.conn.Ended()) {
+	if leg.IsCut(<-outbound) || leg.IsCut(inbound) {
 		g.server.metrics.cut.Inc()
 	}
 	return nil
@@ -151,7 +146,7 @@ func awaitConsent(callee leg.Stream) error {
 }
 
 // forward copies one direction of a circuit. A clean end is passed on, and a failure ends both directions.
-func (s *Server) forward(to, from leg.Stream, f flow) (clean bool) {
+func (s *Server) forward(to, from leg.Stream, f flow) error {
 	forwarded := s.metrics.live
 	if f.bulk {
 		forwarded = s.metrics.bulk
@@ -160,11 +155,14 @@ func (s *Server) forward(to, from leg.Stream, f flow) (clean bool) {
 		forwarded.Add(float64(len(b)))
 		return s.shaper.send(to, b, f)
 	})
-	if errors.Is(err, io.EOF) && to.CloseWrite() == nil {
+	if err == io.EOF { //nolint:errorlint // a connection's failure may wrap EOF, and is no clean end
 		_ = to.SetReadDeadline(time.Now().Add(lingerTimeout))
-		return true
+		if to.CloseWrite() == nil {
+			return nil
+		}
+		err = nil
 	}
 	to.Reset()
 	from.Reset()
-	return false
+	return err
 }

@@ -1,0 +1,89 @@
+package leg
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func listen(t *testing.T, seed byte, gate Gate) (*Endpoint, Target) {
+	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+	e := must(Listen(must(NewIdentity(key)), "127.0.0.1:0", true, gate))
+	t.Cleanup(e.Close)
+	return e, Target{HostPort: e.Local().String(), Key: ids.DeviceOf(key)}
+}
+
+func TestBothTransportsAuthenticateAndCarryCloseCodes(t *testing.T) {
+	for name, overUDP := range map[string]bool{"quic": true, "tcp": false} {
+		t.Run(name, func(t *testing.T) {
+			accepted := make(chan Conn, 1)
+			_, server := listen(t, 1, Gate{Accept: func(c Conn) { accepted <- c }})
+			client, self := listen(t, 2, Gate{})
+			if !overUDP {
+				// Every UDP write fails at once, as it does under a firewall on the device itself.
+				_ = client.socket.SetWriteDeadline(time.Unix(1, 0))
+			}
+			if _, err := client.Dial(t.Context(), Target{HostPort: server.HostPort, Key: self.Key}); !IsImpostor(err) {
+				t.Errorf("dialling with the wrong key: %v", err)
+			}
+			near := must(client.Dial(t.Context(), server))
+			far := <-accepted
+			if near.OverUDP() != overUDP || far.Peer() != self.Key {
+				t.Errorf("over UDP: %v; from %s", near.OverUDP(), far.Peer().Short())
+			}
+			reset, open := must(near.Open()), must(near.Open())
+			must(reset.Write([]byte{1}))
+			must(far.Accept()).Reset()
+			if _, err := reset.Read(make([]byte, 1)); err == nil || IsCut(err) {
+				t.Errorf("a stream that was reset: %v", err)
+			}
+			far.Close(7)
+			if _, err := near.Accept(); !errors.Is(err, ClosedError{7}) {
+				t.Errorf("Accept = %v", err)
+			}
+			if _, err := open.Read(make([]byte, 1)); !IsCut(err) {
+				t.Errorf("a stream of the closed connection: %v", err)
+			}
+		})
+	}
+}
+
+func TestPumpPassesEverythingOn(t *testing.T) {
+	sent := bytes.Repeat([]byte("strandline"), 20_000)
+	for _, r := range []io.Reader{bytes.NewReader(sent), iotest.HalfReader(bytes.NewReader(sent)), iotest.DataErrReader(bytes.NewReader(sent))} {
+		var got []byte
+		if err := Pump(r, func(b []byte) error { got = append(got, b...); return nil }); !errors.Is(err, io.EOF) || !bytes.Equal(got, sent) {
+			t.Errorf("got %d of %d bytes, then %v", len(got), len(sent), err)
+		}
+	}
+}
+
+func FuzzReadMessage(f *testing.F) {
+	f.Add(append(AppendMessage(nil, wrapperspb.Bytes([]byte("hello"))), "rest"...))
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x7f})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		const limit = 100
+		r := bytes.NewReader(b)
+		if _ = ReadMessage(r, &wrapperspb.BytesValue{}, limit); len(b)-r.Len() > limit+10 {
+			t.Errorf("read %d bytes", len(b)-r.Len())
+		}
+		if d, err := DeviceOf(b); err == nil && must(DeviceOf([]byte(PeerID(d)))) != d {
+			t.Error("a device changed on the way through its peer id")
+		}
+	})
+}
