@@ -1,0 +1,220 @@
+//go:build unix
+
+package store
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+var (
+	ledgerMB  = flag.Int("ledger-mb", 20, "the size of the benchmarks' ledger")
+	ledgerDir = flag.String("ledger-dir", "", "where to keep generated ledgers between runs")
+)
+
+func ledgerRows() int { return *ledgerMB * 1e6 / 215 }
+
+// ledgerFile returns a plain SQLite file with a ledger of random text keys and two more indexes.
+func ledgerFile(b *testing.B) string {
+	path := filepath.Join(cmp.Or(*ledgerDir, b.TempDir()), fmt.Sprintf("ledger-%d.db", *ledgerMB))
+	if _, err := os.Stat(path); err == nil {
+		return path
+	}
+	db, err := sqlite3.Open(path)
+	ok(b, err)
+	ok(b, errors.Join(db.Exec(fmt.Sprintf(`PRAGMA journal_mode=OFF; PRAGMA cache_size=-100000;
+		CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NULL CHECK(balance >= -1e12));
+		CREATE TABLE ledger(seq INTEGER PRIMARY KEY, id TEXT NOT NULL, payer INT, payee INT, amount INT, at INT, memo TEXT);
+		WITH n(i) AS (SELECT 0 UNION ALL SELECT i+1 FROM n LIMIT 60) INSERT INTO accounts SELECT i, 0 FROM n;
+		WITH n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT %d) INSERT INTO ledger
+			SELECT i, lower(hex(randomblob(18))), i %% 60, i %% 59, i %% 500, i, printf('%%80d', i) FROM n;
+		CREATE UNIQUE INDEX by_id ON ledger(id);
+		CREATE INDEX by_payer ON ledger(payer, at); CREATE INDEX by_payee ON ledger(payee, at)`, ledgerRows())), db.Close()))
+	return path
+}
+
+// loadLedger returns a strand that holds the ledger.
+func loadLedger(b *testing.B, path string) versions {
+	file, err := os.Open(path)
+	ok(b, err)
+	defer file.Close()
+	info, err := file.Stat()
+	ok(b, err)
+	p := newVersions(b)
+	for n, count := uint32(0), uint32(info.Size()/pages.Size); n < count; {
+		c := pages.Changes{Pages: map[uint32]*pages.Page{}}
+		for ; n < count && len(c.Pages) < 4096; n++ {
+			c.Pages[n], c.Count = new(pages.Page), n+1
+			_, err := file.ReadAt(c.Pages[n][:], offset(n))
+			ok(b, err)
+		}
+		p.Advance(Mark{}, c)
+		_, err := p.Checkpoint()
+		ok(b, err)
+	}
+	return p
+}
+
+// measure also reports the process's CPU time, which includes background work and suffers less from a busy machine.
+func measure(b *testing.B, operation func(i int)) {
+	var before, after syscall.Rusage
+	ok(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	for i := 0; b.Loop(); i++ {
+		operation(i)
+	}
+	ok(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	b.ReportMetric(float64(cpu(after)-cpu(before))/1e3/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64(after.Oublock-before.Oublock)*512/float64(b.N), "disk-B/op")
+}
+
+func cpu(r syscall.Rusage) time.Duration { return time.Duration(r.Utime.Nano() + r.Stime.Nano()) }
+
+// latest reads whichever state is the head.
+type latest struct{ pages.Source }
+
+func BenchmarkLedger(b *testing.B) {
+	path := ledgerFile(b)
+	p := loadLedger(b, path)
+	rng := rand.New(rand.NewPCG(1, 0))
+	for _, q := range []struct{ name, sql string }{
+		{"point", `SELECT amount FROM ledger WHERE seq = ?`},
+		{"scan", `SELECT sum(amount) FROM ledger WHERE amount != ?`},
+	} {
+		b.Run(q.name+"/plain", func(b *testing.B) {
+			db, err := sqlite3.Open(path)
+			ok(b, errors.Join(err, db.Exec("BEGIN")))
+			defer db.Close()
+			stmt, _, err := db.Prepare(q.sql)
+			ok(b, err)
+			defer stmt.Close()
+			measure(b, func(int) { ok(b, errors.Join(stmt.BindInt(1, 1+rng.IntN(ledgerRows())), stmt.Exec())) })
+		})
+		b.Run(q.name+"/store", func(b *testing.B) {
+			pool := engine.NewPool()
+			defer pool.Close()
+			head, release := p.head()
+			defer release()
+			ok(b, pool.System(engine.Base{Pages: head}, func(db engine.System) error {
+				measure(b, func(int) { _, err := db.Query(q.sql, 1+rng.IntN(ledgerRows())); ok(b, err) })
+				return nil
+			}))
+		})
+	}
+	b.Run("payment", func(b *testing.B) { benchmarkPayments(b, p, rng, 8) })
+	b.Run("payment-alone", func(b *testing.B) { benchmarkPayments(b, p, rng, 1) })
+}
+
+// benchmarkPayments does a leader's work on pages: SQL, the delta both ways, and a checkpoint for every 32 MiB.
+func benchmarkPayments(b *testing.B, p versions, rng *rand.Rand, batch int) {
+	head, release := p.head()
+	defer func() { release() }()
+	base := &latest{head}
+	w, err := engine.NewWriter(base)
+	ok(b, err)
+	defer w.Close()
+	var encoder pages.Encoder
+	var bytes int
+	var encoding, decoding time.Duration
+	payees := rand.NewZipf(rng, 1.01, 1, 59)
+	measure(b, func(i int) {
+		payer, payee, amount := rng.IntN(40), int(payees.Uint64()), 1+rng.IntN(500)
+		ok(b, w.System(func(db engine.System) error {
+			return errors.Join(db.Exec(`UPDATE accounts SET balance = balance - ? WHERE id = ?`, amount, payer),
+				db.Exec(`UPDATE accounts SET balance = balance + ? WHERE id = ?`, amount, payee),
+				db.Exec(`INSERT INTO ledger VALUES(NULL, ?, ?, ?, ?, ?, 'bread and eggs')`,
+					fmt.Sprintf("%016x%020x", rng.Uint64(), rng.Uint64()), payer, payee, amount, 1e9+i))
+		}))
+		if i%batch < batch-1 {
+			return
+		}
+		changes, _ := w.Cut()
+		began := time.Now()
+		delta, _, err := encoder.Encode(base, 0, changes)
+		encoded := time.Now()
+		changes, _, err2 := pages.Decode(base, 0, delta)
+		bytes, encoding, decoding = bytes+len(delta), encoding+encoded.Sub(began), decoding+time.Since(encoded)
+		ok(b, errors.Join(err, err2))
+		if p.Advance(Mark{}, changes); p.Dirty() > 32<<20 {
+			_, err := p.Checkpoint()
+			ok(b, err)
+		}
+		release()
+		base.Source, release = p.head()
+	})
+	b.ReportMetric(float64(bytes)/float64(b.N), "delta-B/op")
+	b.ReportMetric(encoding.Seconds()*1e6/float64(b.N), "encode-µs/op")
+	b.ReportMetric(decoding.Seconds()*1e6/float64(b.N), "decode-µs/op")
+}
+
+// BenchmarkIdleStrands writes one small checkpoint for each of N strands, then restarts. Use -benchtime 10000x.
+func BenchmarkIdleStrands(b *testing.B) {
+	dir, rng := b.TempDir(), rand.New(rand.NewPCG(1, 0))
+	s := open(b, dir, Options{})
+	name := func(i int) ids.Strand { return ids.Strand{byte(i), byte(i >> 8), byte(i >> 16)} }
+	measure(b, func(i int) {
+		p := versionsOf(b, s, name(i))
+		_, c := model{}.change(rng, 12, 12)
+		p.Advance(Mark{}, c)
+		_, err := p.Checkpoint()
+		ok(b, err)
+		p.Rest()
+	})
+	ok(b, s.Close())
+	before, began := heap(), time.Now()
+	s = open(b, dir, Options{})
+	for i := range b.N {
+		versionsOf(b, s, name(i))
+	}
+	b.ReportMetric(time.Since(began).Seconds(), "restart-s")
+	b.ReportMetric((heap()-before)/float64(b.N), "heap-B/strand")
+}
+
+func heap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// BenchmarkIdleStores opens N stores and leaves them alone. Use -benchtime 500x.
+func BenchmarkIdleStores(b *testing.B) {
+	dir, before, goroutines := b.TempDir(), heap(), runtime.NumGoroutine()
+	measure(b, func(i int) { ok(b, put(open(b, filepath.Join(dir, fmt.Sprint(i)), Options{}), "key", "value")) })
+	b.ReportMetric((heap()-before)/float64(b.N), "heap-B/store")
+	b.ReportMetric(float64(runtime.NumGoroutine()-goroutines)/float64(b.N), "goroutines/store")
+	var from, to syscall.Rusage
+	time.Sleep(time.Second)
+	ok(b, syscall.Getrusage(syscall.RUSAGE_SELF, &from))
+	time.Sleep(2 * time.Second)
+	ok(b, syscall.Getrusage(syscall.RUSAGE_SELF, &to))
+	b.ReportMetric(float64(cpu(to)-cpu(from))/1e3/2/float64(b.N), "idle-µs/s/store")
+}
+
+// BenchmarkSyncedCommit has one writer for each CPU, as set by -cpu.
+func BenchmarkSyncedCommit(b *testing.B) {
+	s, value := open(b, b.TempDir(), Options{}), string(make([]byte, 400))
+	var n atomic.Int64
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			ok(b, put(s, fmt.Sprintf("%012d", n.Add(1)), value))
+		}
+	})
+}
