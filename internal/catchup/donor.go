@@ -118,7 +118,7 @@ func (d *Donor) arrive(who visitor, now time.Time) *visit {
 func (d *Donor) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.forget(func(_ visitor, v *visit) bool { return time.Since(v.last) > visitTimeout })
+	d.forget(func(_ visitor, v *visit) bool { return time.Since(v.last) >= visitTimeout })
 	if d.sweeper != nil {
 		d.sweeper.Reset(sweepEvery)
 	}

@@ -8,12 +8,39 @@ import (
 	"github.com/strandline/strandline/internal/store"
 )
 
+// maxUnpacking bounds the replies that are held uncompressed, however many are waiting for the disk.
+const maxUnpacking = 3
+
+// staging is where fetched pages go.
+type staging struct {
+	*store.Staging
+	turns chan struct{}
+}
+
+// unpack passes on each page of contents, which must hold exactly count.
+func (g staging) unpack(contents []byte, count int, each func(i int, page *pages.Page) error) error {
+	g.turns <- struct{}{}
+	defer func() { <-g.turns }()
+	buffer := buffers.Get().(*pageBuffer)
+	defer buffers.Put(buffer)
+	plain, err := pages.Decompress(buffer[:0], contents, count*pages.Size)
+	if err != nil || len(plain) != count*pages.Size {
+		return errBadReply
+	}
+	for i := range count {
+		if err := each(i, (*pages.Page)(plain[i*pages.Size:])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // asker makes one request of one donor.
 type asker func(*catchuppb.Request) (*catchuppb.Reply, error)
 
 // findDifferences returns the pages of a span that aren't staged as they are in an offered state of count pages.
 // It really reads the receiver's pages, so damaged ones differ too.
-func findDifferences(ask asker, g *store.Staging, state *catchuppb.State, count uint32, sp span) ([]want, error) {
+func findDifferences(ask asker, g staging, state *catchuppb.State, count uint32, sp span) ([]want, error) {
 	compare, ours, page := &catchuppb.Compare{FirstGroup: sp.first}, make([][]byte, sp.groups), new(pages.Page)
 	for i := range sp.groups {
 		digests, err := appendDigests(nil, sp.first+i, count, func(n uint32) (pages.Digest, error) { return g.Check(n, page) })
@@ -48,7 +75,7 @@ func findDifferences(ask asker, g *store.Staging, state *catchuppb.State, count 
 
 // getPages stages pages from an offered state, or if that is nil from the donor's head, and returns those it lacked.
 // Only a page with the right digest is ever staged.
-func getPages(ask asker, g *store.Staging, state *catchuppb.State, wants []want, remaining int) (lacked []want, err error) {
+func getPages(ask asker, g staging, state *catchuppb.State, wants []want, remaining int) (lacked []want, err error) {
 	get := new(catchuppb.Get)
 	for _, w := range wants {
 		if get.Pages = append(get.Pages, w.n); state == nil {
@@ -71,7 +98,7 @@ func getPages(ask asker, g *store.Staging, state *catchuppb.State, wants []want,
 			sent = append(sent, w)
 		}
 	}
-	return lacked, unpack(found.GetContents(), len(sent), func(i int, page *pages.Page) error {
+	return lacked, g.unpack(found.GetContents(), len(sent), func(i int, page *pages.Page) error {
 		if pages.DigestOf(page[:]) != sent[i].digest {
 			return errBadReply
 		}

@@ -59,6 +59,7 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 		o.Progress = func(Progress) {}
 	}
 	f := &fetch{Options: o, pages: p, meter: meter{report: o.Progress}, patience: firstPatience, records: map[ids.Device]*record{}}
+	f.staging.turns = make(chan struct{}, maxUnpacking)
 	problem := errNoDonor
 	for {
 		m, err := f.attempt(ctx)
@@ -82,7 +83,7 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 type fetch struct {
 	Options
 	pages     *store.Pages
-	staging   *store.Staging
+	staging   staging
 	meter     meter
 	remaining int // the last estimate, in pages
 	patience  time.Duration
@@ -129,7 +130,7 @@ func (e *donorError) lost() bool { return e.refusal == nil && !errors.Is(e.err, 
 
 // attempt brings the pages to one state of one storage member.
 func (f *fetch) attempt(ctx context.Context) (m store.Mark, err error) {
-	if f.staging, err = f.pages.Stage(); err != nil {
+	if f.staging.Staging, err = f.pages.Stage(); err != nil {
 		return m, err
 	}
 	anchor, offer, err := f.open(ctx)
@@ -215,7 +216,7 @@ func (f *fetch) openRequest() *catchuppb.Request {
 }
 
 func (f *fetch) stageInline(anchor ids.Device, offer *catchuppb.Offer) error {
-	err := unpack(offer.GetContents(), int(min(offer.GetCount(), inlinePages)), func(i int, page *pages.Page) error {
+	err := f.staging.unpack(offer.GetContents(), int(min(offer.GetCount(), inlinePages)), func(i int, page *pages.Page) error {
 		f.meter.done++
 		return f.staging.Write(uint32(i), page)
 	})
@@ -223,22 +224,6 @@ func (f *fetch) stageInline(anchor ids.Device, offer *catchuppb.Offer) error {
 		return &donorError{donor: anchor, err: err}
 	}
 	return err
-}
-
-// unpack passes on each page of contents, which must hold exactly count.
-func unpack(contents []byte, count int, each func(i int, page *pages.Page) error) error {
-	buffer := buffers.Get().(*pageBuffer)
-	defer buffers.Put(buffer)
-	plain, err := pages.Decompress(buffer[:0], contents, count*pages.Size)
-	if err != nil || len(plain) != count*pages.Size {
-		return errBadReply
-	}
-	for i := range count {
-		if err := each(i, (*pages.Page)(plain[i*pages.Size:])); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // call makes one request, and turns a refusal into an error. It may be used from any goroutine.

@@ -20,11 +20,11 @@ import (
 const wirePage = pages.Size/2 + 60
 
 func TestJoinTakesFewRoundTrips(t *testing.T) {
-	for count, roundTrips := range map[int]time.Duration{0: 1, 30: 1, inlinePages: 1, 250: 7, 5000: 15} {
+	for count, roundTrips := range map[int]int{0: 1, 30: 1, inlinePages: 1, 250: 7, 5000: 15} {
 		t.Run(fmt.Sprint(count, " pages"), func(t *testing.T) {
 			simulate(t, func(_ *testing.T, w *world) {
 				donor := w.add().commit(count, 0)
-				w.add().mustReach(donor, roundTrips*w.roundTrip+time.Millisecond, Options{Trusted: list(donor)})
+				w.add().mustReach(donor, time.Duration(roundTrips)*w.roundTrip+time.Millisecond, Options{Trusted: list(donor)})
 			})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -17,13 +18,17 @@ const blockSize = 256 << 10
 var (
 	zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockSize),
-			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithSingleSegment(true)))
+			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithSingleSegment(true),
+			zstd.WithEncoderConcurrency(codecs())))
 	})
 	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
-		return must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*blockSize), zstd.WithDecoderConcurrency(0),
+		return must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*blockSize), zstd.WithDecoderConcurrency(codecs()),
 			zstd.WithDecodeAllCapLimit(true)))
 	})
 )
+
+// codecs is how many calls may run at once. Each keeps about a megabyte for good.
+func codecs() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 func must[T any](v T, err error) T {
 	if err != nil {

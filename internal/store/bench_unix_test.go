@@ -36,7 +36,7 @@ func ledgerFile(b *testing.B) string {
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	db, err := sqlite3.Open(path)
+	db, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(b.Context(), 2<<30), path)
 	ok(b, err)
 	ok(b, errors.Join(db.Exec(fmt.Sprintf(`PRAGMA journal_mode=OFF; PRAGMA cache_size=-100000;
 		CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NULL CHECK(balance >= -1e12));

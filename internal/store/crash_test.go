@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -87,7 +88,7 @@ func (h *history) open() {
 
 // save runs an operation that makes next durable, and syncs the key-value space first.
 func (h *history) save(next model, operation func() error) bool {
-	h.promise(func(p *promises) { p.states, p.staged = append(p.states[:len(p.states):len(p.states)], next), nil })
+	h.promise(func(p *promises) { p.states, p.staged = append(slices.Clip(p.states), next), nil })
 	if err := operation(); err != nil {
 		if !errors.Is(err, ErrFull) {
 			h.t.Fatal(err)

@@ -107,6 +107,7 @@ func (g *Staging) Flush() error {
 		if err != nil {
 			return err
 		}
+		staged.forget() // a transfer seldom returns to a leaf
 		return p.commit(state{p.saved.mark, p.saved.head, staged}, func() {})
 	})
 }

@@ -187,7 +187,7 @@ func TestAFullDiskStaysReadableAndResumes(t *testing.T) {
 // The node is stopped, restarted while still full, and then given space.
 func TestRestartOnAFullDisk(t *testing.T) {
 	value := strings.Repeat("v", 20_000)
-	for fillsAt := int32(0); fillsAt < 90; fillsAt++ {
+	for fillsAt := range int32(90) {
 		synctest.Test(t, func(t *testing.T) {
 			disk := &faultyDisk{MemFS: vfs.NewMem()}
 			s := open(t, "data", Options{FS: disk.fs()})
@@ -201,11 +201,11 @@ func TestRestartOnAFullDisk(t *testing.T) {
 			s.StopWaiting()
 			acknowledged := 0
 			for ; acknowledged < 100; acknowledged++ {
-				if err := put(s, fmt.Sprint(acknowledged), value); errors.Is(err, ErrFull) {
+				err := put(s, fmt.Sprint(acknowledged), value)
+				if errors.Is(err, ErrFull) {
 					break
-				} else {
-					ok(t, err)
 				}
+				ok(t, err)
 			}
 			_ = s.Close()
 

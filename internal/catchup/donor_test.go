@@ -1,0 +1,128 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/catchup/catchuppb"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+func (d *device) serve(from byte, r *catchuppb.Request) (*catchuppb.Reply, error) {
+	r.Version = version
+	request, _ := proto.Marshal(r)
+	encoded, err := d.donor.Serve(context.Background(), ids.Device{0xff, from}, strand, d.pages.Head, request)
+	reply := new(catchuppb.Reply)
+	return reply, errors.Join(err, proto.Unmarshal(encoded, reply))
+}
+
+func (d *device) ask(from byte, r *catchuppb.Request) *catchuppb.Reply {
+	reply, err := d.serve(from, r)
+	ok(d.world.t, err)
+	return reply
+}
+
+func openRequest(remaining uint32) *catchuppb.Request {
+	return &catchuppb.Request{Remaining: remaining, Kind: &catchuppb.Request_Open{Open: &catchuppb.Open{}}}
+}
+
+func getRequest(state *catchuppb.State, count int) *catchuppb.Request {
+	return &catchuppb.Request{State: state, Kind: &catchuppb.Request_Get{Get: &catchuppb.Get{Pages: make([]uint32, count)}}}
+}
+
+func TestLargeTransfersWaitAndSmallOnesDont(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(10, 0)
+		var last uint32
+		for phone := range byte(200) {
+			refusal := donor.ask(phone, openRequest(1e5)).GetRefusal()
+			if (refusal == nil) != (phone < briskSeats) || refusal != nil && refusal.GetRetryAfterMs() < last+100 {
+				t.Fatalf("phone %d: %v, after a wait of %d ms for the one before", phone, refusal, last)
+			}
+			last = refusal.GetRetryAfterMs()
+		}
+		state := donor.ask(200, openRequest(smallTransfer)).GetOffer().GetState()
+		taken := 0
+		for donor.ask(200, getRequest(state, maxGet)).GetPages() != nil && taken <= standingPages {
+			taken += maxGet
+		}
+		if taken != standingPages {
+			t.Errorf("a receiver that claims to be nearly done took %d pages without a seat", taken)
+		}
+		if time.Sleep(seatTimeout); donor.ask(5, openRequest(1e5)).GetOffer() == nil {
+			t.Error("silent receivers kept their seats")
+		}
+	})
+}
+
+func TestPinsAreSharedAndReleased(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add()
+		for phone := range byte(100) {
+			donor.commit(10, 1).ask(phone, openRequest(0))
+		}
+		if pins := len(donor.donor.pins[strand]); pins != sharePinsFrom {
+			t.Errorf("100 receivers hold %d pins", pins)
+		}
+		donor.donor.Drop(strand, ids.Device{0xff, 0})
+		if index, _ := donor.donor.OldestPin(strand); index != 2 {
+			t.Errorf("the oldest pin is %d after its receiver was dropped", index)
+		}
+		time.Sleep(visitTimeout + sweepEvery)
+		donor.donor.mu.Lock()
+		defer donor.donor.mu.Unlock()
+		if d := donor.donor; len(d.pins)+len(d.visits) > 0 || d.sweeper != nil {
+			t.Error("an idle donor still holds something")
+		}
+	})
+}
+
+func TestDropCutsRequestsThatAreWaiting(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(10, 0)
+		state := donor.ask(1, openRequest(0)).GetOffer().GetState()
+		for range cap(donor.donor.workers) {
+			donor.donor.workers <- struct{}{}
+		}
+		time.AfterFunc(time.Second, func() {
+			donor.donor.Drop(strand, ids.Device{0xff, 1})
+			<-donor.donor.workers
+		})
+		if reply, err := donor.serve(1, getRequest(state, 1)); err == nil || reply.GetPages() != nil {
+			t.Errorf("a dropped device got %v", reply)
+		}
+		if reason := donor.ask(1, getRequest(state, 1)).GetRefusal().GetReason(); reason != catchuppb.Refusal_GONE {
+			t.Errorf("its next request: %v", reason)
+		}
+	})
+}
+
+// FuzzServe checks that no request from a member breaks the donor or draws a large reply.
+func FuzzServe(f *testing.F) {
+	donor := newWorld(f).add().commit(300, 0)
+	state := donor.ask(0, openRequest(0)).GetOffer().GetState()
+	compare := &catchuppb.Compare{FirstGroup: 1<<32 - 1, Digests: make([]byte, 3*pages.DigestSize)}
+	for _, r := range []*catchuppb.Request{
+		openRequest(0), getRequest(state, maxGet), getRequest(state, maxGet+1), getRequest(nil, 1),
+		{State: state, Kind: &catchuppb.Request_Compare{Compare: compare}},
+		{Kind: &catchuppb.Request_Get{Get: &catchuppb.Get{Pages: []uint32{1, 1<<32 - 1}, Prefixes: []uint64{0, 0}}}},
+	} {
+		r.Version = version
+		request, _ := proto.Marshal(r)
+		f.Add(request)
+	}
+	f.Fuzz(func(t *testing.T, request []byte) {
+		donor.donor.Drop(strand, ids.Device{0xff})
+		_, err := donor.serve(0, openRequest(0))
+		ok(t, err)
+		reply, err := donor.donor.Serve(t.Context(), ids.Device{0xff}, strand, donor.pages.Head, request)
+		if err != nil && !errors.Is(err, errBadRequest) || len(reply) > maxGet*wirePage {
+			t.Errorf("%d bytes, error %v", len(reply), err)
+		}
+	})
+}
