@@ -102,8 +102,12 @@ func (f *Follower) Poke() {
 // Pause stops all traffic, or with false subscribes afresh.
 func (f *Follower) Pause(paused bool) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	source := f.source
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
+	f.mu.Unlock()
+	if paused && !source.IsZero() { // or else the source would search every relay for this device
+		f.Send(source, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Stop: true}}})
+	}
 	f.worker.Kick()
 }
 

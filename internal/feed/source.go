@@ -66,6 +66,10 @@ func (s *Source) Close() { s.pump.Close() }
 
 // Follow starts or renews a member's subscription.
 func (s *Source) Follow(from ids.Device, m *wire.Follow) {
+	if m.GetStop() {
+		s.Unsubscribe(from)
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sub := s.subscribers[from]

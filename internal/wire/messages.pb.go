@@ -1174,7 +1174,9 @@ type Follow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Start again after applied, whatever is in flight.
-	Restart       bool `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart bool `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"`
+	// End the subscription.
+	Stop          bool `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1221,13 @@ func (x *Follow) GetApplied() uint64 {
 func (x *Follow) GetRestart() bool {
 	if x != nil {
 		return x.Restart
+	}
+	return false
+}
+
+func (x *Follow) GetStop() bool {
+	if x != nil {
+		return x.Stop
 	}
 	return false
 }
@@ -2078,10 +2087,11 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eReadIndexReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
-	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"<\n" +
+	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"P\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
-	"\arestart\x18\x02 \x01(\bR\arestart\"\xb6\x01\n" +
+	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
+	"\x04stop\x18\x03 \x01(\bR\x04stop\"\xb6\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12 \n" +
