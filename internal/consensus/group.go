@@ -49,6 +49,8 @@ type Host interface {
 	Halt(Trouble, error)
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
+	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
+	Distance() time.Duration
 }
 
 // Trouble is why a group halts.
@@ -280,6 +282,9 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 		switch {
 		case message != nil:
 			g.step(from, message, m.GetRestAt())
+			if message.GetType() == raftpb.MsgHeartbeatResp {
+				g.compareDistance(message.GetFrom(), time.Duration(m.GetDistanceMs())*time.Millisecond)
+			}
 		case m.GetEndorse() != nil:
 			g.endorse(from, m.GetEndorse())
 		case m.GetNudge() && g.isLeader():
@@ -353,6 +358,8 @@ func (g *Group) send(m *raftpb.Message) {
 		lane = link.Steady
 	case raftpb.MsgHeartbeat:
 		out.RestAt, lane = g.restAt, link.Early
+	case raftpb.MsgHeartbeatResp:
+		out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
 	case raftpb.MsgPreVote:
 		lane = link.Early
 	case raftpb.MsgSnap:

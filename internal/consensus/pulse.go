@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
@@ -28,6 +29,9 @@ const (
 	silentAfter = time.Second
 	// A leader that went idle without a member calls it again after firstRecall, doubling up to lastRecall.
 	firstRecall, lastRecall = 2 * time.Second, 10 * time.Minute
+
+	// Leadership moves to a voter whose relay is under half as far, less nearerBy, for nearerFor.
+	nearerBy, nearerFor = 30 * time.Millisecond, 30 * time.Second
 )
 
 // pulse is the state of a group's clock, which runs only while someone needs the strand.
@@ -38,6 +42,9 @@ type pulse struct {
 	ticks      int       // since it woke
 	leaderless int       // ticks
 	recalls    int
+	// rival is a voter that has been much better connected than this leader since rivalSince.
+	rival      uint64
+	rivalSince time.Time
 	restAt     uint64 // set while a leader sends its last heartbeat
 }
 
@@ -228,10 +235,28 @@ func (g *Group) handOver() bool {
 	if heir == raft.None {
 		return false
 	}
+	g.transfer(heir)
+	return true
+}
+
+// compareDistance passes leadership to a voter that has been much better connected for a while.
+func (g *Group) compareDistance(seat uint64, theirs time.Duration) {
+	switch better := theirs > 0 && 2*theirs+nearerBy < g.Host.Distance() && council.Has(g.council(), g.devices[seat]); {
+	case !g.leading || !better && seat == g.rival:
+		g.rival = raft.None
+	case !better:
+	case g.rival == raft.None || !g.present(g.rival):
+		g.rival, g.rivalSince = seat, time.Now()
+	case seat == g.rival && time.Since(g.rivalSince) > nearerFor && g.caughtUp(seat):
+		g.rival = raft.None
+		g.transfer(seat)
+	}
+}
+
+func (g *Group) transfer(heir uint64) {
 	g.wake()
 	g.node.TransferLeader(heir)
 	g.endTenure()
-	return true
 }
 
 // Resign passes a busy strand's leadership on before a shutdown, and reports whether it has begun to.

@@ -73,6 +73,7 @@ type Courier struct {
 	route     route
 	heard     time.Time // from the leader
 	vouched   time.Time
+	busy      time.Time // when the leader last said that it was
 	searching time.Time // when the present search began
 	probed    time.Time
 	trip      time.Duration // of a request to the leader, smoothed
@@ -270,6 +271,9 @@ func (c *Courier) elect() {
 		return
 	}
 	c.vouched = time.Now()
+	if claim.standing.GetBusy() {
+		c.busy = claim.at
+	}
 	if claim.at.After(c.heard) || best != c.route {
 		c.hear(claim.at, claim.standing.GetTimeMs())
 	}
@@ -330,5 +334,5 @@ func (c *Courier) noQuorum() error {
 	if answering >= council.Majority(c.Council) {
 		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them can lead", answering, voters)
 	}
-	return failure.New(failure.NoQuorum, "%d of %d storage members answered, and %d are needed", answering, voters, council.Majority(c.Council))
+	return failure.New(failure.NoQuorum, "%d of %d storage members answered, which is no majority", answering, voters)
 }

@@ -18,9 +18,9 @@ const (
 	minSuspicion = 200 * time.Millisecond
 	// slowLinkBytesPerS gives a large transaction time to arrive before it is sent again.
 	slowLinkBytesPerS = 256 << 10
-	lastResend        = 8 * time.Second
-	// maxWait is how long a leader that answers probes may take over a verdict. It covers the longest change of schema.
-	maxWait = 5 * time.Minute
+	lastResend        = 4 * time.Second
+	// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
+	maxWait = 15 * time.Second
 )
 
 type parcelID struct{ incarnation, sequence uint64 }
@@ -187,7 +187,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 	send func(to ids.Device) (size int), check func() (done bool, refusal error),
 ) error {
 	began := time.Now()
-	deadline := began.Add(GiveUpAfter)
+	deadline, waitingSince := began.Add(GiveUpAfter), began
 	for attempt := 1; ; attempt++ {
 		r, err := c.findRoute(ctx, heardWithin, deadline)
 		if err != nil {
@@ -195,7 +195,8 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 		}
 		sent := time.Now()
 		size := send(r.leader)
-		resendAt := sent.Add(task.Backoff(attempt, 3*c.suspicion(), lastResend) + time.Duration(size)*time.Second/slowLinkBytesPerS)
+		upload := time.Duration(size) * time.Second / slowLinkBytesPerS
+		resendAt := sent.Add(task.Backoff(attempt, 3*c.suspicion(), lastResend) + upload)
 		done, err := c.await(ctx, r, resendAt, signal, check)
 		c.mu.Lock()
 		if done && attempt == 1 {
@@ -204,11 +205,16 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 		if err == nil && c.heard.After(sent) {
 			deadline = c.heard.Add(GiveUpAfter) // the leader is there, and working on it
 		}
+		if c.busy.After(waitingSince) {
+			waitingSince = c.busy
+		}
 		c.mu.Unlock()
 		switch {
 		case done:
 			return err
-		case time.Since(began) > maxWait || time.Now().After(deadline) && err != nil:
+		case time.Since(waitingSince) > maxWait+2*upload:
+			return failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?")
+		case time.Now().After(deadline) && err != nil:
 			return c.noQuorum()
 		case err != nil && !task.Sleep(ctx, task.Backoff(attempt, 5*time.Millisecond, lastProbeGap)):
 			return context.Cause(ctx)

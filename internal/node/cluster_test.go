@@ -133,7 +133,9 @@ func (c *cluster) leader() (leader *device) {
 
 // isolate cuts the given devices off from all others.
 func (c *cluster) isolate(devices ...*device) {
-	inside := func(id ids.Device) bool { return slices.ContainsFunc(devices, func(d *device) bool { return d.id == id }) }
+	inside := func(id ids.Device) bool {
+		return slices.ContainsFunc(devices, func(d *device) bool { return d.id == id })
+	}
 	c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
 		return oneWay, inside(from) != inside(to)
 	})

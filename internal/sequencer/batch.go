@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -42,6 +43,7 @@ type batch struct {
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
+	lastRun     *wire.Transaction
 	verdicts    map[ids.Device]*wire.Verdicts
 	count       int
 	answerBytes int
@@ -144,6 +146,10 @@ func (h *head) pipe(sum pages.Checksum) {
 		if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, named) {
 			entry.Tables, named = tables, tables
 		}
+		if len(delta) > MaxDelta {
+			h.Oversized.last.Store(digest(b.lastRun))
+			h.cancel()
+		}
 		var index uint64
 		if err == nil && h.ctx.Err() == nil {
 			h.Replica.Prepare(sum, after, b.changes)
@@ -157,6 +163,16 @@ func (h *head) pipe(sum pages.Checksum) {
 		h.flights.proposed(b, index)
 		h.Applied()
 	}
+}
+
+// Oversized remembers a transaction whose delta would not fit in an entry. That shows only once later batches have
+// been built on it, so the head is thrown away, and the transaction is rejected when its device sends it again.
+// A batch ends with any large transaction, so the last one is to blame.
+type Oversized struct{ last atomic.Uint64 }
+
+func (o *Oversized) holds(tx *wire.Transaction) bool {
+	last := o.last.Load()
+	return last != 0 && last == digest(tx)
 }
 
 var encoders = sync.Pool{New: func() any { return new(pages.Encoder) }}

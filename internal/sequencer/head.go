@@ -22,8 +22,9 @@ const (
 	MaxSchemaTime = 2 * time.Minute
 	// MaxStrandPages bounds the database at 8 GiB.
 	MaxStrandPages = 8 << 30 / pages.Size
-	// MaxDirtyPages keeps a batch within one message however badly it compresses.
-	MaxDirtyPages = 16_000
+	// MaxDirtyPages bounds the pages that it changes at 500 MiB, and MaxDelta those changes once they are compressed.
+	MaxDirtyPages = 500 << 20 / pages.Size
+	MaxDelta      = 64 << 20
 	// MaxKey bounds an idempotency key, in bytes.
 	MaxKey = 256
 
@@ -90,17 +91,20 @@ func (h *head) runNext() (bool, error) {
 		return false, nil
 	}
 	h.mu.Lock()
-	j := h.queue.next()
+	j, began := h.queue.next(), time.Now()
+	if j != nil {
+		h.working = began
+	}
 	h.mu.Unlock()
 	if j == nil {
 		return false, nil
 	}
-	began := time.Now()
 	if h.open == nil {
 		h.open = newBatch(began, h.memory.advanceClock(h.Now()))
 	}
 	err := h.judge(j)
 	h.mu.Lock()
+	h.working = time.Time{}
 	h.queue.charge(j, time.Since(began))
 	h.mu.Unlock()
 	return true, err
@@ -195,6 +199,10 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	env.Now, env.Position = h.open.now, h.position
 	_, _ = h.seeds.Read(env.Seed[:]) // never fails
+	if h.Oversized.holds(j.tx) {
+		return rejection(failure.TooLarge, "the transaction's changes take over 64 MiB even when compressed; split it"), nil
+	}
+	h.open.lastRun = j.tx
 	budget := firstBudget
 	if j.tried != nil {
 		if j.tried.runaway != nil {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,7 +44,9 @@ type Options struct {
 	Propose func(data []byte) (index uint64, err error)
 	// Abandon is called if the sequencer can't go on.
 	Abandon func()
-	Seated  func(ids.Device) bool
+	// Oversized outlives the tenure.
+	Oversized *Oversized
+	Seated    func(ids.Device) bool
 	// Now is the voters' median clock.
 	Now    func() time.Time
 	Send   wire.Sender
@@ -62,6 +65,7 @@ type Sequencer struct {
 	mu      sync.Mutex
 	queue   queue
 	running bool
+	working time.Time // when the present job began
 }
 
 // New returns a sequencer for a replica that has applied its whole log.
@@ -102,6 +106,15 @@ func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 	}
 	s.mu.Unlock()
 	Refuse(s.Send, from, m, refused, err)
+}
+
+// Busy reports whether long work is holding verdicts up.
+func (s *Sequencer) Busy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, dirty, _ := s.flights.load()
+	onTrial := slices.ContainsFunc(s.queue.waiting, func(l *line) bool { return l.paused })
+	return onTrial || dirty > maxFlightPages/8 || !s.working.IsZero() && time.Since(s.working) > firstBudget
 }
 
 // Warm opens the SQLite connection while a transaction is still on its way.

@@ -145,6 +145,9 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 		standing.Term, standing.Leading, standing.Voting = status.Term, status.Leading, seatIn(state, v.seat).GetVoting()
 		standing.TimeMs = s.votersTime().UnixMilli()
 	}
+	if q := s.sequencer.Load(); q != nil {
+		standing.Busy = q.Busy()
+	}
 	if state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since
 	} else if state.Usable() && state.Admits(to) {

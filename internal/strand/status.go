@@ -69,11 +69,13 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		}
 	}
 	state, m, voters := s.replica.State(), s.membership.Load(), len(status.Storage)
-	warn(voters < 3, "storage is too thin: with %d storage device(s), commits stop whenever one is away. "+
-		"Add hosts or invite devices with the storage capability, until there are three that stay on", voters)
+	warn(voters < 3, "storage is too thin: with fewer than three storage devices, commits stop whenever one is away. "+
+		"Add hosts, or invite devices that stay on with the storage capability")
 	warn(len(m.GetRelays()) == 0, "the strand has no relay, so other devices can't find it. Add one with `strandline relays`")
 	warn(state.Roster != nil && !s.verified(), "this device's data was restored or copied, so it neither answers nor votes until it "+
 		"has caught up with a majority of the storage members. If they are gone for good, an admin can run `strandline recover`")
+	warn(state.Roster != nil && state.Roster.Devices[s.device.Self].Storage && !seatIn(state, s.seat()).GetVoting(),
+		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
 	warn(m.GetAbandonedCopy() != "", "the strand was recovered without some commits that this device held. They are in %s", m.GetAbandonedCopy())

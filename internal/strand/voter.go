@@ -19,11 +19,18 @@ import (
 // voter is the strand as host to its Raft group.
 type voter struct {
 	*Strand
-	group  *consensus.Group
-	seat   uint64
-	disk   uint64
-	halted atomic.Pointer[halt]
+	group     *consensus.Group
+	seat      uint64
+	disk      uint64
+	halted    atomic.Pointer[halt]
+	oversized sequencer.Oversized
+	// distance is the round trip to this device's relay, as of the second in measured.
+	distance atomic.Int64
+	measured atomic.Int64
 }
+
+// meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
+const meteredHandicap = time.Second
 
 // halt is why a voter has stopped.
 type halt struct {
@@ -98,9 +105,9 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 func (v *voter) Lead(t consensus.Tenure) {
 	v.sequencer.Store(sequencer.New(sequencer.Options{
 		Strand: v.id, Term: t.Term, Replica: v.replica, Pool: v.device.Pool,
-		Propose: func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
-		Abandon: func() { v.group.Abandon(t) },
-		Seated:  v.group.Seated, Now: v.votersTime, Send: v.send, Logger: v.log,
+		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
+		Abandon:   func() { v.group.Abandon(t) },
+		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, Send: v.send, Logger: v.log,
 	}))
 	v.device.Metrics.tenures.Inc()
 	v.spawn(v.answerAskers)
@@ -116,6 +123,23 @@ func (v *voter) Yield() {
 
 // Lonely implements [consensus.Host]. The group may have moved on without this seat.
 func (v *voter) Lonely() { go v.probeSoon() }
+
+// Distance implements [consensus.Host].
+func (v *voter) Distance() time.Duration {
+	if now := time.Now().Unix(); v.measured.Swap(now) != now {
+		var nearest time.Duration
+		for _, relay := range v.device.Network.Relays(v.id) {
+			if relay.Reserved && relay.RoundTrip > 0 && (nearest == 0 || relay.RoundTrip < nearest) {
+				nearest = relay.RoundTrip
+			}
+		}
+		if v.device.Metered.Load() {
+			nearest += meteredHandicap
+		}
+		v.distance.Store(int64(nearest))
+	}
+	return time.Duration(v.distance.Load())
+}
 
 // DiskFull implements [consensus.Host].
 func (v *voter) DiskFull() bool { return v.device.Disk.Full() }

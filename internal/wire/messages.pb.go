@@ -605,7 +605,9 @@ type Standing struct {
 	RemovedAt uint64 `protobuf:"varint,6,opt,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
 	Applied   uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The asker's Raft ids as of applied.
-	Seats         []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
+	Seats []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
+	// The leader is held up by long work, such as a change of schema, so verdicts are worth waiting for.
+	Busy          bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +696,13 @@ func (x *Standing) GetSeats() []uint64 {
 		return x.Seats
 	}
 	return nil
+}
+
+func (x *Standing) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 // Summons tells a device that the sender has recovered the strand, and is worth probing.
@@ -1391,7 +1400,9 @@ type Peer struct {
 	// Asks an idle leader to show that it is alive.
 	Nudge bool `protobuf:"varint,4,opt,name=nudge,proto3" json:"nudge,omitempty"`
 	// The leader asks for a signature on the next council, and gets it back with one.
-	Endorse       *Council `protobuf:"bytes,5,opt,name=endorse,proto3" json:"endorse,omitempty"`
+	Endorse *Council `protobuf:"bytes,5,opt,name=endorse,proto3" json:"endorse,omitempty"`
+	// The sender's round trip to its relay, by which the best-connected voter is found. 0 if unknown.
+	DistanceMs    uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1470,13 @@ func (x *Peer) GetEndorse() *Council {
 		return x.Endorse
 	}
 	return nil
+}
+
+func (x *Peer) GetDistanceMs() uint32 {
+	if x != nil {
+		return x.DistanceMs
+	}
+	return 0
 }
 
 // Stamp lets storage members watch one another's disks and clocks.
@@ -2043,7 +2061,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\apassive\x18\x03 \x01(\bR\apassive\"\xee\x01\n" +
+	"\apassive\x18\x03 \x01(\bR\apassive\"\x82\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2053,7 +2071,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"removed_at\x18\x06 \x01(\x04R\tremovedAt\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05seats\x18\b \x03(\x06R\x05seats\"\t\n" +
+	"\x05seats\x18\b \x03(\x06R\x05seats\x12\x12\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\"\t\n" +
 	"\aSummons\"\xb9\x01\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -2102,13 +2121,15 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xab\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xcc\x01\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x17\n" +
 	"\arest_at\x18\x03 \x01(\x04R\x06restAt\x12\x14\n" +
 	"\x05nudge\x18\x04 \x01(\bR\x05nudge\x122\n" +
-	"\aendorse\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\aendorse\"\x83\x01\n" +
+	"\aendorse\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\aendorse\x12\x1f\n" +
+	"\vdistance_ms\x18\x06 \x01(\rR\n" +
+	"distanceMs\"\x83\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +

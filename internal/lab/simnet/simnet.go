@@ -155,9 +155,12 @@ func (p *port) Suspend()     { p.suspend(true) }
 func (p *port) Resume()      { p.suspend(false) }
 func (p *port) Close() error { p.suspend(true); return nil }
 
-func (*port) Cut(ids.Device)                      {}
-func (*port) SetCircle(ids.Strand, link.Circle)   {}
-func (*port) DropCircle(ids.Strand)               {}
-func (*port) Changed()                            {}
-func (*port) Path(ids.Device) link.Path           { return link.Path{Kind: "relayed"} }
-func (*port) Relays(ids.Strand) []link.RelayState { return nil }
+func (*port) Cut(ids.Device)                    {}
+func (*port) SetCircle(ids.Strand, link.Circle) {}
+func (*port) DropCircle(ids.Strand)             {}
+func (*port) Changed()                          {}
+func (*port) Path(ids.Device) link.Path         { return link.Path{Kind: "relayed"} }
+
+func (*port) Relays(ids.Strand) []link.RelayState {
+	return []link.RelayState{{Address: "simulated", Reserved: true, RoundTrip: 20 * time.Millisecond}}
+}
