@@ -1,0 +1,37 @@
+# Voters that forget, and voters that have left
+
+## A voter that forgets
+
+Raft assumes that a member never loses what it acknowledged. etcd's library panics when a heartbeat shows that it has,
+and notices nothing if the leader has changed meanwhile. Two voters that both lack a commit can then elect each other.
+
+| Option | Why not, or why |
+|---|---|
+| Ask the others after every start, as Viewstamped Replication does | An ordinary restart would need both other voters, and a power cut of all three would wedge the strand |
+| Clamp the heartbeat and carry on | The leader's `Match` never goes down, so the lost entries stay counted |
+| **Give up the Raft id, follow as any device does, and take a new one** | Needs no change to Raft, and reuses the join |
+
+So a Raft id is a *seat*, tied to one history of one disk. Three things end a history: the folder's seal has changed; a
+heartbeat names an entry that the log lacks; or a peer has seen the disk's counter higher than this run started from.
+The counter is per node, not per strand, so any shared strand is a witness for all. Followers of a busy strand greet each
+other once a second for this reason, which also keeps their circuit warm for an election.
+
+The old seat keeps its place until the new one has caught up. Dropping it at once was tempting, as it is dead anyway, but
+with two of five voters restored a commit would then rest on two of five storage members.
+
+A voter that is behind the leader's log is handled the same way in small: the snapshot message is never stepped. The
+group is closed, pages come from whichever peer has time, and the group is opened again. One trap: with one voter
+dead, closing the lagging one costs the leader its quorum. Donors are therefore chosen from voters that *answer*, not
+from voters that vote, or the copy would wait for the quorum that waits for the copy.
+
+## A voter that has left
+
+A device that slept must not take an ex-voter's word for a commit. Each set of voters is signed by a majority of the set
+before. The obvious moment to sign is on applying the change, but going from two voters to one needs the signature of
+the one being removed, which may never hear that the change committed. Every sleeper would be stuck for good. So the
+leader collects the signatures first, and the change carries them.
+
+The first version let a device with no roster accept any recovery, since it knew no admins. The independent checker
+pointed out that any member could then feed a joiner, or an emptied voter, a forged strand. Now such a device takes a
+recovery only from a voter that it already knows, and a strand's id is the hash of its first council, so that a ticket
+proves itself.
