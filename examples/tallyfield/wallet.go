@@ -20,7 +20,7 @@ const memberCan = "read,insert:pay,insert:say"
 // wallet is one phone: a node, and the strand of the circle that it belongs to.
 type wallet struct {
 	label   string // in the page's address
-	dir     string
+	config  strandline.Config
 	node    *strandline.Node
 	offline atomic.Bool
 }
@@ -30,7 +30,7 @@ func openWallet(label string, c strandline.Config) (*wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &wallet{label: label, dir: c.Dir, node: node}, nil
+	return &wallet{label: label, config: c, node: node}, nil
 }
 
 // circle returns the wallet's strand, or nil before it has founded or joined one.
@@ -42,7 +42,10 @@ func (w *wallet) circle() *strandline.Strand {
 }
 
 func (w *wallet) found(ctx context.Context, name string) error {
-	path := filepath.Join(w.dir, "schema.sql")
+	if len(w.config.Relays) == 0 {
+		return errors.New("others need a relay to find your circle: run `strandline relay`, and start the wallet with -relay and its address")
+	}
+	path := filepath.Join(w.config.Dir, "schema.sql")
 	if err := os.WriteFile(path, schema, 0o600); err != nil {
 		return err
 	}

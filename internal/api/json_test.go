@@ -122,6 +122,30 @@ func TestMembership(t *testing.T) {
 	equal(t, len(must(ben.Strands(ctx))), 0)
 }
 
+func TestRelaysHostsAndLeaving(t *testing.T) {
+	t.Parallel()
+	first, second, ctx := startRelay(t), startRelay(t), t.Context()
+	ada, ben := startBank(t, first), startDevice(t)
+	bank := ada.Strand("bank")
+	must(bank.AddRelay(ctx, second))
+	equal(t, len(must(bank.Relays(ctx))), 2)
+	must(bank.RemoveRelay(ctx, second))
+	equal(t, must(bank.Relays(ctx)), []string{first})
+
+	host := must(strandline.Open(strandline.Config{Dir: t.TempDir(), Relays: []string{first}, Listen: "127.0.0.1:0", Host: true}))
+	defer host.Close()
+	check(bank.AddHost(ctx, host.HostAddress()))
+	equal(t, must(bank.Hosts(ctx)), []string{host.Device()})
+	must(bank.RemoveHost(ctx, host.Device()))
+	equal(t, must(bank.Hosts(ctx)), nil)
+
+	must(ben.Join(ctx, must(bank.Invite(ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{As: "ben"}))
+	wantCode(t, errOf(ben.Strand("bank").Recover(ctx)), failure.Forbidden)
+	must(ben.Strand("bank").Leave(ctx))
+	wantCode(t, errOf(ben.DB("bank", client.Fresh).Exec(ctx, debit)), failure.Removed)
+	ada.raw(t, "GET", "/v1/doctor", "").want(t, 200, `"severity"`)
+}
+
 func TestWithoutAMajority(t *testing.T) {
 	t.Parallel()
 	ada, ben, ctx := startBank(t, startRelay(t)), startDevice(t), t.Context()

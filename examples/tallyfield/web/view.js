@@ -43,7 +43,7 @@ export function draw({ ledger, outbox, fresh, confirmedAt, position }, actions) 
   $("#account").classList.toggle("stale", !fresh);
   $("#freshness").textContent = fresh
     ? `Up to date at position ${number(position)}`
-    : `May be out of date${confirmedAt ? `: last confirmed at ${clock(confirmedAt)}` : ""}`;
+    : `May be out of date${confirmedAt ? ` since ${clock(confirmedAt)}` : ""}`;
   $("#invite").hidden = !can("invite");
 
   drawPayees(active.filter((m) => m !== me));
