@@ -134,7 +134,7 @@ func writeBody(w http.ResponseWriter, body []byte) {
 func writeHranaError(w http.ResponseWriter, status int, err error) {
 	e := hrana.ErrorFrom(err)
 	if errors.Is(err, errStreamExpired) {
-		e.Code = hrana.StreamExpired // drivers look for this code, and open a new stream
+		e.Code = hrana.StreamExpired // as libSQL says it
 	}
 	writeJSON(w, status, struct {
 		*hrana.Error
