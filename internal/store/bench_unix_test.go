@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -28,9 +29,10 @@ var (
 	ledgerDir = flag.String("ledger-dir", "", "where to keep generated ledgers between runs")
 )
 
-func ledgerRows() int { return *ledgerMB * 1e6 / 215 }
+func ledgerRows() int { return int(float64(*ledgerMB) * 1e6 / 220) }
 
 // ledgerFile returns a plain SQLite file with a ledger of random text keys and two more indexes.
+// The indexes grow row by row, as real ones do. Built afterwards they would be full, and every payment would split a page.
 func ledgerFile(b *testing.B) string {
 	path := filepath.Join(cmp.Or(*ledgerDir, b.TempDir()), fmt.Sprintf("ledger-%d.db", *ledgerMB))
 	if _, err := os.Stat(path); err == nil {
@@ -38,14 +40,15 @@ func ledgerFile(b *testing.B) string {
 	}
 	db, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(b.Context(), 2<<30), path)
 	ok(b, err)
-	ok(b, errors.Join(db.Exec(fmt.Sprintf(`PRAGMA journal_mode=OFF; PRAGMA cache_size=-100000;
+	ok(b, errors.Join(db.Exec(fmt.Sprintf(`PRAGMA journal_mode=OFF; PRAGMA cache_size=-1000000;
 		CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NULL CHECK(balance >= -1e12));
 		CREATE TABLE ledger(seq INTEGER PRIMARY KEY, id TEXT NOT NULL, payer INT, payee INT, amount INT, at INT, memo TEXT);
+		CREATE UNIQUE INDEX by_id ON ledger(id);
+		CREATE INDEX by_payer ON ledger(payer, at); CREATE INDEX by_payee ON ledger(payee, at);
 		WITH n(i) AS (SELECT 0 UNION ALL SELECT i+1 FROM n LIMIT 60) INSERT INTO accounts SELECT i, 0 FROM n;
 		WITH n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT %d) INSERT INTO ledger
 			SELECT i, lower(hex(randomblob(18))), i %% 60, i %% 59, i %% 500, i, printf('%%80d', i) FROM n;
-		CREATE UNIQUE INDEX by_id ON ledger(id);
-		CREATE INDEX by_payer ON ledger(payer, at); CREATE INDEX by_payee ON ledger(payee, at)`, ledgerRows())), db.Close()))
+`, ledgerRows())), db.Close()))
 	return path
 }
 
@@ -75,12 +78,20 @@ func loadLedger(b *testing.B, path string) versions {
 func measure(b *testing.B, operation func(i int)) {
 	var before, after syscall.Rusage
 	ok(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	written := bytesWritten()
 	for i := 0; b.Loop(); i++ {
 		operation(i)
 	}
 	ok(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	b.ReportMetric(float64(cpu(after)-cpu(before))/1e3/float64(b.N), "cpu-µs/op")
-	b.ReportMetric(float64(after.Oublock-before.Oublock)*512/float64(b.N), "disk-B/op")
+	b.ReportMetric((bytesWritten()-written)/float64(b.N), "written-B/op")
+}
+
+// bytesWritten counts what the process has passed to write calls. It is 0 except on Linux.
+func bytesWritten() (written float64) {
+	text, _ := os.ReadFile("/proc/self/io")
+	_, _ = fmt.Sscanf(string(text), "rchar: %f\nwchar: %f", new(float64), &written)
+	return written
 }
 
 func cpu(r syscall.Rusage) time.Duration { return time.Duration(r.Utime.Nano() + r.Stime.Nano()) }
@@ -92,32 +103,47 @@ func BenchmarkLedger(b *testing.B) {
 	path := ledgerFile(b)
 	p := loadLedger(b, path)
 	rng := rand.New(rand.NewPCG(1, 0))
-	for _, q := range []struct{ name, sql string }{
-		{"point", `SELECT amount FROM ledger WHERE seq = ?`},
-		{"scan", `SELECT sum(amount) FROM ledger WHERE amount != ?`},
-	} {
-		b.Run(q.name+"/plain", func(b *testing.B) {
-			db, err := sqlite3.Open(path)
-			ok(b, errors.Join(err, db.Exec("BEGIN")))
-			defer db.Close()
-			stmt, _, err := db.Prepare(q.sql)
-			ok(b, err)
-			defer stmt.Close()
-			measure(b, func(int) { ok(b, errors.Join(stmt.BindInt(1, 1+rng.IntN(ledgerRows())), stmt.Exec())) })
-		})
-		b.Run(q.name+"/store", func(b *testing.B) {
-			pool := engine.NewPool()
-			defer pool.Close()
-			head, release := p.head()
-			defer release()
-			ok(b, pool.System(engine.Base{Pages: head}, func(db engine.System) error {
-				measure(b, func(int) { _, err := db.Query(q.sql, 1+rng.IntN(ledgerRows())); ok(b, err) })
-				return nil
-			}))
-		})
-	}
+	b.Run("point", func(b *testing.B) { benchmarkReads(b, path, p, 1000, `SELECT amount FROM ledger WHERE seq = ?`) })
+	b.Run("scan", func(b *testing.B) { benchmarkReads(b, path, p, 1, `SELECT sum(amount) FROM ledger WHERE amount != ?`) })
 	b.Run("payment", func(b *testing.B) { benchmarkPayments(b, p, rng, 8) })
 	b.Run("payment-alone", func(b *testing.B) { benchmarkPayments(b, p, rng, 1) })
+}
+
+// benchmarkReads takes turns between the store and the plain file, and reports the medians for one query.
+// The plain file is read in one transaction with a prepared statement, which is its best case.
+func benchmarkReads(b *testing.B, path string, p versions, turn int, sql string) {
+	plain, err := sqlite3.Open(path)
+	ok(b, errors.Join(err, plain.Exec("BEGIN")))
+	defer plain.Close()
+	stmt, _, err := plain.Prepare(sql)
+	ok(b, err)
+	defer stmt.Close()
+	pool := engine.NewPool()
+	defer pool.Close()
+	head, release := p.head()
+	defer release()
+
+	rng, times := rand.New(rand.NewPCG(2, 0)), map[string][]float64{}
+	take := func(name string, query func(row int) error) {
+		began := time.Now()
+		for range turn {
+			if err := query(1 + rng.IntN(ledgerRows())); err != nil {
+				b.Fatal(err)
+			}
+		}
+		times[name] = append(times[name], time.Since(began).Seconds()*1e6/float64(turn))
+	}
+	ok(b, pool.System(engine.Base{Pages: head}, func(db engine.System) error {
+		for b.Loop() {
+			take("plain-µs", func(row int) error { return errors.Join(stmt.BindInt(1, row), stmt.Exec()) })
+			take("store-µs", func(row int) error { _, err := db.Query(sql, row); return err })
+		}
+		return nil
+	}))
+	for name, all := range times {
+		slices.Sort(all)
+		b.ReportMetric(all[len(all)/2], name)
+	}
 }
 
 // benchmarkPayments does a leader's work on pages: SQL, the delta both ways, and a checkpoint for every 32 MiB.
