@@ -119,6 +119,10 @@ func (p *Pages) findFreeSlots() error {
 		busy.addAll(t.used)
 	}
 	if p.stage != nil {
+		// A write that it holds back may be to a slot that it has since given up.
+		if err := p.stage.drain(); err != nil {
+			return err
+		}
 		busy.addAll(p.stage.used)
 	}
 	limit := busy.count() + p.saved.head.used.count() + p.limits.disk

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -154,7 +155,7 @@ func (kv *keyValues) writing(use func(*pebble.DB) error) error {
 	if err := kv.fs.err(); err != nil {
 		return err
 	}
-	return errors.Join(kv.reading(use), kv.fs.err())
+	return cmp.Or(kv.reading(use), kv.fs.err())
 }
 
 // writable fails if writes should wait. It reopens a read-only database for writing once there is room.

@@ -244,6 +244,19 @@ func TestStaging(t *testing.T) {
 	}
 }
 
+func TestACheckpointDoesntShareSlotsWithStaging(t *testing.T) {
+	_, p := openStrand(t, vfs.NewMem())
+	rng, m := rand.New(rand.NewPCG(7, 0)), model{}
+	g, err := p.Stage()
+	ok(t, errors.Join(err, g.Write(0, randomPage(rng)), g.Write(0, randomPage(rng))))
+	for range 2 {
+		m = m.advance(p, rng, 3, 3)
+		_, err := p.Stage()
+		ok(t, err)
+	}
+	ok(t, errors.Join(g.Flush(), m.compareHead(p)))
+}
+
 // Whichever slot rots, reads give the right bytes or ErrDamaged, and staging the unreadable pages repairs the strand.
 func TestEverySlotsDamageIsNoticedAndRepairable(t *testing.T) {
 	clean := vfs.NewCrashableMem()

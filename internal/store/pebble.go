@@ -57,6 +57,10 @@ func (kv *keyValues) openPebble(name string, readOnly bool) (db *pebble.DB, err 
 			db, err = nil, classify(cause)
 		}
 	}()
+	// Pebble would let everyone read its folder.
+	if err := kv.folder.sub(name).make(); err != nil {
+		return nil, err
+	}
 	kv.fs.running.Store(false)
 	if db, err = pebble.Open(kv.folder.path(name), kv.pebbleOptions(readOnly)); err != nil {
 		return nil, classify(err)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,6 +74,12 @@ func (s *Store) open(o Options) (err error) {
 	if err := s.folder.sub(pagesFolder).make(); err != nil {
 		return err
 	}
+	if o.FS == vfs.Default {
+		// Within one process, the lock goes by the spelling of the path.
+		if s.folder.dir, err = canonical(s.folder.dir); err != nil {
+			return err
+		}
+	}
 	if s.lock, err = s.folder.fs.Lock(s.folder.path("lock")); err != nil {
 		// Lock names the file only if it couldn't open it, which on Unix is not for being locked.
 		if _, unopened := errors.AsType[*fs.PathError](err); unopened {
@@ -85,6 +92,14 @@ func (s *Store) open(o Options) (err error) {
 	}
 	s.keyValues, err = openKeyValues(s.folder, ids.DeviceOf(s.key), o)
 	return err
+}
+
+func canonical(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // Close releases the folder. Page changes since the last checkpoint are dropped, as they would be by a crash.

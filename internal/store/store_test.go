@@ -67,10 +67,11 @@ func TestKeyValues(t *testing.T) {
 func TestFolderIsPrivateAndLocked(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
 	s := open(t, dir, Options{})
-	if _, err := Open(dir, Options{}); !errors.Is(err, ErrLocked) {
+	t.Chdir(dir)
+	if _, err := Open(".", Options{}); !errors.Is(err, ErrLocked) {
 		t.Errorf("second Open: %v", err)
 	}
-	for path, want := range map[string]os.FileMode{dir: 0o700, filepath.Join(dir, keyFile): 0o600} {
+	for path, want := range map[string]os.FileMode{dir: 0o700, pagesFolder: 0o700, pebbleFolder: 0o700, keyFile: 0o600} {
 		if info, err := os.Stat(path); err != nil || runtime.GOOS != "windows" && info.Mode().Perm() != want {
 			t.Errorf("%s: %v, %v", path, info, err)
 		}
