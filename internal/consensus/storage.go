@@ -66,13 +66,13 @@ func (g *Group) appendQueued() {
 	var queued []*raftpb.Message
 	g.do(func() {
 		queued, g.toAppend = g.toAppend, nil
-		var size time.Duration
+		var size int64
 		for _, m := range queued {
 			for _, e := range m.GetEntries() {
-				size += time.Duration(len(e.GetData()))
+				size += int64(len(e.GetData()))
 			}
 		}
-		g.appendDeadline = time.Now().Add(hungAfter + size*time.Second/slowDiskBytesPerS)
+		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
 	err := g.write(queued)
 	g.do(func() {

@@ -135,7 +135,7 @@ func (h *head) cut() error {
 // pipe encodes and proposes batches in order.
 func (h *head) pipe(sum pages.Checksum) {
 	defer close(h.piped)
-	encoder := encoders.Get().(*pages.Encoder) //nolint:forcetypeassert,errcheck // the pool holds nothing else
+	encoder := encoders.Get().(*pages.Encoder) //nolint:forcetypeassert // the pool holds nothing else
 	defer encoders.Put(encoder)
 	var named []string
 	for b := range h.cuts {
@@ -268,12 +268,12 @@ type layers struct {
 func (l *layers) Count() uint32 { return l.count }
 
 func (l *layers) Read(n uint32, dst *pages.Page) error {
-	for i := len(l.above) - 1; i >= 0; i-- {
-		if page := l.above[i].Pages[n]; page != nil {
+	for _, layer := range slices.Backward(l.above) {
+		if page := layer.Pages[n]; page != nil {
 			*dst = *page
 			return nil
 		}
-		if n >= l.above[i].Count {
+		if n >= layer.Count {
 			return pages.Empty{}.Read(n, dst)
 		}
 	}

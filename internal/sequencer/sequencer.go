@@ -80,8 +80,9 @@ func (s *Sequencer) Stop() { s.cancel() }
 
 // Wait returns once a stopped sequencer has let go of the replica.
 func (s *Sequencer) Wait() {
-	s.mu.Lock()   // no Submit can start a worker after this
-	s.mu.Unlock() //nolint:staticcheck,gocritic // the empty section is the point
+	s.mu.Lock()
+	s.running = true // so that no Submit under way starts a worker after this
+	s.mu.Unlock()
 	s.workers.Wait()
 }
 
