@@ -25,8 +25,7 @@ const (
 	// A strand is busy from this many payments a second. Each of its members then keeps one device online.
 	busyRate = 10
 	// alwaysOnPercent of devices never sleep. The others wake to pay, and linger.
-	alwaysOnPercent  = 15
-	tallyfieldWarmup = 15 * time.Second
+	alwaysOnPercent = 15
 	// oneMachineScale is the default where no machines are named.
 	oneMachineScale = 0.1
 )
@@ -36,11 +35,11 @@ var tallyfieldPhases = []string{"steady", "double", "relay-death", "storm"}
 
 // tallyfield runs the whole network through its phases.
 type tallyfield struct {
-	layout        crowd.Layout
-	scale         float64
-	phases        []string
-	phase, linger time.Duration
-	phones        phones
+	layout                crowd.Layout
+	scale                 float64
+	phases                []string
+	warmup, phase, linger time.Duration
+	phones                phones
 
 	size  population
 	rates []float64 // by strand
@@ -81,6 +80,7 @@ func tallyfieldCommand() *cobra.Command {
 	flags.Float64Var(&t.scale, "scale", 0, "the share of 110,000 devices, 25,000 strands and 6,000 payments a second (default: 1 on several machines, 0.1 on one)")
 	flags.IntVar(&t.size.servers, "servers", 0, "storage servers (default: 30 times the scale, and at least 3)")
 	flags.StringSliceVar(&t.phases, "phases", tallyfieldPhases, "which phases to run")
+	flags.DurationVar(&t.warmup, "warmup", 15*time.Second, "load before the first phase")
 	flags.DurationVar(&t.phase, "phase", time.Minute, "the length of each phase")
 	flags.DurationVar(&t.linger, "linger", 3*time.Second, "how long a device stays online after it woke to pay")
 	cmd.Args = cobra.MatchAll(positive("phase", "phases", "phone-strands"), func(*cobra.Command, []string) error {
@@ -133,7 +133,7 @@ func (t *tallyfield) run(ctx context.Context, env rig.Env) (tallyfieldResult, er
 }
 
 func (t *tallyfield) window(start time.Time, phase int) load.Window {
-	return load.Window{To: start.Add(tallyfieldWarmup + time.Duration(phase)*t.phase)}.After(t.phase)
+	return load.Window{To: start.Add(t.warmup + time.Duration(phase)*t.phase)}.After(t.phase)
 }
 
 func (t *tallyfield) isBusy(strand int) bool {

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// asProgram makes the test binary act as strandlab, as its parts expect when it runs itself again.
+const asProgram = "STRANDLAB_TEST_AS_PROGRAM"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func strandlab(t *testing.T, line string) (status int, stdout, stderr string) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], strings.Fields(line)...)
+	// These runs embed their nodes, so any executable will do as the product.
+	cmd.Env = append(os.Environ(), asProgram+"=1", "STRANDLINE="+os.Args[0], "TMPDIR="+t.TempDir())
+	var out, log bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &out, &log
+	_ = cmd.Run() // the status says how it went
+	return cmd.ProcessState.ExitCode(), out.String(), log.String()
+}
+
+func TestWrongUsageIsExplained(t *testing.T) {
+	for line, want := range map[string]string{
+		"hammer --shape round":                    "no shape",
+		"hammer --profile dialup":                 "no profile",
+		"hammer --rate -1":                        "--rate must be above zero",
+		"hammer --via pigeon":                     "go or http",
+		"peak --clients 40,0":                     "--clients must be above zero",
+		"peak --rqlite 127.0.0.1:1 --shape payer": "only oneshot",
+		"nat --kinds cone,leaky":                  "--kinds takes",
+		"tallyfield --phases dusk":                "no phase",
+		"up":                                      `"dir" not set`,
+	} {
+		if status, _, stderr := strandlab(t, line); status != 2 || !strings.Contains(stderr, want) {
+			t.Errorf("%s: status %d: %s", line, status, stderr)
+		}
+	}
+}
+
+func TestTallyfieldSpreadsOverMachines(t *testing.T) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := free.Addr().(*net.TCPAddr).Port
+	free.Close()
+	// Two names for this machine stand for two machines.
+	line := fmt.Sprint("tallyfield --scale 0.0002 --phases double,storm --phase 2s --warmup 0s --phones 4 --phone-strands 1 --behind-mb 1 --queued 5",
+		" --relays 1 --relay-machines 127.0.0.1 --storage-machines localhost --device-machines 127.0.0.1,localhost --port ", port, " --self ")
+	var machines errgroup.Group
+	for _, self := range []string{"127.0.0.1", "localhost"} {
+		machines.Go(func() error {
+			status, stdout, stderr := strandlab(t, line+self)
+			var r tallyfieldResult
+			if err := json.Unmarshal([]byte(stdout), &r); err != nil || status != 0 || r.Devices != 22 || r.Storm.Phones != 4 || r.Replicas < 5*3 {
+				return fmt.Errorf("%s: status %d: %s%s", self, status, stderr, stdout)
+			}
+			return nil
+		})
+	}
+	if err := machines.Wait(); err != nil {
+		t.Error(err)
+	}
+}
