@@ -101,7 +101,7 @@ func (w *write) events() (events []*event) {
 	}
 	t := w.first().Transfer
 	for _, op := range w.evidence() {
-		if op.Code == failure.Rejected {
+		if op.Code == failure.Rejected && !w.first().MayLapse {
 			// A repeat may be given the first attempt's verdict, so it counts from that attempt's start.
 			short := []Balance{{Account: t.Payer, Min: math.MinInt64, Max: t.Amount - 1}}
 			events = append(events, &event{op: op, start: w.first().Start, end: max(op.End, w.first().Start), saw: short, latest: latest})

@@ -88,6 +88,8 @@ type Op struct {
 	Saw []Balance `json:"saw,omitempty"`
 	// Ticket is the outbox's id for a queued write or an unknown outcome.
 	Ticket string `json:"ticket,omitempty"`
+	// MayLapse marks a queued write that has an expiry or will be cancelled, and so may be rejected for that.
+	MayLapse bool `json:"may_lapse,omitempty"`
 
 	Level Level `json:"level,omitempty"`
 	// State is what a read returned.

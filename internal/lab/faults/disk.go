@@ -72,6 +72,22 @@ func (f *fault) restoreDisk() error {
 	return f.harmDisk(m, restore)
 }
 
+// rollBack takes a voter's disk back by some seconds in a way that only its peers can notice, so they must be there.
+func (f *fault) rollBack() error {
+	m := f.claim(devnet.Storage)
+	if err := f.takeDown(f.ctx, m, kill, f.volume(m).saveBlocks); err != nil || !f.awaitWhole(f.ctx, m) {
+		return err
+	}
+	f.wait(2*time.Second, longestFault)
+	defer f.suffer(f.name, m.node, check.DiskLost)()
+	if err := f.takeDown(f.ctx, m, kill, f.volume(m).restoreBlocks); err != nil {
+		return err
+	}
+	sleep(f.ctx, 2*time.Second) // until it has been told, it believes that it votes
+	f.awaitWhole(f.ctx, m)
+	return nil
+}
+
 // emptyDisk is for voters. Nobody would come looking for another device.
 func (f *fault) emptyDisk() error { return f.harmDisk(f.claim(devnet.Storage), empty) }
 

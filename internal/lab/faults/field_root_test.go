@@ -66,3 +66,19 @@ func TestLeaderWithHungDiskIsReplaced(t *testing.T) {
 	s.within(5*time.Second, "committing without the leader's disk", func() { s.commit(s.devices[0]) })
 	s.must(s.volume(leader).thaw())
 }
+
+// Nothing on the voter's disk shows that it has gone back. The leader is away, and the other voter has seen it further
+// along but lacks its last commits, so electing either would lose them.
+func TestWitnessStopsRolledBackVoter(t *testing.T) {
+	s := newStage(t, false)
+	_, followers := s.leaderAndFollowers()
+	victim := followers[0]
+	s.must(s.takeDown(s.ctx, victim, kill, s.volume(victim).saveBlocks))
+	s.awaitWhole(s.ctx, victim)
+	s.loadAll()
+	time.Sleep(5 * time.Second) // followers greet one another after two busy seconds
+	for _, n := range s.nodes() {
+		n.stopLoad()
+	}
+	s.loseLastCopy(victim, s.volume(victim).restoreBlocks)
+}

@@ -112,7 +112,6 @@ func TestWakingLeaderServesNoOldRead(t *testing.T) {
 }
 
 // Damaged files lost acknowledged writes, and spread: jepsen.io/blog/2025-12-08-nats-2.12.1.
-// Only the leader and the voter to be damaged hold the last commits, and the leader is away when the other returns.
 func TestDamagedVoterElectsNoLaggard(t *testing.T) {
 	for name, harm := range map[string]func(*stage, *machine) error{
 		"flipped":   func(s *stage, m *machine) error { return s.damageLogs(m, "flip") },
@@ -124,33 +123,42 @@ func TestDamagedVoterElectsNoLaggard(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, true)
-			leader, followers := s.leaderAndFollowers()
-			victim, laggard := followers[0], followers[1]
-			s.must(s.backUp(victim))
-			defer s.suffer(name, victim.node, check.DiskLost)()
-			leaderBack := make(chan error, 1)
-			leaderGone, release := make(chan struct{}), make(chan struct{})
-			s.without([]*machine{laggard}, func() {
-				for range 200 {
-					s.commit(s.devices[0])
-				}
-				go func() {
-					leaderBack <- s.takeDown(s.ctx, leader, kill, func() error { close(leaderGone); <-release; return nil })
-				}()
-				<-leaderGone
-				s.must(s.takeDown(s.ctx, victim, kill, func() error { return harm(s, victim) }))
-			})
-			// These may commit only if the victim has lost nothing.
-			s.must(each([]*machine{laggard, victim, s.devices[1]}, func(m *machine) error {
-				s.newUser(m.node).oneShot()
-				s.read(m.node, check.Fresh)
-				return nil
-			}))
-			close(release)
-			s.must(<-leaderBack)
-			s.awaitWhole(s.ctx, victim)
+			_, followers := s.leaderAndFollowers()
+			s.must(s.backUp(followers[0]))
+			s.loseLastCopy(followers[0], func() error { return harm(s, followers[0]) })
 		})
 	}
+}
+
+// loseLastCopy makes commits that only the leader and the victim hold, harms the victim, and has it meet the third voter
+// while the leader is away.
+func (s *stage) loseLastCopy(victim *machine, harm func() error) {
+	leader, followers := s.leaderAndFollowers()
+	if leader == victim {
+		s.t.Fatal("the leadership has moved")
+	}
+	laggard := slices.DeleteFunc(followers, func(m *machine) bool { return m == victim })[0]
+	defer s.suffer("harm", victim.node, check.DiskLost)()
+	leaderBack, leaderGone, release := make(chan error, 1), make(chan struct{}), make(chan struct{})
+	s.without([]*machine{laggard}, func() {
+		for range 200 {
+			s.commit(s.devices[0])
+		}
+		go func() {
+			leaderBack <- s.takeDown(s.ctx, leader, kill, func() error { close(leaderGone); <-release; return nil })
+		}()
+		<-leaderGone
+		s.must(s.takeDown(s.ctx, victim, kill, harm))
+	})
+	// These may succeed only if the victim has lost nothing.
+	_ = each([]*machine{laggard, victim, s.devices[1]}, func(m *machine) error {
+		s.newUser(m.node).oneShot()
+		s.read(m.node, check.Fresh)
+		return nil
+	})
+	close(release)
+	s.must(<-leaderBack)
+	s.awaitWhole(s.ctx, victim)
 }
 
 // damageLogs harms the write-ahead logs, where the newest entries are.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -39,7 +40,10 @@ var (
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
 	}
-	offlineActions = []action{(*user).staleRead, (*user).staleRead, (*user).queue}
+	offlineActions = slices.Concat(
+		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
+		[]action{(*user).queueAndCancel, (*user).queueBriefly, (*user).watch},
+	)
 )
 
 func (s *session) newUser(n *node) *user {
@@ -77,7 +81,7 @@ func (u *user) work(ctx context.Context, actions []action, rate float64, period 
 		if op := oneOf(u.random, actions...)(u); !served(op) {
 			next = max(next, u.now()+pollInterval/2)
 		}
-		sleep(ctx, next-u.now())
+		sleep(ctx, max(next, time.Duration(u.quietUntil.Load()))-u.now())
 	}
 }
 
@@ -119,11 +123,27 @@ func (u *user) keyed() (op check.Op) {
 	return op
 }
 
-func (u *user) queue() check.Op { return u.enqueue(u.transfer()) }
+func (u *user) queue() check.Op { return u.enqueue(check.Op{Transfer: u.transfer()}, time.Time{}) }
 
-func (u *user) enqueue(t check.Transfer) check.Op {
-	return u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
-		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(t.Relative())})
+// queueBriefly sets an expiry that races with the commit.
+func (u *user) queueBriefly() check.Op {
+	return u.enqueue(check.Op{Transfer: u.transfer(), MayLapse: true}, time.Now().Add(between(u.random, 0, 50*time.Millisecond)))
+}
+
+func (u *user) queueAndCancel() check.Op {
+	op := u.enqueue(check.Op{Transfer: u.transfer(), MayLapse: true}, time.Time{})
+	if op.Code == "" {
+		ctx, cancel := context.WithTimeout(context.Background(), pollInterval)
+		defer cancel()
+		_ = u.node.strand.Cancel(ctx, op.Ticket) // it may be too late; only the verdict counts
+	}
+	return op
+}
+
+func (u *user) enqueue(op check.Op, expires time.Time) check.Op {
+	op.Kind = check.Queue
+	return u.request(u.node, op, func(ctx context.Context, op *check.Op) (err error) {
+		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(op.Transfer.Relative()), Expires: expires})
 		return err
 	})
 }
@@ -200,13 +220,36 @@ func (s *session) read(n *node, level check.Level) check.Op {
 		if err != nil {
 			return err
 		}
-		var seq, chain int64
-		var balances string
-		err = scan(reply.Rows, &seq, &chain, &balances)
-		op.State, op.Position = check.NewState(seq, chain, balances), reply.Position
-		op.LabelledStale, op.LacksOwnWrites = reply.Stale, reply.LacksOwnWrites
-		return err
+		return noteState(op, reply)
 	})
+}
+
+func noteState(op *check.Op, reply client.Result) error {
+	var seq, chain int64
+	var balances string
+	err := scan(reply.Rows, &seq, &chain, &balances)
+	op.State, op.Position = check.NewState(seq, chain, balances), reply.Position
+	op.LabelledStale, op.LacksOwnWrites = reply.Stale, reply.LacksOwnWrites
+	return err
+}
+
+// watch follows a live query for a moment. Each result is a stale read that began when the query did.
+func (u *user) watch() check.Op {
+	ctx, cancel := context.WithTimeout(context.Background(), pollInterval/2)
+	defer cancel()
+	last := check.Op{Kind: check.Read, Level: check.Stale, Node: u.node.name, Device: u.node.device, Start: u.now()}
+	for result, err := range u.node.strand.Watch(ctx, check.SelectState) {
+		op := last
+		if op.End = u.now(); err != nil || noteState(&op, result) != nil {
+			break // the other reads record why a node fails
+		}
+		if op.Position < last.Position {
+			u.breach(check.Monotonic, "a live query on %s went from position %d to %d", op.Node, last.Position, op.Position)
+		}
+		u.Add(op)
+		last = op
+	}
+	return last
 }
 
 // splitRead takes the state in two requests of one transaction, with time between them for the strand to move on.

@@ -124,8 +124,8 @@ func (f *fault) tryDeadInvitation() (err error) {
 	return f.retire(m)
 }
 
-// replaceVoter adds a storage device and removes an old one, often the leader.
-func (f *fault) replaceVoter() error {
+// addVoter returns once a new storage device votes, unless there is a breach.
+func (f *fault) addVoter() error {
 	i, ok := f.invite("write,storage", time.Hour)
 	if !ok {
 		return nil
@@ -137,8 +137,14 @@ func (f *fault) replaceVoter() error {
 	f.note("%s joined", newcomer.name)
 	f.admit(newcomer.node)
 	f.setTransient(newcomer, false)
-	if !f.settleIn(newcomer) {
-		return nil
+	f.settleIn(newcomer)
+	return nil
+}
+
+// replaceVoter adds a storage device and removes an old one, often the leader.
+func (f *fault) replaceVoter() error {
+	if err := f.addVoter(); err != nil || f.breached.Load() || f.ctx.Err() != nil {
+		return err
 	}
 	old := f.claim(devnet.Storage)
 	f.setTransient(old, true)

@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/netlab"
 )
 
@@ -54,6 +56,40 @@ func (f *fault) spoilLink() error {
 	}
 	f.wait(time.Second, longestFault)
 	return host.SetLink(f.options.Profile.Link(string(m.process.Role)))
+}
+
+// wakeOffline pauses a voter, and wakes it with fresh reads waiting and no network to tell it what it has missed.
+// If it led, it still believes that it does.
+func (f *fault) wakeOffline() error {
+	m := f.claim(devnet.Storage)
+	host := f.bed.Host(m.process)
+	var reads sync.WaitGroup
+	err := f.holdStill(m, func() {
+		host.Cut(netlab.Both)
+		f.wait(2*time.Second, longestFault/2)
+		for range 8 {
+			reads.Go(func() { f.read(m.node, check.Fresh) })
+		}
+		sleep(f.ctx, pollInterval)
+	})
+	sleep(f.ctx, time.Second)
+	host.Cut(0)
+	reads.Wait()
+	return err
+}
+
+// bootOffline cuts a node's power, and starts it with no network, so that catching up can't hide what it has forgotten.
+func (f *fault) bootOffline() error {
+	m := f.claimNode()
+	host := f.bed.Host(m.process)
+	defer host.Cut(0)
+	err := f.takeDown(f.ctx, m, kill, func() error {
+		host.Cut(netlab.Both)
+		return f.volume(m).losePower()
+	})
+	f.read(m.node, check.Stale)
+	f.wait(0, time.Second)
+	return err
 }
 
 func (f *fault) renumber() error { return f.bed.Host(f.claimNode().process).Renumber() }

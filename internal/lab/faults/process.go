@@ -66,6 +66,15 @@ func (f *fault) jumpClock() error {
 	return err
 }
 
+// lull stops all users while other faults go on, since an idle strand stops its timers and lets go of its files.
+func (f *fault) lull() error {
+	length := oneOf(f.random, 3*time.Second, 3*time.Second, 6*time.Second, 18*time.Second)
+	f.note("%v", length)
+	f.quietUntil.Store(int64(f.now() + length))
+	sleep(f.ctx, length)
+	return nil
+}
+
 // blackout cuts the power to every node at once.
 func (f *fault) blackout() error {
 	nodes := f.lasting(devnet.Storage, devnet.Device)

@@ -26,6 +26,7 @@ const (
 	clockLane // no more than one clock is ever wrong
 	diskLane  // no more than one voter is ever without its disk or being replaced
 	guestLane
+	lullLane
 	// aloneLane stops the other lanes, because its faults rely on knowing the whole cluster's state.
 	aloneLane
 )
@@ -35,8 +36,9 @@ var lanes = []struct {
 	lane
 	rest time.Duration
 }{
-	{processLane, 12 * time.Second}, {processLane, 16 * time.Second}, {networkLane, 12 * time.Second},
-	{clockLane, 20 * time.Second}, {diskLane, 10 * time.Second}, {guestLane, 12 * time.Second}, {aloneLane, 90 * time.Second},
+	{processLane, 12 * time.Second}, {processLane, 16 * time.Second}, {networkLane, 8 * time.Second},
+	{clockLane, 20 * time.Second}, {diskLane, 10 * time.Second}, {guestLane, 12 * time.Second},
+	{lullLane, time.Minute}, {aloneLane, 90 * time.Second},
 }
 
 // kind is a fault that the schedule can draw. inject returns once it has undone it, with an error only if the rig failed.
@@ -60,6 +62,8 @@ var kinds = []kind{
 	{"partition", networkLane, true, (*fault).partition},
 	{"bad-link", networkLane, true, (*fault).spoilLink},
 	{"new-address", networkLane, true, (*fault).renumber},
+	{"wake-offline", networkLane, true, (*fault).wakeOffline},
+	{"boot-offline", networkLane, true, (*fault).bootOffline},
 	{"clock-jump", clockLane, false, (*fault).jumpClock},
 	{"restored-disk", diskLane, false, (*fault).restoreDisk},
 	{"emptied-disk", diskLane, false, (*fault).emptyDisk},
@@ -68,7 +72,9 @@ var kinds = []kind{
 	{"replace-voter", diskLane, false, (*fault).replaceVoter},
 	{"guest", guestLane, false, (*fault).hostGuest},
 	{"dead-invitation", guestLane, false, (*fault).tryDeadInvitation},
+	{"lull", lullLane, false, (*fault).lull},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
+	{"rollback", aloneLane, true, (*fault).rollBack},
 	{"blackout", aloneLane, true, (*fault).blackout},
 }
 

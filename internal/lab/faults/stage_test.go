@@ -131,7 +131,7 @@ func (s *stage) transfer(payer, payee int, amount int64) check.Transfer {
 // enqueue queues a transfer and returns its id.
 func (s *stage) enqueue(m *machine, t check.Transfer) string {
 	s.t.Helper()
-	op := s.newUser(m.node).enqueue(t)
+	op := s.newUser(m.node).enqueue(check.Op{Transfer: t}, time.Time{})
 	s.must(failureOf(op))
 	return op.Ticket
 }

@@ -52,6 +52,20 @@ func (v *volume) losePower() error {
 	if err := v.ioctl(ioctlShutdown, noLogFlush); err != nil {
 		return err
 	}
+	return v.offline(func() error { return nil })
+}
+
+// saveBlocks and restoreBlocks copy the whole device, as a virtual machine's snapshot does. Files keep their identities,
+// so nothing on the disk shows that it has gone back. The node must be down.
+func (v *volume) saveBlocks() error {
+	return v.offline(func() error { return command("cp", "--sparse=always", v.image, v.image+".saved") })
+}
+
+func (v *volume) restoreBlocks() error {
+	return v.offline(func() error { return os.Rename(v.image+".saved", v.image) })
+}
+
+func (v *volume) offline(meanwhile func() error) error {
 	// A child that another goroutine is starting holds our descriptors until it execs.
 	err := unix.Unmount(v.dir, 0)
 	for try := 0; errors.Is(err, unix.EBUSY) && try < 50; try++ {
@@ -61,7 +75,7 @@ func (v *volume) losePower() error {
 	if err != nil {
 		return fmt.Errorf("unmount %s: %w", v.dir, err)
 	}
-	return v.mount()
+	return errors.Join(meanwhile(), v.mount())
 }
 
 // freeze blocks every write until thaw.

@@ -1,0 +1,131 @@
+package faults
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// These scenarios reach what random faults don't.
+
+func TestCapabilityEndsAtItsPosition(t *testing.T) {
+	s := newStage(t, true)
+	writer := s.devices[1]
+	db := writer.client.DB(s.strand, client.Fresh)
+	_, err := db.Exec(s.ctx, `CREATE TABLE notes(n)`)
+	s.must(err)
+	var writers sync.WaitGroup
+	last := make([]uint64, 16)
+	for i := range last {
+		writers.Go(func() {
+			for {
+				// The write runs on a snapshot in which it is still allowed.
+				tx := db.BeginImmediate()
+				reply, err := tx.Exec(s.ctx, `INSERT INTO notes VALUES(1)`)
+				if err == nil {
+					reply, err = tx.Commit(s.ctx)
+				}
+				if err != nil {
+					if !errors.Is(err, failure.Forbidden) {
+						t.Errorf("a writer stopped with %v", err)
+					}
+					return
+				}
+				last[i] = reply.Position
+			}
+		})
+	}
+	time.Sleep(pollInterval)
+	demoted, err := s.admin().strand.Grant(s.ctx, writer.process.Member, "read")
+	s.must(err)
+	writers.Wait()
+	for _, position := range last {
+		if position > demoted {
+			t.Errorf("a write committed at %d, after its capability ended at %d", position, demoted)
+		}
+	}
+	_, err = s.admin().strand.Grant(s.ctx, writer.process.Member, "write")
+	s.must(err)
+}
+
+// A device that slept while every voter was replaced must find the new ones, and take no old one's word.
+func TestSleeperIgnoresFormerVoters(t *testing.T) {
+	s := newStage(t, true)
+	sleeper := s.devices[1]
+	former, _ := s.leaderAndFollowers()
+	s.must(s.backUp(former))
+	s.must(s.holdStill(sleeper, func() {
+		for _, old := range s.voters {
+			s.must(s.addVoter())
+			s.setTransient(old, true)
+			s.dismiss(old.node)
+			s.must(s.remove(old))
+			s.commit(s.devices[0])
+		}
+		// The old leader comes back from a copy that knows nothing of this.
+		s.AddFault(check.Fault{Node: former.name, Effect: check.DiskLost, Start: s.now(), End: check.Forever})
+		s.must(s.takeDown(s.ctx, former, kill, func() error { return restore(former) }))
+	}))
+	s.load(sleeper.node, 100)
+	s.load(former.node, 100)
+	defer former.stopLoad()
+	s.commit(sleeper)
+}
+
+// Recovery keeps all that any replica within reach holds, and old voters that return don't carry on by themselves.
+func TestRecoveryAdoptsTheBestReplica(t *testing.T) {
+	s := newStage(t, true)
+	admin := s.admin()
+	s.without([]*machine{admin}, func() {
+		for range 50 {
+			s.commit(s.devices[1])
+		}
+		s.must(failureOf(s.read(s.devices[1].node, check.Fresh)))
+		s.stayDead(s.voters...)
+	})
+	queued := s.enqueue(s.devices[1], s.transfer(0, 1, 1))
+	recovery, err := admin.strand.Recover(s.ctx)
+	s.must(err)
+	if op := s.commit(s.devices[1]); op.Position <= recovery.Adopted || recovery.Warning == "" {
+		t.Errorf("after %+v a commit has position %d", recovery, op.Position)
+	}
+	s.verdict(s.devices[1], queued)
+	for _, m := range s.voters {
+		s.must(s.takeDown(s.ctx, m, kill, func() error { return nil }))
+		s.commit(m)
+	}
+}
+
+// stayDead kills machines until the test starts them again.
+func (s *stage) stayDead(machines ...*machine) {
+	for _, m := range machines {
+		m.down.Store(true)
+		s.must(m.process.Kill())
+	}
+}
+
+func TestShortRunTestsThePromises(t *testing.T) {
+	t.Parallel()
+	path, err := program()
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Run(t.Context(), Options{
+		Env: rig.Env{Seed: 1, Dir: t.TempDir(), Program: path}, Relays: 2, Storage: 3, Devices: 2,
+		Duration: 8 * time.Second, Rate: 400, Unprivileged: true, Only: []string{"kill", "guest"},
+	})
+	if err != nil || result.Violations > 0 {
+		t.Fatalf("%v: %v", err, result.Details)
+	}
+	for _, p := range []check.Promise{check.Durable, check.Serializable, check.FreshRead, check.Settled, check.RemovedReads, check.SingleUse} {
+		if result.Tested[p] == 0 {
+			t.Errorf("the run never tested %s", p)
+		}
+	}
+}
