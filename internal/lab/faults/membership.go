@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline"
@@ -89,13 +90,29 @@ func (f *fault) hostGuest() (err error) {
 	return f.remove(guest)
 }
 
-// tryDeadInvitation offers a device one that has expired, or that is revoked while it joins.
-func (f *fault) tryDeadInvitation() (err error) {
-	expire := f.random.IntN(2) == 0
-	lifetime := time.Hour
-	if expire {
-		lifetime = time.Second
-	}
+func (f *fault) joinLate() error {
+	return f.withInvitation(time.Second, func(m *machine, i strandline.Invitation) {
+		sleep(f.ctx, time.Second+check.ExpirySlack)
+		f.join(m, i)
+	})
+}
+
+func (f *fault) revokeDuringJoin() error {
+	return f.withInvitation(time.Hour, func(m *machine, i strandline.Invitation) {
+		var joining sync.WaitGroup
+		joining.Go(func() { f.join(m, i) })
+		f.wait(0, 30*time.Millisecond)
+		admin := f.admin()
+		f.request(admin.node, check.Op{Kind: check.Revoke, Subject: i.ID}, func(ctx context.Context, op *check.Op) (err error) {
+			op.Position, err = admin.strand.Revoke(ctx, i.ID)
+			return err
+		})
+		joining.Wait()
+	})
+}
+
+// withInvitation calls try with a new invitation, and a new device that lasts as long as the call.
+func (f *fault) withInvitation(lifetime time.Duration, try func(*machine, strandline.Invitation)) error {
 	i, ok := f.invite("write", lifetime)
 	if !ok {
 		return nil
@@ -104,23 +121,7 @@ func (f *fault) tryDeadInvitation() (err error) {
 	if err != nil {
 		return err
 	}
-	revoked := make(chan struct{})
-	if expire {
-		close(revoked)
-		sleep(f.ctx, lifetime+check.ExpirySlack)
-	} else {
-		admin, delay := f.admin(), between(f.random, 0, 30*time.Millisecond)
-		go func() {
-			defer close(revoked)
-			time.Sleep(delay)
-			f.request(admin.node, check.Op{Kind: check.Revoke, Subject: i.ID}, func(ctx context.Context, op *check.Op) (err error) {
-				op.Position, err = admin.strand.Revoke(ctx, i.ID)
-				return err
-			})
-		}()
-	}
-	f.join(m, i)
-	<-revoked
+	try(m, i)
 	return f.retire(m)
 }
 
