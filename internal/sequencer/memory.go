@@ -219,7 +219,7 @@ func (m *memory) verdictOf(o *wire.Outcome) (*wire.Verdict, error) {
 func (m *memory) record(s *session, j *job, v *wire.Verdict, committed bool) error {
 	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: brief(v.GetFailure())}
 	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
-	o.ReadOnly = o.GetHasResults() && !committed
+	o.ReadOnly = o.GetHasResults() && !committed && j.tx.GetKey() == "" // a repeated key has the position of its first use
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
 	}
