@@ -33,7 +33,8 @@ func ReadOnly() Option { return func(o *options) { o.readOnly = true } }
 // It takes the schema capability, and the keys are checked at the commit.
 func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true } }
 
-// Key makes a one-shot or queued write safe to repeat: the same key on the same device gives the first outcome again.
+// Key makes a one-shot or queued write safe to repeat: for 30 days,
+// the same key from the same member gives the first outcome again.
 func Key(key string) Option { return func(o *options) { o.key = key } }
 
 // Expires rejects a queued write that has not committed by t.
