@@ -175,7 +175,7 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 				denials++
 			}
 			problem = worse(problem, err)
-		case <-time.After(wait):
+		case <-time.After(wait + p.up.allowance()):
 			if wait > hedge {
 				return worse(problem, errStalled)
 			}

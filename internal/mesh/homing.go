@@ -92,7 +92,7 @@ func (st *station) isHome() bool { return st.standing.Reserved && st.home.asked 
 func (st *station) isPromising(next *earliest) bool {
 	h := &st.home
 	return !st.isTroubled() && h.refusal == nil && next.reached(h.calmUntil) &&
-		(h.since.IsZero() || !next.reached(h.since.Add(homePatience)))
+		(h.since.IsZero() || !next.reached(h.since.Add(homePatience+st.up.allowance())))
 }
 
 // pursue takes or gives up the reservation, and closes a connection that is no longer of use.

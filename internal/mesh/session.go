@@ -134,8 +134,9 @@ func (s *session) hasWork() bool { return s.peer.current[s.class] == s && s.peer
 // arm makes tick run no later than at.
 func (s *session) arm(at time.Time) {
 	if !s.ended && at.Before(s.armed) {
-		s.armed = at
-		s.timer.Reset(time.Until(at))
+		wait := max(time.Until(at), 0)
+		s.armed = time.Now().Add(wait)
+		s.timer.Reset(wait)
 	}
 }
 
@@ -176,7 +177,7 @@ func (s *session) hear(now time.Time, data bool, messages int) {
 		if current := p.current[s.class]; current != s {
 			// The peer prefers this session, perhaps because it found the other dead.
 			if current != nil && now.Sub(current.heard) > livePatience/2 {
-				current.doubt(now)
+				current.doubtRoute(now, s)
 			}
 			p.instance, changed = s.instance, true
 		}
@@ -192,6 +193,16 @@ func (s *session) doubt(now time.Time) {
 		s.suspect, s.pingWanted = true, true
 		s.expectAnswer(now)
 		signal(s.wake)
+	}
+}
+
+// doubtRoute doubts every session that is likely to share this one's fate, but for one known to work.
+// Two direct connections to a peer cross the same network.
+func (s *session) doubtRoute(now time.Time, working *session) {
+	for _, other := range s.peer.sessions {
+		if other != working && other.route.station == s.route.station {
+			other.doubt(now)
+		}
 	}
 }
 
@@ -247,6 +258,7 @@ func (s *session) tick() {
 		return
 	}
 	now := time.Now()
+	p.up.noteLag(now.Sub(s.armed))
 	next := earliest{now, now.Add(storageIdleLife)}
 	if !s.ackDue.IsZero() && next.reached(s.ackDue) {
 		signal(s.wake)
@@ -278,7 +290,7 @@ func (s *session) watchSilence(next *earliest) {
 	if s.route.isDirect() {
 		grace = directGrace
 	}
-	due := s.owed.Add(s.patience())
+	due := s.owed.Add(s.patience() + s.peer.up.allowance())
 	switch {
 	case !next.reached(due):
 	case next.reached(due.Add(grace)):
@@ -293,11 +305,7 @@ func (s *session) stalled(now time.Time) {
 	p := s.peer
 	p.up.metrics.stalls.Add(1)
 	wasCurrent := p.current[s.class] == s
-	for _, other := range p.sessions {
-		if other.route == s.route {
-			other.doubt(now)
-		}
-	}
+	s.doubtRoute(now, nil)
 	if !s.route.isDirect() {
 		s.route.station.check()
 	}

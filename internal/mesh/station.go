@@ -222,7 +222,7 @@ func (st *station) watch(next *earliest) {
 	if st.awaited <= st.standing.Answered {
 		return
 	}
-	due := st.pingedAt.Add(3 * st.client.RoundTrip())
+	due := st.pingedAt.Add(3*st.client.RoundTrip() + st.up.allowance())
 	if next.reached(due.Add(st.probe.silent)) && !st.silent {
 		st.silent = true
 		go st.up.eachSession(func(s *session) {

@@ -24,7 +24,8 @@ const (
 	// glance is how often the clock is looked at. It uses no radio.
 	glance = 3 * time.Second
 	// oversleep is how late a glance must be, by the wall clock, to mean that the device slept.
-	oversleep = 5 * time.Second
+	oversleep    = 5 * time.Second
+	maxAllowance = 2 * time.Second
 	// farewell is how long queued messages get to leave on the way down.
 	farewell = 250 * time.Millisecond
 )
@@ -38,6 +39,8 @@ type uplink struct {
 	endpoint *leg.Endpoint
 	kicked   chan struct{}
 	done     chan struct{}
+
+	lag atomic.Int64 // how late timers have been running
 
 	strangerCalls    *rate.Limiter
 	strangerSessions atomic.Int32
@@ -94,9 +97,10 @@ func (up *uplink) run() {
 	defer timer.Stop()
 	// The first beat comes at a random moment, so that devices that started together don't beat together.
 	last, nextBeat := time.Now(), time.Now().Add(rand.N(heartbeat))
-	for {
+	for planned := last; ; {
 		select {
 		case <-timer.C:
+			up.noteLag(time.Since(planned))
 		case <-up.kicked:
 		case <-up.ctx.Done():
 			return
@@ -112,12 +116,23 @@ func (up *uplink) run() {
 		}
 		next := earliest{now, now.Add(min(glance, nextBeat.Sub(now)))}
 		up.settle(&next)
-		timer.Reset(next.at.Sub(now))
+		planned = next.at
+		timer.Reset(time.Until(planned))
 	}
 }
 
 // slept judges two glances by the wall clock, since Go's monotonic clock stops while a machine sleeps.
 func slept(last, now time.Time) bool { return now.Round(0).Sub(last.Round(0)) > glance+oversleep }
+
+func (up *uplink) noteLag(late time.Duration) {
+	if late < oversleep { // beyond that the device was asleep, not busy
+		up.lag.Store(max(int64(late), up.lag.Load()/4*3))
+	}
+}
+
+// allowance is added to every wait for an answer. A process starved of processor time may not have read the answer
+// yet, and blaming the network would only add handshakes to its load.
+func (up *uplink) allowance() time.Duration { return min(4*time.Duration(up.lag.Load()), maxAllowance) }
 
 // earliest collects the next moment at which something needs attention.
 type earliest struct{ now, at time.Time }
