@@ -1,16 +1,12 @@
 package mesh
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/mesh/meshpb"
 	"github.com/strandline/strandline/internal/relay"
 )
 
@@ -19,10 +15,12 @@ const (
 	hedge = 250 * time.Millisecond
 	// attemptTimeout bounds a call through one relay, its dial included.
 	attemptTimeout = 6 * time.Second
-	// searchDepth is how many working relays must deny knowing a device before it counts as offline.
-	// A device can be further down its list for reasons of its own, so every deepSearch-th round asks them all.
+	// searchDepth is how many working relays must deny knowing a device before it counts as offline. Most devices
+	// that can't be found are asleep, so for searchGap after that only the first relay is asked.
 	searchDepth = 3
-	deepSearch  = 4
+	searchGap   = 2 * time.Second
+	// A device can be further down its list for reasons of its own, so every deepSearch-th search asks them all.
+	deepSearch = 4
 	// hold is how long messages wait for a peer with no session at all.
 	hold = 2 * time.Second
 )
@@ -39,6 +37,15 @@ type calling struct {
 	trying    []route
 	failures  int
 	notBefore time.Time
+	searches  int
+	searched  time.Time
+	// spare is a first flight that a relay turned down. Making one costs more than all the rest of a failed call.
+	spare *firstFlight
+}
+
+// reset forgets past failures.
+func (c *calling) reset() {
+	*c = calling{running: c.running, answered: c.answered, trying: c.trying}
 }
 
 func (c calling) isBusy() bool { return c.running || len(c.trying) > 0 }
@@ -84,7 +91,7 @@ func (p *peer) endRound(c class, problem error, began time.Time) (again bool, no
 		if state.failures > 60 {
 			limit = 3 * time.Second
 		}
-		state.notBefore = now.Add(jitter(doubled(50*time.Millisecond, state.failures, limit)))
+		state.notBefore = now.Add(jitter(doubled(100*time.Millisecond, state.failures, limit)))
 		state.failures++
 	}
 	if problem != nil && p.current[c] == nil {
@@ -139,7 +146,12 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 			routes = append(routes, candidate{r, stalled || r.station.isTroubled()})
 		}
 	}
-	if p.calls[c].failures%deepSearch == deepSearch-1 {
+	state := &p.calls[c]
+	if time.Since(state.searched) < searchGap {
+		return routes, pools
+	}
+	state.searched = time.Now()
+	if state.searches++; state.searches%deepSearch == 0 {
 		return routes, len(routes)
 	}
 	return routes, searchDepth + pools - 1
@@ -189,7 +201,7 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 
 // worse picks the more telling of two reasons: that a relay failed says more than that another lacks the device.
 func worse(old, fresh error) error {
-	if errors.Is(fresh, relay.ErrAbsent) || errors.Is(fresh, relay.ErrTurnedAway) {
+	if isDenial(fresh) {
 		fresh = errOffline
 	}
 	if errors.Is(old, errNoRelay) || errors.Is(old, errOffline) {
@@ -218,147 +230,4 @@ func (p *peer) startAttempt(c class, r route, result chan<- error) bool {
 		result <- err
 	}()
 	return true
-}
-
-// opener starts a stream to the peer with the given bytes.
-type opener func(first []byte) (leg.Stream, error)
-
-func (p *peer) attempt(c class, r route) error {
-	ctx, cancel := context.WithTimeout(p.up.ctx, attemptTimeout)
-	defer cancel()
-	if r.isDirect() {
-		return p.greet(ctx, c, r, r.direct.open)
-	}
-	client, err := r.station.acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer r.station.release()
-	defer time.AfterFunc(livePatience, r.station.check).Stop()
-	err = p.greet(ctx, c, r, func(first []byte) (leg.Stream, error) { return client.Connect(ctx, p.id, c == bulk, first) })
-	if errors.Is(err, context.DeadlineExceeded) {
-		return errStalled
-	}
-	return err
-}
-
-// greet makes a session as the caller.
-func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
-	h, err := p.up.keys.handshake(p.id, true)
-	if err != nil {
-		return err
-	}
-	mine := p.up.hello(p.id, c)
-	var carried uint64
-	if c == live {
-		mine.Early, carried = p.earlyMessages()
-	}
-	flight, err := h.write(mine)
-	if err != nil {
-		return err
-	}
-	began := time.Now()
-	stream, err := open(flight)
-	if err != nil {
-		return err
-	}
-	var theirs *meshpb.Hello
-	if err := leg.Within(ctx, stream, func() (err error) { theirs, err = h.read(stream); return err }); err != nil {
-		return err
-	}
-	if c == bulk {
-		stream.Yield()
-	}
-	s := p.newSession(r, stream, h, c, theirs)
-	// The callee can't tell this call from a replay until it gets a record.
-	s.outbound, s.roundTrip, s.heard, s.ackDue = true, time.Since(began), time.Now(), time.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for early := &p.queues[link.Early]; early.popped < carried; {
-		early.pop()
-	}
-	p.adopt(s)
-	signal(s.wake)
-	go s.readLoop()
-	return nil
-}
-
-func (up *uplink) hello(to ids.Device, c class) *meshpb.Hello {
-	return &meshpb.Hello{Instance: up.instance, Class: uint32(c), Storage: up.directory.storesFor(to)}
-}
-
-// earlyMessages returns those that fit in a first flight, and the queue's count of messages once they are gone.
-// They stay queued, since the attempt may fail.
-func (p *peer) earlyMessages() (messages [][]byte, popped uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	q, size := &p.queues[link.Early], 0
-	for _, m := range q.waiting() {
-		if size += len(m); size > maxEarly || len(messages) == maxEarlyCount {
-			break
-		}
-		messages = append(messages, m)
-	}
-	return messages, q.popped + uint64(len(messages))
-}
-
-// answer makes a session as the callee. The handshake proves that the caller is who the relay says.
-func (up *uplink) answer(from ids.Device, stream leg.Stream, r route) {
-	known := up.directory.knows(from)
-	if !known && (up.strangerSessions.Load() >= maxStrangerSessions || !up.strangerCalls.Allow()) {
-		up.metrics.refused.Add(1)
-		stream.Reset()
-		return
-	}
-	h, theirs, err := up.respond(from, stream)
-	if err != nil {
-		return
-	}
-	c := class(theirs.GetClass())
-	if c == bulk {
-		stream.Yield()
-	}
-	p := up.lockPeer(from)
-	s := p.newSession(r, stream, h, c, theirs)
-	s.stranger, s.owed = !known, time.Now()
-	p.punch.messages += len(theirs.GetEarly())
-	p.adopt(s)
-	p.mu.Unlock()
-	for _, message := range theirs.GetEarly() {
-		p.receive(link.Early, message, known)
-	}
-	go s.readLoop()
-}
-
-func (up *uplink) respond(from ids.Device, stream leg.Stream) (h *handshake, theirs *meshpb.Hello, err error) {
-	ctx, cancel := context.WithTimeout(up.ctx, attemptTimeout)
-	defer cancel()
-	err = leg.Within(ctx, stream, func() (err error) {
-		if h, err = up.keys.handshake(from, false); err != nil {
-			return err
-		}
-		if theirs, err = h.read(stream); err != nil {
-			return err
-		}
-		if theirs.GetClass() >= uint32(classes) {
-			return errors.New("unknown class of session")
-		}
-		flight, err := h.write(up.hello(from, live))
-		if err == nil {
-			_, err = stream.Write(flight)
-		}
-		return err
-	})
-	return h, theirs, err
-}
-
-// lockPeer returns the peer for a device, locked.
-func (up *uplink) lockPeer(device ids.Device) *peer {
-	for {
-		p := up.peer(device)
-		if p.mu.Lock(); !p.retired {
-			return p
-		}
-		p.mu.Unlock()
-	}
 }

@@ -63,6 +63,17 @@ func (q *queue) push(message []byte, limit int) bool {
 	return true
 }
 
+// peek returns the first messages, up to a count and a total size.
+func (q *queue) peek(count, size int) (messages [][]byte) {
+	for _, m := range q.waiting() {
+		if size -= len(m); size < 0 || len(messages) == count {
+			break
+		}
+		messages = append(messages, m)
+	}
+	return messages
+}
+
 func (q *queue) pop() {
 	q.bytes -= len(q.messages[q.head]) + messageOverhead
 	q.messages[q.head] = nil

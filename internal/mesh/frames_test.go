@@ -59,7 +59,7 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-func firstFlight(t testing.TB, from keys, to string) []byte {
+func flightOf(t testing.TB, from keys, to string) []byte {
 	h, err := from.handshake(idOf(to), true)
 	if err != nil {
 		t.Fatal(err)
@@ -81,7 +81,7 @@ func accepts(t testing.TB, callee, claimed string, flight []byte) bool {
 }
 
 func TestRelayCannotLieAboutEitherEnd(t *testing.T) {
-	flight := firstFlight(t, newKeys(keyOf("a")), "b")
+	flight := flightOf(t, newKeys(keyOf("a")), "b")
 	forger := newKeys(keyOf("relay"))
 	forger.self = idOf("a")
 	switch {
@@ -91,13 +91,13 @@ func TestRelayCannotLieAboutEitherEnd(t *testing.T) {
 		t.Error("accepted under another caller's name")
 	case accepts(t, "c", "a", flight):
 		t.Error("accepted by another callee")
-	case accepts(t, "b", "a", firstFlight(t, forger, "b")):
+	case accepts(t, "b", "a", flightOf(t, forger, "b")):
 		t.Error("accepted from a forger")
 	}
 }
 
 func FuzzHandshake(f *testing.F) {
-	f.Add(firstFlight(f, newKeys(keyOf("c")), "b"))
+	f.Add(flightOf(f, newKeys(keyOf("c")), "b"))
 	f.Add([]byte{version, 0, 0})
 	f.Fuzz(func(t *testing.T, flight []byte) {
 		if accepts(t, "b", "a", flight) {

@@ -142,7 +142,7 @@ func (p *peer) adopt(s *session) {
 	}
 	p.sessions = append(p.sessions, s)
 	p.instance, p.problem = s.instance, nil
-	p.calls[s.class].failures, p.calls[s.class].notBefore = 0, time.Time{}
+	p.calls[s.class].reset()
 	p.bulkOnLive = false
 	// A new session usually means that its caller has lost faith in the old.
 	if current := p.current[s.class]; current == nil || s.merit() >= current.merit() {
@@ -215,7 +215,7 @@ func (p *peer) startOver() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for c := range p.calls {
-		p.calls[c].failures, p.calls[c].notBefore = 0, time.Time{}
+		p.calls[c].reset()
 	}
 	p.punch.failures, p.punch.notBefore = 0, time.Time{}
 	for _, s := range p.sessions {

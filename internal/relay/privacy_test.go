@@ -153,10 +153,10 @@ func TestDeviceFindsItsStrandAfterNinetyDaysOfChange(t *testing.T) {
 	founder = open(t, strandline.Config{Dir: founderDir})
 	heir := join(ctx, must(founder.Strand("ledger")), open(t, strandline.Config{}), "heir", "admin,storage")
 	for i := range 2 {
-		check(t, heir.AddRelay(ctx, addresses[4+i]))
-		check(t, heir.RemoveRelay(ctx, addresses[i]))
+		must(heir.AddRelay(ctx, addresses[4+i]))
+		must(heir.RemoveRelay(ctx, addresses[i]))
 	}
-	check(t, heir.Remove(ctx, "founder")) // which also changes the discovery key
+	must(heir.Remove(ctx, "founder")) // which also changes the discovery key
 	check(t, founder.Close())
 	relays[0].Close()
 	relays[1].Close()

@@ -35,9 +35,10 @@ type comeback struct {
 
 func network(s *crowd.Seat) link.Network { return node.Unwrap(s.Node.Node).Network() }
 
-// home returns a relay at which a device has a reservation, other than the one to avoid.
+// home returns the best relay at which a device has a reservation, other than the one to avoid.
 func home(s *crowd.Seat, avoid string) string {
-	for _, state := range network(s).Relays(ids.Strand{}) {
+	strand, _ := ids.ParseStrand(s.Strand.ID()) // a strand's own id is well formed
+	for _, state := range network(s).Relays(strand) {
 		if state.Reserved && !strings.HasPrefix(avoid, state.Address) {
 			return state.Address
 		}
