@@ -112,6 +112,13 @@ var stories = []struct {
 		op := s.fail(pick(flawed, failure.NoQuorum, ""), 1)
 		op.Position = s.commit(op.Transfer)
 	}},
+	{"keyed repeat overturns a rejection", RefusalFinal, func(s *story, flawed bool) {
+		s.pay(600)
+		op := *s.fail(pick(flawed, failure.Rejected, failure.NoQuorum), 600)
+		refund := Transfer{ID: 1, Payer: 1, Payee: 0, Amount: 600}
+		s.add(Op{Kind: Pay, Transfer: refund, Position: s.commit(refund)})
+		s.add(Op{Kind: Pay, Transfer: op.Transfer, Position: s.commit(op.Transfer)})
+	}},
 	{"row from nowhere", RefusalFinal, func(s *story, flawed bool) {
 		if flawed {
 			s.commit(Transfer{})

@@ -60,7 +60,7 @@ func (c *checker) boundRefusals(events []*event) {
 	for _, e := range events {
 		if e.saw != nil {
 			next, _ := slices.BinarySearchFunc(events, e.end+1, func(e *event, t time.Duration) int { return cmp.Compare(e.start, t) })
-			e.latest = min(e.latest, ceilings[next])
+			e.latest = ceilings[next]
 		}
 	}
 }
@@ -75,7 +75,7 @@ func (c *checker) events() (events []*event) {
 				e.promise = FreshRead
 			}
 		case op.Kind == Decline && op.succeeded():
-			e.saw, e.latest = op.Saw, math.MaxInt64
+			e.saw = op.Saw
 		default:
 			continue
 		}
@@ -90,21 +90,19 @@ func (c *checker) events() (events []*event) {
 
 // events returns a write's commit, if any, and its rejections for want of credit.
 func (w *write) events() (events []*event) {
-	latest := int64(math.MaxInt64)
 	if op := w.earliestUnrefused(); op != nil && w.seq > 0 {
 		commit := &event{op: op, start: op.Start, end: Forever, promise: RealTime, from: w.seq - 1, to: w.seq}
 		for _, ack := range w.acknowledgements() {
 			commit.end = min(commit.end, max(ack.End, op.Start))
 		}
 		events = append(events, commit)
-		latest = w.seq - 1 // a repeat must not be rejected once the write has committed
 	}
 	t := w.first().Transfer
 	for _, op := range w.evidence() {
 		if op.Code == failure.Rejected && !w.first().MayLapse {
 			// A repeat may be given the first attempt's verdict, so it counts from that attempt's start.
 			short := []Balance{{Account: t.Payer, Min: math.MinInt64, Max: t.Amount - 1}}
-			events = append(events, &event{op: op, start: w.first().Start, end: max(op.End, w.first().Start), saw: short, latest: latest})
+			events = append(events, &event{op: op, start: w.first().Start, end: max(op.End, w.first().Start), saw: short})
 		}
 	}
 	return events

@@ -106,7 +106,9 @@ func (c *checker) checkWrites() {
 		if len(w.acknowledgements()) > 0 {
 			c.expect(w.seq > 0, Durable, "an acknowledged commit is not in the ledger", w.evidence()...)
 		}
-		if w.earliestUnrefused() == nil {
+		// A rejection is a verdict, so it binds every attempt with the same key.
+		rejected := slices.ContainsFunc(w.evidence(), func(op *Op) bool { return op.Code == failure.Rejected })
+		if rejected || w.earliestUnrefused() == nil {
 			c.expect(w.seq == 0, RefusalFinal, "a refused write is in the ledger", w.evidence()...)
 		}
 		if saw := w.first().Saw; w.seq > 0 && len(saw) > 0 {

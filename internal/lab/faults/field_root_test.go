@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/lab/netlab"
 )
 
 // These scenarios mount file systems, and so need root.
@@ -81,4 +82,23 @@ func TestWitnessStopsRolledBackVoter(t *testing.T) {
 		n.stopLoad()
 	}
 	s.loseLastCopy(victim, s.volume(victim).restoreBlocks)
+}
+
+// A feed that takes longer to arrive than its follower waits must not be asked for again and again, until the link
+// carries nothing but repeats.
+func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
+	const megabytes = 3
+	s := newStage(t, false)
+	phone := s.devices[1]
+	host := s.bed.Host(phone.process)
+	s.must(s.holdStill(phone, func() {
+		s.must(host.SetLink(netlab.Link{Delay: 40 * time.Millisecond, Down: 2 * netlab.Mbit}))
+		s.bloat(megabytes)
+	}))
+	before := host.Traffic().ReceivedBytes
+	s.awaitWhole(s.ctx, phone)
+	if received := host.Traffic().ReceivedBytes - before; received > 2*megabytes<<20 {
+		t.Errorf("a backlog of %d MB took %d MB to deliver", megabytes, received>>20)
+	}
+	s.must(host.SetLink(netlab.Link{}))
 }

@@ -54,6 +54,24 @@ func TestCapabilityEndsAtItsPosition(t *testing.T) {
 	s.must(err)
 }
 
+func TestRunawayWritesStallNobodyElse(t *testing.T) {
+	s := newStage(t, true)
+	const endless = `UPDATE accounts SET balance = (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n)`
+	stopped := make(chan error, 1)
+	go func() {
+		_, err := s.devices[1].client.DB(s.strand, client.Fresh).Exec(s.ctx, endless)
+		stopped <- err
+	}()
+	// The runaway gets five seconds, so a member that had to wait for it would show.
+	for len(stopped) == 0 {
+		s.within(3*time.Second, "another member's payment", func() { s.commit(s.devices[0]) })
+		time.Sleep(pollInterval / 4)
+	}
+	if err := <-stopped; !errors.Is(err, failure.TooLarge) {
+		t.Errorf("the runaway ended with %v", err)
+	}
+}
+
 // A device that slept while every voter was replaced must find the new ones, and take no old one's word.
 func TestSleeperIgnoresFormerVoters(t *testing.T) {
 	s := newStage(t, true)
