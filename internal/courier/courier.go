@@ -26,6 +26,8 @@ const (
 	trustedFor = time.Minute
 	// A voter's answer counts towards a majority for answerLife.
 	answerLife = 1500 * time.Millisecond
+	// An answer that takes longer than promptAnswer has aged on the way.
+	promptAnswer = 700 * time.Millisecond
 
 	firstProbeGap, lastProbeGap = 150 * time.Millisecond, 500 * time.Millisecond
 	// lookUpAfter is how long a search runs before it also asks the relays where the voters are.
@@ -64,6 +66,9 @@ type route struct {
 // Courier serves one device in one strand. It is safe for concurrent use, and has no timer while nobody waits on it.
 type Courier struct {
 	Options
+	// A probe carries mark plus the time since born. The mark is random, so an earlier run's answers look ancient.
+	born    time.Time
+	mark    uint64
 	clock   atomic.Pointer[reading]
 	changed task.Signal // of the route
 
@@ -87,7 +92,7 @@ type reading struct{ leader, local time.Time }
 // New returns a courier that knows no leader yet.
 func New(o Options) *Courier {
 	return &Courier{
-		Options: o, answers: map[ids.Device]answer{},
+		Options: o, born: time.Now(), mark: ids.Nonce(), answers: map[ids.Device]answer{},
 		parcels: map[parcelID]*parcel{}, reads: map[uint64]*indexRequest{},
 	}
 }
@@ -183,7 +188,7 @@ func (c *Courier) Introduce(d ids.Device) {
 
 func (c *Courier) probe(passive bool) *wire.Envelope {
 	return &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{
-		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Passive: passive,
+		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Passive: passive, Sent: c.mark + uint64(time.Since(c.born)),
 	}}}
 }
 
@@ -234,8 +239,10 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	learned := c.adopt(newest)
 	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()
 	if voter {
-		c.answers[from] = answer{s, time.Now()}
-		c.elect()
+		if at := c.dateOf(s); !at.Before(c.answers[from].at) {
+			c.answers[from] = answer{s, at}
+			c.elect()
+		}
 	}
 	if learned {
 		c.probed = time.Time{}
@@ -248,6 +255,20 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	if voter {
 		c.Heard(from, s)
 	}
+}
+
+// dateOf says when an answer counts as given. One that was long on its way says little of the present,
+// unless it answers the search that is still going on, as every answer on a very slow link does.
+func (c *Courier) dateOf(s *wire.Standing) time.Time {
+	now, elapsed := time.Now(), s.GetProbeSent()-c.mark
+	if elapsed > uint64(now.Sub(c.born)) {
+		return time.Time{}
+	}
+	sent := c.born.Add(time.Duration(elapsed))
+	if now.Sub(sent) < promptAnswer || !c.searching.IsZero() && !sent.Before(c.searching) && now.Sub(sent) < GiveUpAfter {
+		return now
+	}
+	return sent.Add(promptAnswer)
 }
 
 // elect takes as leader the voter that claims to lead in the highest term that a majority reports.

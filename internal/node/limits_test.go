@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -34,5 +36,25 @@ func TestLeadershipLeavesAMeteredVoter(t *testing.T) {
 			c.Fatal("it still leads")
 		}
 		first.wantCount(strand.Fresh, 60)
+	})
+}
+
+func TestAnswersHeldUpOnTheWayDontHideALostMajority(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.mustExec(increment)
+		time.Sleep(2 * time.Second)
+		c.net.SetFate(func(_, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return map[bool]time.Duration{true: 5 * time.Second, false: oneWay}[to == phone.id], false
+		})
+		_, _ = phone.count(strand.Optimistic) // probes the voters
+		time.Sleep(time.Second)
+		for _, d := range c.devices[:3] {
+			d.crash()
+		}
+		time.Sleep(2 * time.Second)
+		if _, err := phone.exec(increment); !errors.Is(err, failure.NoQuorum) {
+			c.Fatal("got", err)
+		}
 	})
 }

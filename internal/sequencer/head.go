@@ -140,13 +140,12 @@ func (h *head) judge(j *job) error {
 			h.refuse(j, reason)
 			return nil
 		}
-		before := h.position
 		verdict, err = h.runOnce(j, engine.Env{Device: j.from, Member: member, Caps: allowed})
 		if errors.Is(err, errOnTrial) {
 			return nil
 		}
 		if err == nil {
-			err = h.memory.record(session, j, verdict, h.position > before)
+			err = h.memory.record(session, j, verdict)
 		}
 	}
 	return h.answer(j, verdict, err)

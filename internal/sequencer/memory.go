@@ -208,7 +208,7 @@ func (m *memory) verdictOf(o *wire.Outcome) (*wire.Verdict, error) {
 		verdict.Failure = &wire.Failure{Code: string(failure.Conflict), Message: "something that the transaction saw has changed; run it again"}
 	}
 	var err error
-	if o.GetHasResults() && !o.GetReadOnly() {
+	if o.GetHasResults() {
 		verdict.Results, err = m.results(o.GetPosition())
 	}
 	verdict.ResultsLost = o.GetHasResults() && verdict.GetResults() == nil
@@ -216,10 +216,9 @@ func (m *memory) verdictOf(o *wire.Outcome) (*wire.Verdict, error) {
 }
 
 // record remembers a new verdict, and forgets those that the device has confirmed.
-func (m *memory) record(s *session, j *job, v *wire.Verdict, committed bool) error {
+func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: brief(v.GetFailure())}
 	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
-	o.ReadOnly = o.GetHasResults() && !committed && j.tx.GetKey() == "" // a repeated key has the position of its first use
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
 	}

@@ -137,8 +137,9 @@ func (s *Strand) answerAskers() {
 func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	state, known := s.replica.State(), s.courier.Voters()
 	standing := &wire.Standing{
-		Term:     max(state.Term, known.GetEpoch()<<council.EpochShift),
-		Councils: council.After(state.Config.GetCouncils(), &wire.Council{Epoch: p.GetEpoch(), Number: p.GetNumber()}),
+		ProbeSent: p.GetSent(),
+		Term:      max(state.Term, known.GetEpoch()<<council.EpochShift),
+		Councils:  council.After(state.Config.GetCouncils(), &wire.Council{Epoch: p.GetEpoch(), Number: p.GetNumber()}),
 	}
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()

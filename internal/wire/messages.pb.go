@@ -536,7 +536,9 @@ type Probe struct {
 	Epoch  uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// A passive probe lets an idle strand sleep on.
-	Passive       bool `protobuf:"varint,3,opt,name=passive,proto3" json:"passive,omitempty"`
+	Passive bool `protobuf:"varint,3,opt,name=passive,proto3" json:"passive,omitempty"`
+	// The sender's own mark of when it asked, which the answer repeats.
+	Sent          uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +594,13 @@ func (x *Probe) GetPassive() bool {
 	return false
 }
 
+func (x *Probe) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
 // Standing answers a Probe.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +616,8 @@ type Standing struct {
 	// The asker's Raft ids as of applied.
 	Seats []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
 	// The leader is held up by long work, such as a change of schema, so verdicts are worth waiting for.
-	Busy          bool `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy          bool   `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	ProbeSent     uint64 `protobuf:"varint,10,opt,name=probe_sent,json=probeSent,proto3" json:"probe_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +713,13 @@ func (x *Standing) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *Standing) GetProbeSent() uint64 {
+	if x != nil {
+		return x.ProbeSent
+	}
+	return 0
 }
 
 // Summons tells a device that the sender has recovered the strand, and is worth probing.
@@ -2057,11 +2074,12 @@ const file_messages_proto_rawDesc = "" +
 	"\x04salt\x18\x06 \x01(\x06R\x04salt\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"O\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"c\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\apassive\x18\x03 \x01(\bR\apassive\"\x82\x02\n" +
+	"\apassive\x18\x03 \x01(\bR\apassive\x12\x12\n" +
+	"\x04sent\x18\x04 \x01(\x04R\x04sent\"\xa1\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2072,7 +2090,10 @@ const file_messages_proto_rawDesc = "" +
 	"removed_at\x18\x06 \x01(\x04R\tremovedAt\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05seats\x18\b \x03(\x06R\x05seats\x12\x12\n" +
-	"\x04busy\x18\t \x01(\bR\x04busy\"\t\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\x12\x1d\n" +
+	"\n" +
+	"probe_sent\x18\n" +
+	" \x01(\x04R\tprobeSent\"\t\n" +
 	"\aSummons\"\xb9\x01\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +

@@ -650,14 +650,12 @@ func (x *Session) GetOutcomes() []*Outcome {
 
 // Outcome is a verdict as it is stored. One that is kept for ever covers every number from its sequence to its row's.
 type Outcome struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Digest     uint32                 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	HasResults bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
-	// It has no position of its own, under which its results could be found.
-	ReadOnly      bool `protobuf:"varint,6,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest        uint32                 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	HasResults    bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,13 +721,6 @@ func (x *Outcome) GetFailure() *Failure {
 func (x *Outcome) GetHasResults() bool {
 	if x != nil {
 		return x.HasResults
-	}
-	return false
-}
-
-func (x *Outcome) GetReadOnly() bool {
-	if x != nil {
-		return x.ReadOnly
 	}
 	return false
 }
@@ -869,15 +860,14 @@ const file_records_proto_rawDesc = "" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\"\xcb\x01\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\"\xae\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
-	"hasResults\x12\x1b\n" +
-	"\tread_only\x18\x06 \x01(\bR\breadOnly\"\xda\x01\n" +
+	"hasResults\"\xda\x01\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
