@@ -8,13 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -24,8 +24,9 @@ import (
 const (
 	natRate = 20 // payments a second by each device
 	// natPatience is long, since this scenario judges whether things happen, and only reports how fast.
-	natPatience = 30 * time.Second
-	natPoll     = 25 * time.Millisecond
+	natPatience  = 30 * time.Second
+	natCrowdPace = 4 * time.Second // between the payments of a device in the crowd
+	natPoll      = 25 * time.Millisecond
 )
 
 // natGrid pairs every kind of NAT at a device with every kind at the storage nodes.
@@ -75,18 +76,20 @@ func natCommand() *cobra.Command {
 	flags.StringSliceVar(&g.kinds, "kinds", all, "the kinds of NAT to pair")
 	flags.IntVar(&g.storage, "storage", 3, "storage nodes behind each kind")
 	flags.IntVar(&g.crowd, "crowd", 500, "devices behind one carrier-grade address")
-	flags.DurationVar(&g.watch, "watch", 4*time.Second, "how long each device pays before, and after, its direct path is cut")
+	flags.DurationVar(&g.watch, "watch", 4*time.Second, "how long devices pay in the crowd, while no direct path is expected, and after one is cut")
 	cmd.Args = cobra.MatchAll(positive("kinds", "storage", "crowd", "watch"), func(*cobra.Command, []string) error {
 		if slices.ContainsFunc(g.kinds, func(kind string) bool { return !slices.Contains(all, kind) }) {
 			return fmt.Errorf("--kinds takes some of %s", strings.Join(all, ", "))
 		}
 		return nil
 	})
-	cmd.PreRunE = isolate
 	return cmd
 }
 
 func (g *natGrid) run(ctx context.Context, env rig.Env) (r natResult, err error) {
+	if r, err = g.runCrowd(ctx, env); err != nil { // first, since the crowd's own processes come this way too
+		return r, err
+	}
 	rows, verdicts := make([][]pairing, len(g.kinds)), make([]rig.Verdict, len(g.kinds))
 	group, running := errgroup.WithContext(ctx)
 	for i, kind := range g.kinds {
@@ -105,27 +108,11 @@ func (g *natGrid) run(ctx context.Context, env rig.Env) (r natResult, err error)
 		log.Printf("device %-9s  storage %-9s  %-7s  direct after %4.0f ms, fallback in %4.0f ms", p.Device, p.Storage, p.Path, p.DirectMs, p.FallbackMs)
 		r.DirectMs, r.FallbackMs = max(r.DirectMs, p.DirectMs), max(r.FallbackMs, p.FallbackMs)
 	}
-	r.Crowd, r.Verdict, err = g.runCrowd(ctx, env)
 	for _, v := range verdicts {
 		r.Add(v)
 	}
 	r.LoadAverage = rig.LoadAverage()
-	return r, err
-}
-
-// startStrand starts a network whose strand holds an economy.
-func (g *natGrid) startStrand(ctx context.Context, env rig.Env, name string, devices int, economy load.Economy, nat func(string) netlab.NAT) (*testbed.Bed, error) {
-	bed, err := testbed.Start(ctx, testbed.Options{Seed: env.Seed, Profile: g.profile, NAT: nat, Options: devnet.Options{
-		Dir: filepath.Join(env.Dir, name), Program: env.Program, Relays: 2, Storage: g.storage, Devices: devices,
-	}})
-	if err != nil {
-		return nil, err
-	}
-	if err := bed.DBs(bed.Admin())[0].Batch(ctx, economy.Schema()); err != nil {
-		logFailure(bed.Close())
-		return nil, err
-	}
-	return bed, nil
+	return r, nil
 }
 
 // runRow tries a device of each kind against storage of one kind.
@@ -136,11 +123,17 @@ func (g *natGrid) runRow(ctx context.Context, env rig.Env, storage netlab.NAT) (
 		kindOf[fmt.Sprint("device-", i+1)] = row[i].Device
 	}
 	economy := load.Economy{Accounts: 60, Members: len(row)}
-	bed, err := g.startStrand(ctx, env, string(storage), len(row), economy, func(name string) netlab.NAT { return cmp.Or(kindOf[name], storage) })
+	bed, err := testbed.Start(ctx, testbed.Options{
+		Seed: env.Seed, Profile: g.profile, NAT: func(name string) netlab.NAT { return cmp.Or(kindOf[name], storage) },
+		Options: devnet.Options{Dir: filepath.Join(env.Dir, string(storage)), Program: env.Program, Relays: 2, Storage: g.storage, Devices: len(row)},
+	})
 	if err != nil {
 		return nil, rig.Verdict{}, err
 	}
 	defer func() { logFailure(bed.Close()) }()
+	if err := bed.DBs(bed.Admin())[0].Batch(ctx, economy.Schema()); err != nil {
+		return nil, rig.Verdict{}, err
+	}
 
 	var journal load.Journal
 	group, running := errgroup.WithContext(ctx)
@@ -188,7 +181,7 @@ func (t natTrial) run(ctx context.Context, p *pairing, watch time.Duration) erro
 	if p.Path = t.awaitDirect(ctx, start.Add(patience)); p.Path == "direct" {
 		p.DirectMs = float64(time.Since(start).Milliseconds())
 	}
-	load.SleepUntil(ctx, start.Add(watch))
+	load.SleepUntil(ctx, time.Now().Add(time.Second)) // so that nothing still in flight at the cut was sent before the path changed
 	cut := load.Window{To: time.Now()}.After(watch)
 	if p.Path == "direct" {
 		for _, storage := range t.bed.Processes(devnet.Storage) {
@@ -228,31 +221,44 @@ func (t natTrial) awaitDirect(ctx context.Context, deadline time.Time) (kind str
 	return kind
 }
 
-// runCrowd has many devices behind one address join a strand, and pay all at once.
-func (g *natGrid) runCrowd(ctx context.Context, env rig.Env) (s load.Summary, v rig.Verdict, err error) {
-	log.Printf("joining %d devices from one carrier-grade address", g.crowd)
-	economy := load.Economy{Accounts: max(g.crowd, 60), Members: g.crowd}
-	bed, err := g.startStrand(ctx, env, "crowd", 0, economy, func(string) netlab.NAT { return netlab.Symmetric })
-	if err != nil {
-		return s, v, err
+// runCrowd has many devices behind one address join strands of the usual size, and pay.
+func (g *natGrid) runCrowd(ctx context.Context, env rig.Env) (natResult, error) {
+	var plan crowd.Plan
+	servers := plan.AddServers(g.storage)
+	for members := range slices.Chunk(plan.AddDevices(g.crowd), mostMembers) {
+		plan.AddStrand(servers, members)
 	}
-	defer func() { logFailure(bed.Close()) }()
-	devices, err := bed.Embed(ctx, g.crowd, netlab.Carrier)
-	if err != nil {
-		return s, v, err
+	layout := crowd.Layout{Relays: 2, DeviceParts: 1, Profile: g.profile, DeviceNAT: netlab.Carrier, DirectStorage: true, DirectDevices: true}
+	if layout.Profile == netlab.Loopback {
+		layout.Profile.Name = "no delay" // a crowd on loopback would have no NAT
 	}
-	var journal load.Journal
-	var paying sync.WaitGroup
-	teller, payments, start := economy.Teller(load.OneShot), economy.Payments(env.Random(0)), time.Now()
-	teller.Patience = natPatience
-	for i, db := range devices {
-		payment := payments.By(i + 1)
-		paying.Go(func() { journal.Add(teller.Pay(ctx, db, payment, start)) })
+	return crowd.Run(ctx, env, layout.Fit(plan), plan, crowd.Script[natResult]{
+		Device: func(ctx context.Context, p *crowd.Part) error {
+			for _, node := range p.Nodes {
+				release, _ := node.Hold()
+				defer release()
+			}
+			p.Offer(ctx, env.Random(0), crowd.Traffic{
+				Window: load.Window{To: p.Ready}.After(g.watch), Rate: func(*crowd.Seat) float64 { return 1 / natCrowdPace.Seconds() },
+			})
+			return nil
+		},
+		Conduct: func(ctx context.Context, c *crowd.Conductor) (natResult, error) {
+			outcome, err := c.Finish(ctx)
+			records := outcome.Select(func(int, load.Record) bool { return true })
+			r := natResult{Crowd: load.Summarize(records, load.Window{To: c.Ready}.After(g.watch)), Verdict: outcome.Verdict}
+			requireAnswers(records, &r.Verdict)
+			return r, err
+		},
+	})
+}
+
+func requireAnswers(records []load.Record, v *rig.Verdict) {
+	for _, r := range records {
+		if !r.Answered() {
+			v.Violate("a payment by member %d was lost: %s", r.Payer, r.Code)
+		}
 	}
-	paying.Wait()
-	s = load.Summarize(journal.Records(), load.Window{From: start, To: time.Now()})
-	v, err = auditAllAnswered(ctx, env, economy, &journal, devices, append(bed.DBs(bed.Nodes()...), devices...))
-	return s, v, err
 }
 
 // auditAllAnswered ends a run in which no payment may be missed.
@@ -261,11 +267,7 @@ func auditAllAnswered(ctx context.Context, env rig.Env, economy load.Economy, jo
 	if err != nil {
 		return v, err
 	}
-	for _, r := range journal.Records() {
-		if !r.Answered() {
-			v.Violate("a payment by device %d was lost: %s", r.Payer, r.Code)
-		}
-	}
+	requireAnswers(journal.Records(), &v)
 	_, audited, err := load.Audit{Economy: economy, Records: journal.Records()}.Replicas(ctx, replicas)
 	v.Add(audited)
 	return v, err

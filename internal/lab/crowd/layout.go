@@ -36,6 +36,8 @@ type Layout struct {
 
 	// Profile applies on one machine, where each part then has its own NAT and link. Loopback needs no root.
 	Profile netlab.Profile
+	// DeviceNAT is shared by the devices of a part. The default, and every server's, is a cone.
+	DeviceNAT netlab.NAT
 	// Cap is the uplink of each relay and storage part, from Conductor.CapLinks on.
 	Cap netlab.Rate
 	// DirectStorage lets servers use direct paths, and DirectDevices devices. Otherwise all traffic is relayed.

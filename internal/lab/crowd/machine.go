@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -118,8 +119,11 @@ func (m *machine) place(t *ticket) (*netlab.Host, error) {
 		return nil, nil
 	}
 	nat := netlab.Cone
-	if t.ID.Role == Relay {
+	switch t.ID.Role {
+	case Relay:
 		nat = netlab.None
+	case Device:
+		nat = cmp.Or(m.Layout.DeviceNAT, nat)
 	}
 	host, err := m.lab.AddHost(t.ID.String(), nat, m.Layout.Profile.Link(string(t.ID.Role)))
 	if err == nil {

@@ -27,9 +27,9 @@ func (b *Bed) DBs(nodes ...*devnet.Process) []load.DB {
 
 // Embed starts devices inside this process, each a new member of the strand, and reaches them through the Go API.
 // They share one NAT, so unless the bed is bare the process must have been through netlab.Isolate. Call it once.
-func (b *Bed) Embed(ctx context.Context, count int, nat netlab.NAT) ([]load.DB, error) {
+func (b *Bed) Embed(ctx context.Context, count int) ([]load.DB, error) {
 	if b.Lab != nil {
-		if _, err := b.Lab.AddSelf("embedded", nat, b.options.Profile.Device); err != nil {
+		if _, err := b.Lab.AddSelf("embedded", netlab.Cone, b.options.Profile.Device); err != nil {
 			return nil, err
 		}
 	}
