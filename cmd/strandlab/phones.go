@@ -272,7 +272,7 @@ func (one *phone) catchUp(ctx context.Context, had, behind int64, start time.Tim
 		case status.State == strandline.Ready && status.CatchUp == nil && status.Bytes >= behind:
 			return time.Since(start), status.Bytes - had
 		case status.CatchUp != nil:
-			useful = status.Bytes - had + status.CatchUp.DoneBytes
+			useful = max(status.Bytes-had, status.CatchUp.DoneBytes) // the log grows the strand as it arrives
 		default:
 			useful = status.Bytes - had
 		}

@@ -1,5 +1,5 @@
-// Package catchup brings a replica's pages to a donor's state by fetching only those that differ. That serves a first
-// join, a long absence and the repair of a damaged replica alike.
+// Package catchup brings a replica up to a donor's by fetching only the pages that differ, or the log if that is less.
+// That serves a first join, a long absence and the repair of a damaged replica alike.
 //
 // The receiver drives. It asks a storage member to hold a state still, learns from it the digests of the pages that
 // differ, and gets those pages from whoever has them, checking each against its digest. docs/formats/catch-up.md
@@ -29,6 +29,8 @@ const (
 	inlinePages = 128
 	// A transfer of up to smallTransfer pages never waits for a seat behind large ones.
 	smallTransfer = 1024
+	// Seats and windows count pages. This much of the log weighs as one: about what a compressed page takes.
+	logBytesPerPage = 2048
 )
 
 // pageBuffer holds pages on their way into or out of the compressor.

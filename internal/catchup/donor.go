@@ -51,6 +51,7 @@ type visitor struct {
 type visit struct {
 	last time.Time
 	pin  *pin
+	tail *tail // in place of pin, once the receiver is reading the log
 	ticket
 }
 
@@ -71,20 +72,27 @@ func NewDonor() *Donor {
 		workers: make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/4))),
 		visits:  map[visitor]*visit{},
 		pins:    map[ids.Strand][]*pin{},
+		seats:   newSeats(),
 	}
 }
 
-// OldestPin returns the index of the oldest state that receivers of a strand are being brought to.
-// They will need the log after it.
+// OldestPin returns the index after which a strand's receivers need the log, or soon will.
 func (d *Donor) OldestPin(strand ids.Strand) (index uint64, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	var needed []uint64
 	for _, p := range d.pins[strand] {
-		if m := p.snapshot.Mark(); !ok || m.Index < index {
-			index, ok = m.Index, true
+		needed = append(needed, p.snapshot.Mark().Index)
+	}
+	for who, v := range d.visits {
+		if who.strand == strand && v.tail != nil {
+			needed = append(needed, v.tail.after)
 		}
 	}
-	return index, ok
+	if len(needed) == 0 {
+		return 0, false
+	}
+	return slices.Min(needed), true
 }
 
 // Drop ends a device's transfer. Its requests that are still being served get no pages.
@@ -118,6 +126,11 @@ func (d *Donor) arrive(who visitor, now time.Time) *visit {
 func (d *Donor) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, v := range d.visits {
+		if v.tail != nil && time.Since(v.last) >= sweepEvery {
+			v.tail.rest()
+		}
+	}
 	d.forget(func(_ visitor, v *visit) bool { return time.Since(v.last) >= visitTimeout })
 	if d.sweeper != nil {
 		d.sweeper.Reset(sweepEvery)

@@ -16,7 +16,7 @@ import (
 func (d *device) serve(from byte, r *catchuppb.Request) (*catchuppb.Reply, error) {
 	r.Version = version
 	request, _ := proto.Marshal(r)
-	encoded, err := d.donor.Serve(context.Background(), ids.Device{0xff, from}, strand, d.pages.Head, request)
+	encoded, err := d.donor.Serve(context.Background(), ids.Device{0xff, from}, strand, d.holdings(), request)
 	reply := new(catchuppb.Reply)
 	return reply, errors.Join(err, proto.Unmarshal(encoded, reply))
 }
@@ -104,11 +104,13 @@ func TestDropCutsRequestsThatAreWaiting(t *testing.T) {
 
 // FuzzServe checks that no request from a member breaks the donor or draws a large reply.
 func FuzzServe(f *testing.F) {
-	donor := newWorld(f).add().commit(300, 0)
+	donor := newWorld(f).add().logging().commit(300, 0)
 	state := donor.ask(0, openRequest(0)).GetOffer().GetState()
 	compare := &catchuppb.Compare{FirstGroup: 1<<32 - 1, Digests: make([]byte, 3*pages.DigestSize)}
 	for _, r := range []*catchuppb.Request{
 		openRequest(0), getRequest(state, maxGet), getRequest(state, maxGet+1), getRequest(nil, 1),
+		{Kind: &catchuppb.Request_Tail{Tail: &catchuppb.Tail{Offset: 5, Length: 100}}},
+		{Kind: &catchuppb.Request_Tail{Tail: &catchuppb.Tail{Offset: 1<<64 - 1, Length: 100}}},
 		{State: state, Kind: &catchuppb.Request_Compare{Compare: compare}},
 		{Kind: &catchuppb.Request_Get{Get: &catchuppb.Get{Pages: []uint32{1, 1<<32 - 1}, Prefixes: []uint64{0, 0}}}},
 	} {
@@ -120,7 +122,7 @@ func FuzzServe(f *testing.F) {
 		donor.donor.Drop(strand, ids.Device{0xff})
 		_, err := donor.serve(0, openRequest(0))
 		ok(t, err)
-		reply, err := donor.donor.Serve(t.Context(), ids.Device{0xff}, strand, donor.pages.Head, request)
+		reply, err := donor.donor.Serve(t.Context(), ids.Device{0xff}, strand, donor.holdings(), request)
 		if err != nil && !errors.Is(err, errBadRequest) || len(reply) > maxGet*wirePage {
 			t.Errorf("%d bytes, error %v", len(reply), err)
 		}

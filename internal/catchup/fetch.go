@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
@@ -28,6 +25,8 @@ const (
 	forever   = 1000 * time.Hour
 	// lookAgainEvery bounds a wait, since the lists of donors may change.
 	lookAgainEvery = time.Second
+	// Pages that took less than this to fetch are recent enough for the live feed to go on from.
+	freshFor = 3 * time.Second
 )
 
 var (
@@ -45,12 +44,15 @@ type Options struct {
 	Untrusted func() []ids.Device
 	// AtLeast is the lowest acceptable Mark.Index.
 	AtLeast uint64
+	// Replica, which may be nil, lets Fetch use the log: after the pages, and instead of them where that is less.
+	Replica Replica
 	// Progress, which may be nil, is called a few times a second from Fetch's goroutine.
 	Progress func(Progress)
 }
 
 // Fetch brings p to a state that a storage member holds, and returns its mark. It keeps trying until that is installed
-// or ctx ends. What it fetched is kept for the next call, in this process or another. p must not advance meanwhile.
+// or ctx ends. What it fetched is kept for the next call, in this process or another.
+// Nobody else may advance p meanwhile.
 func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 	if o.Untrusted == nil {
 		o.Untrusted = func() []ids.Device { return nil }
@@ -62,11 +64,13 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 	f.staging.turns = make(chan struct{}, maxUnpacking)
 	problem := errNoDonor
 	for {
-		m, err := f.attempt(ctx)
+		err := f.attempt(ctx)
 		switch {
 		case err == nil:
 			f.meter.moving(0, time.Now())
-			return m, nil
+			head := p.Head()
+			defer head.Release()
+			return head.Mark(), nil
 		case errors.Is(err, store.ErrClosed):
 			return store.Mark{}, err
 		case ctx.Err() != nil:
@@ -88,78 +92,66 @@ type fetch struct {
 	remaining int // the last estimate, in pages
 	patience  time.Duration
 	records   map[ids.Device]*record
+	way       way
 }
 
-// record is how a donor has behaved.
-type record struct {
-	notBefore time.Time
-	pause     time.Duration
-	// window is where the next transfer from it starts. It is lower after one that timed out.
-	window float64
-}
-
-// donorError is a failure that is a donor's rather than this device's.
-type donorError struct {
-	donor   ids.Device
-	refusal *catchuppb.Refusal // or else err
-	err     error
-}
-
-var refusals = map[catchuppb.Refusal_Reason]string{
-	catchuppb.Refusal_BUSY:          "is busy with other devices; waiting for a turn",
-	catchuppb.Refusal_BEHIND:        "is not up to date itself",
-	catchuppb.Refusal_GONE:          "has moved on to a newer state",
-	catchuppb.Refusal_DAMAGED:       "has a damaged copy",
-	catchuppb.Refusal_OTHER_VERSION: "runs another version of Strandline",
-}
-
-func (e *donorError) Error() string {
-	if why, ok := refusals[e.refusal.GetReason()]; ok {
-		return fmt.Sprintf("device %s %s", e.donor.Short(), why)
-	}
-	if errors.Is(e.err, context.DeadlineExceeded) {
-		return fmt.Sprintf("device %s didn't answer", e.donor.Short())
-	}
-	return fmt.Sprintf("device %s: %v", e.donor.Short(), e.err)
-}
-
-func (e *donorError) busy() bool { return e.refusal.GetReason() == catchuppb.Refusal_BUSY }
-
-// lost reports that no reply came at all.
-func (e *donorError) lost() bool { return e.refusal == nil && !errors.Is(e.err, errBadReply) }
-
-// attempt brings the pages to one state of one storage member.
-func (f *fetch) attempt(ctx context.Context) (m store.Mark, err error) {
+// attempt catches up with one storage member.
+func (f *fetch) attempt(ctx context.Context) (err error) {
 	if f.staging.Staging, err = f.pages.Stage(); err != nil {
-		return m, err
+		return err
 	}
 	anchor, offer, err := f.open(ctx)
 	if err != nil {
-		return m, err
+		return err
 	}
-	state := offer.GetState()
-	m = store.Mark{
-		Index: state.GetIndex(), Term: offer.GetTerm(), Position: offer.GetPosition(),
-		Checksum: pages.Checksum(state.GetChecksum()), Meta: offer.GetMeta(),
+	err = f.take(ctx, anchor, offer)
+	if failure, ok := errors.AsType[*donorError](err); ok {
+		f.blame(failure, false)
 	}
+	if err != nil {
+		return errors.Join(err, f.staging.Flush())
+	}
+	return nil
+}
+
+// take acts on an offer.
+func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Offer) error {
+	began := time.Now()
+	if err := f.chooseWay(ctx, anchor, offer); err != nil {
+		return err
+	}
+	if f.way == byLog && offer.LogBytes != nil {
+		return newReplay(f, anchor, offer.GetLogBytes()).run(ctx)
+	}
+	if err := f.copyPages(ctx, anchor, offer); err != nil || f.Replica == nil {
+		return err
+	}
+	if err := f.Replica.Installed(); err != nil || time.Since(began) < freshFor {
+		return err
+	}
+	// Comparing pages again might never overtake a busy strand. Its log is a tenth of the size.
+	f.way = byLog
+	return newReplay(f, anchor, 0).run(ctx)
+}
+
+func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchuppb.Offer) (err error) {
 	if len(offer.GetContents()) > 0 {
 		err = f.stageInline(anchor, offer)
 	} else {
 		err = newTransfer(f, anchor, offer).run(ctx)
 	}
-	if err == nil {
-		err = f.staging.Install(m, offer.GetCount())
-	}
-	if errors.Is(err, store.ErrWrongChecksum) {
-		err = &donorError{donor: anchor, err: err}
-	}
-	if failure, ok := errors.AsType[*donorError](err); ok {
-		f.blame(failure, false)
-	}
 	if err != nil {
-		return m, errors.Join(err, f.staging.Flush())
+		return err
 	}
-	return m, nil
+	state := offer.GetState()
+	err = f.staging.Install(store.Mark{
+		Index: state.GetIndex(), Term: offer.GetTerm(), Position: offer.GetPosition(),
+		Checksum: pages.Checksum(state.GetChecksum()), Meta: offer.GetMeta(),
+	}, offer.GetCount())
+	if errors.Is(err, store.ErrWrongChecksum) {
+		return &donorError{donor: anchor, err: err}
+	}
+	return err
 }
 
 // open returns the first offer from a storage member. It doesn't wait long for one that may be dead.
@@ -167,6 +159,7 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 	type answer struct {
 		from  ids.Device
 		offer *catchuppb.Offer
+		took  time.Duration
 		err   *donorError
 	}
 	var calls sync.WaitGroup
@@ -184,16 +177,18 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 			asked++
 			next = time.After(askNextAfter)
 			calls.Go(func() {
+				began := time.Now()
 				reply, err := f.call(ctx, donor, request, patience)
 				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
-				answers <- answer{donor, reply.GetOffer(), err}
+				answers <- answer{donor, reply.GetOffer(), time.Since(began), err}
 			})
 		}
 		select {
 		case a := <-answers:
 			if a.err == nil {
+				f.recordOf(a.from).opening = a.took
 				return a.from, a.offer, nil
 			}
 			answered, err = answered+1, a.err
@@ -206,9 +201,9 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 
 func (f *fetch) openRequest() *catchuppb.Request {
 	// After a timeout the link may be too slow for a whole strand in one reply.
-	open := &catchuppb.Open{AtLeast: f.AtLeast, Empty: f.staging.Extent() == 0 && f.patience == firstPatience}
+	open := &catchuppb.Open{AtLeast: f.AtLeast, Applied: f.applied(), Empty: f.staging.Extent() == 0 && f.patience == firstPatience}
 	request := &catchuppb.Request{Version: version, Kind: &catchuppb.Request_Open{Open: open}}
-	if len(f.available(f.Untrusted())) == 0 {
+	if f.way == byLog || len(f.available(f.Untrusted())) == 0 {
 		// There is no point in comparing anything without a seat.
 		request.Remaining = uint32(f.remaining)
 	}
@@ -224,63 +219,6 @@ func (f *fetch) stageInline(anchor ids.Device, offer *catchuppb.Offer) error {
 		return &donorError{donor: anchor, err: err}
 	}
 	return err
-}
-
-// call makes one request, and turns a refusal into an error. It may be used from any goroutine.
-func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.Request, patience time.Duration) (*catchuppb.Reply, *donorError) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	encoded, err := proto.Marshal(request)
-	if err == nil {
-		encoded, err = f.Call(ctx, donor, encoded)
-	}
-	if err != nil {
-		if ctx.Err() != nil {
-			err = ctx.Err()
-		}
-		return nil, &donorError{donor: donor, err: err}
-	}
-	reply := new(catchuppb.Reply)
-	if proto.Unmarshal(encoded, reply) != nil {
-		return nil, &donorError{donor: donor, err: errBadReply}
-	}
-	if refusal := reply.GetRefusal(); refusal != nil {
-		return nil, &donorError{donor, refusal, errors.New("refused")}
-	}
-	return reply, nil
-}
-
-func (f *fetch) recordOf(donor ids.Device) *record {
-	if f.records[donor] == nil {
-		f.records[donor] = &record{window: firstWindow}
-	}
-	return f.records[donor]
-}
-
-// blame decides how long to leave a donor alone.
-func (f *fetch) blame(e *donorError, peer bool) {
-	r := f.recordOf(e.donor)
-	var wait time.Duration
-	switch {
-	case e.busy():
-		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, firstPause), maxReturnIn)
-	case peer && errors.Is(e.err, errBadReply):
-		wait = forever
-	case peer:
-		wait = peerPause
-	default:
-		r.pause = min(max(2*r.pause, firstPause), maxPause)
-		wait = r.pause
-	}
-	if until := time.Now().Add(wait); until.After(r.notBefore) {
-		r.notBefore = until
-	}
-}
-
-// available returns the donors that may be asked now.
-func (f *fetch) available(donors []ids.Device) []ids.Device {
-	now := time.Now()
-	return slices.DeleteFunc(slices.Clone(donors), func(d ids.Device) bool { return f.recordOf(d).notBefore.After(now) })
 }
 
 // pause waits after a failed attempt, until another is worth making.

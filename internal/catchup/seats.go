@@ -3,6 +3,8 @@ package catchup
 import (
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -15,6 +17,10 @@ const (
 	seatTimeout                = 5 * time.Second
 	// standingPages is what a receiver may take without a seat by saying that its transfer is small.
 	standingPages = 4 * smallTransfer
+	// All who have no seat share standingRate pages a second, or a crowd of small transfers would fill the link.
+	standingRate, standingBurst = 256, 2 * standingPages
+	// Whoever had a seat this recently may take it again, so that the log can follow the pages without a second wait.
+	rejoinWithin = 30 * time.Second
 
 	// Those turned away are given times to return that are returnGap apart, so a crowd comes back as a trickle.
 	returnGap                = 100 * time.Millisecond
@@ -24,10 +30,13 @@ const (
 // seats decides who may take many pages now, and when the others should return.
 type seats struct {
 	taken      []*ticket
+	standing   *rate.Limiter
 	seatings   uint32
 	lastReturn time.Time
 	overflow   int // counts those who were told to return within maxReturnIn although every such time was given out
 }
+
+func newSeats() seats { return seats{standing: rate.NewLimiter(standingRate, standingBurst)} }
 
 // ticket is one receiver's standing with seats.
 type ticket struct {
@@ -42,13 +51,13 @@ type ticket struct {
 // admit reports whether a receiver may take some pages now, given how many more it says it will ask for.
 func (s *seats) admit(t *ticket, pages int, remaining uint32, now time.Time) bool {
 	small := remaining == 0 || remaining <= smallTransfer && !t.seated
-	if small && t.standing+pages <= standingPages {
+	if small && t.standing+pages <= standingPages && s.standing.AllowN(now, pages) {
 		s.leave(t)
 		t.standing += pages
 		return true
 	}
 	if !t.seated {
-		if !s.hasRoom(now) {
+		if !s.hasRoom(now, now.Sub(t.last) < rejoinWithin) {
 			return false
 		}
 		*t = ticket{seated: true, since: now, standing: t.standing}
@@ -64,7 +73,7 @@ func (s *seats) admit(t *ticket, pages int, remaining uint32, now time.Time) boo
 	return true
 }
 
-func (s *seats) hasRoom(now time.Time) bool {
+func (s *seats) hasRoom(now time.Time, rejoining bool) bool {
 	brisk := 0
 	s.taken = slices.DeleteFunc(s.taken, func(t *ticket) bool {
 		if t.seated = now.Sub(t.last) < seatTimeout; t.seated && !t.trickling {
@@ -72,7 +81,7 @@ func (s *seats) hasRoom(now time.Time) bool {
 		}
 		return !t.seated
 	})
-	return brisk < briskSeats && len(s.taken) < allSeats
+	return (rejoining || brisk < briskSeats) && len(s.taken) < allSeats
 }
 
 func (s *seats) leave(t *ticket) {

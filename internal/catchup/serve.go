@@ -23,10 +23,17 @@ var (
 	errDropped    = errors.New("the transfer was ended")
 )
 
+// Holdings is what a donor has of one strand.
+type Holdings struct {
+	// Head returns the latest snapshot, which Serve releases, or nil if the replica has none fit to give.
+	Head func() *store.Snapshot
+	// Log may be nil.
+	Log Log
+}
+
 // Serve answers one request. It may block, so give it a goroutine. The caller checks that from is a member.
-// head returns the strand's latest snapshot, which Serve releases, or nil if the replica has none fit to give.
-// A refusal is a reply. An error means that nothing should be sent.
-func (d *Donor) Serve(ctx context.Context, from ids.Device, strand ids.Strand, head func() *store.Snapshot, request []byte) ([]byte, error) {
+// A refusal is a reply. An error means that the request was bad, or that the device must get nothing.
+func (d *Donor) Serve(ctx context.Context, from ids.Device, strand ids.Strand, h Holdings, request []byte) ([]byte, error) {
 	r := new(catchuppb.Request)
 	if len(request) > maxRequest || proto.Unmarshal(request, r) != nil {
 		return nil, errBadRequest
@@ -37,9 +44,9 @@ func (d *Donor) Serve(ctx context.Context, from ids.Device, strand ids.Strand, h
 	if !wellFormed(r) {
 		return nil, errBadRequest
 	}
-	reply, err := d.serve(ctx, visitor{strand, from}, head, r)
+	reply, err := d.serve(ctx, visitor{strand, from}, h, r)
 	switch {
-	case errors.Is(err, store.ErrSnapshotExpired):
+	case errors.Is(err, store.ErrSnapshotExpired), errors.Is(err, errLogGone):
 		reply = refuse(catchuppb.Refusal_GONE)
 	case errors.Is(err, store.ErrDamaged):
 		if reply = refuse(catchuppb.Refusal_DAMAGED); d.OnDamage != nil {
@@ -58,6 +65,8 @@ func wellFormed(r *catchuppb.Request) bool {
 	case *catchuppb.Request_Compare:
 		size := len(kind.Compare.GetDigests())
 		return r.GetState() != nil && size%pages.DigestSize == 0 && size <= maxCompare*pages.DigestSize
+	case *catchuppb.Request_Tail:
+		return r.GetState() == nil && kind.Tail.GetLength() > 0 && kind.Tail.GetLength() <= maxGet*logBytesPerPage
 	case *catchuppb.Request_Get:
 		count := len(kind.Get.GetPages())
 		return count <= maxGet && (r.GetState() != nil || len(kind.Get.GetPrefixes()) == count)
@@ -69,95 +78,117 @@ func refuse(reason catchuppb.Refusal_Reason) *catchuppb.Reply {
 	return &catchuppb.Reply{Kind: &catchuppb.Reply_Refusal{Refusal: &catchuppb.Refusal{Reason: reason}}}
 }
 
-func (d *Donor) serve(ctx context.Context, who visitor, head func() *store.Snapshot, r *catchuppb.Request) (*catchuppb.Reply, error) {
-	var latest *store.Snapshot
+// job is an admitted request, and what it is about.
+type job struct {
+	request  *catchuppb.Request
+	log      Log
+	visit    *visit
+	snapshot *store.Snapshot // retained
+	tail     *tail
+}
+
+func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
+	var head *store.Snapshot
 	if r.GetState() == nil {
-		if latest = head(); latest != nil {
-			defer latest.Release()
+		if head = h.Head(); head != nil {
+			defer head.Release()
 		}
-		if latest == nil || latest.Mark().Index < r.GetOpen().GetAtLeast() {
+		if head == nil || head.Mark().Index < max(r.GetOpen().GetAtLeast(), r.GetTail().GetAfter()) {
 			return refuse(catchuppb.Refusal_BEHIND), nil
 		}
 	}
-	v, s, refusal := d.admit(who, latest, r)
-	if refusal != nil {
+	j := &job{request: r, log: h.Log}
+	if refusal := d.admit(who, head, j); refusal != nil {
 		return refusal, nil
 	}
-	defer s.Release()
+	defer j.snapshot.Release()
 
-	var reply *catchuppb.Reply
-	var err error
 	select {
 	case d.workers <- struct{}{}:
-		reply, err = answer(s, r)
+		reply, err = j.answer()
 		<-d.workers
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.queued--; d.visits[who] != v {
+	if d.queued--; d.visits[who] != j.visit {
 		return nil, errDropped
 	}
 	if err != nil {
 		return nil, err
 	}
+	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
+		d.seats.leave(&j.visit.ticket)
+	}
 	reply.Seatings = d.seats.seatings
 	return reply, nil
 }
 
-// admit queues a request and returns the snapshot that it is about, retained, or else refuses it.
-func (d *Donor) admit(who visitor, head *store.Snapshot, r *catchuppb.Request) (*visit, *store.Snapshot, *catchuppb.Reply) {
+// admit queues a job and fills it in, or else returns a refusal.
+func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catchuppb.Reply) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {
-		return nil, nil, refuse(catchuppb.Refusal_BEHIND)
+		return refuse(catchuppb.Refusal_BEHIND)
 	}
-	now := time.Now()
+	now, r := time.Now(), j.request
 	v := d.arrive(who, now)
 	if r.GetState() != nil && (v.pin == nil || !v.pin.is(r.GetState())) {
-		return nil, nil, refuse(catchuppb.Refusal_GONE)
+		return refuse(catchuppb.Refusal_GONE)
 	}
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
-	admitted := d.queued < maxQueued &&
-		(r.GetCompare() != nil || d.seats.admit(&v.ticket, len(r.GetGet().GetPages()), r.GetRemaining(), now))
-	if open := r.GetOpen(); open != nil {
-		if v.pin = nil; admitted {
-			v.pin = d.pinFor(who.strand, head, open.GetAtLeast(), now)
+	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
+	admitted := d.queued < maxQueued && (r.GetCompare() != nil || d.seats.admit(&v.ticket, weight, r.GetRemaining(), now))
+	switch {
+	case r.GetOpen() != nil:
+		if v.pin, v.tail = nil, nil; admitted {
+			v.pin = d.pinFor(who.strand, head, r.GetOpen().GetAtLeast(), now)
 		}
 		admitted = v.pin != nil
+	case r.GetTail() != nil && admitted && (v.tail == nil || v.tail.after != r.GetTail().GetAfter()):
+		v.pin, v.tail = nil, &tail{after: r.GetTail().GetAfter()}
 	}
 	if !admitted {
 		busy := refuse(catchuppb.Refusal_BUSY)
 		busy.GetRefusal().RetryAfterMs = uint32(d.seats.returnIn(&v.ticket, now).Milliseconds()) + 1
-		return nil, nil, busy
+		return busy
 	}
+	if j.visit, j.tail, j.snapshot = v, v.tail, head; r.GetOpen() != nil || r.GetState() != nil {
+		j.snapshot = v.pin.snapshot
+	}
+	j.snapshot.Retain()
 	d.queued++
-	if r.GetGet() != nil && r.GetState() == nil {
-		return v, head.Retain(), nil
-	}
-	return v, v.pin.snapshot.Retain(), nil
+	return nil
 }
 
-func answer(s *store.Snapshot, r *catchuppb.Request) (*catchuppb.Reply, error) {
-	switch {
+func (j *job) answer() (*catchuppb.Reply, error) {
+	switch r, s := j.request, j.snapshot; {
 	case r.GetOpen() != nil:
-		offer, err := offer(s, r.GetOpen())
+		offer, err := offer(s, j.log, r.GetOpen())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Offer{Offer: offer}}, err
 	case r.GetCompare() != nil:
 		differences, err := compare(s, r.GetCompare())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Differences{Differences: differences}}, err
+	case r.GetTail() != nil:
+		piece, err := j.tail.read(j.log, s.Mark().Index, r.GetTail().GetOffset(), r.GetTail().GetLength())
+		return &catchuppb.Reply{Kind: &catchuppb.Reply_Piece{Piece: piece}}, err
 	default:
 		found, err := get(s, r.GetGet())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Pages{Pages: found}}, err
 	}
 }
 
-func offer(s *store.Snapshot, open *catchuppb.Open) (o *catchuppb.Offer, err error) {
+func offer(s *store.Snapshot, log Log, open *catchuppb.Open) (o *catchuppb.Offer, err error) {
 	m := s.Mark()
 	o = &catchuppb.Offer{
 		State: &catchuppb.State{Index: m.Index, Checksum: uint64(m.Checksum)},
 		Term:  m.Term, Position: m.Position, Meta: m.Meta, Count: s.Count(),
+	}
+	if log != nil && open.GetApplied() > 0 && open.GetApplied() <= m.Index {
+		if size, ok := log.SizeAfter(open.GetApplied()); ok {
+			o.LogBytes = &size
+		}
 	}
 	if open.GetEmpty() && s.Count() <= inlinePages {
 		all := make([]uint32, s.Count())

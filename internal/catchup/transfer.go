@@ -3,7 +3,6 @@ package catchup
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
@@ -12,27 +11,15 @@ import (
 
 const (
 	flushEvery = 2 * time.Second
-	// A donor is given up after this many rounds of requests in a row go unanswered.
-	maxSilences = 3
 	// maxComparing bounds the comparisons in flight, which also read the receiver's own pages.
 	maxComparing = 8
 	// The storage member helps with pages that a peer has too, while peers send under slowPeer pages a second.
 	peerTrial, slowPeer = time.Second, 32
 )
 
-// source is a donor during one transfer.
-type source struct {
-	device ids.Device
-	window
-	proven   bool // it has answered
-	seatings uint32
-	silences int
-	silentAt time.Time // requests sent before this belong to a round that has been counted
-}
-
 // transfer stages the pages of one offered state. Its fields belong to the goroutine that calls run.
 type transfer struct {
-	*fetch
+	pipeline[pageOutcome]
 	state  *catchuppb.State
 	survey survey
 	// anchor made the offer. peer, if there is one, is asked for pages first.
@@ -47,21 +34,10 @@ type transfer struct {
 	peersSince time.Time
 	fromPeers  int
 	peersSlow  bool
-
-	calls    sync.WaitGroup
-	pending  int
-	outcomes chan outcome
 }
 
-// outcome is what came of one request.
-type outcome struct {
-	from      *source
-	weight    int // in the window
-	sent      time.Time
-	roundTrip time.Duration
-	seatings  uint32
-	err       error
-
+// pageOutcome is what came of a Compare or a Get.
+type pageOutcome struct {
 	span  span   // compared
 	asked []want // got
 	// wants are the pages that a comparison found to differ, or that the donor lacked.
@@ -70,11 +46,10 @@ type outcome struct {
 
 func newTransfer(f *fetch, anchor ids.Device, offer *catchuppb.Offer) *transfer {
 	return &transfer{
-		fetch:    f,
+		pipeline: newPipeline[pageOutcome](f),
 		state:    offer.GetState(),
 		survey:   survey{count: offer.GetCount(), extent: f.staging.Extent(), groupsDiffering: 1},
-		anchor:   &source{device: anchor, window: window{size: f.recordOf(anchor).window}, proven: true},
-		outcomes: make(chan outcome),
+		anchor:   f.sourceFor(anchor),
 	}
 }
 
@@ -132,7 +107,7 @@ func (t *transfer) choosePeer(now time.Time) {
 		if device == t.anchor.device {
 			continue
 		}
-		if t.peer = (&source{device: device, window: window{size: firstWindow}}); t.peersSince.IsZero() {
+		if t.peer = (&source{device: device, peer: true, window: window{size: firstWindow}}); t.peersSince.IsZero() {
 			t.peersSince = now
 		}
 		return
@@ -151,16 +126,8 @@ func (t *transfer) judgePeers(now time.Time) {
 func (t *transfer) dispatch(ctx context.Context, now time.Time) (wake time.Time) {
 	wake = now.Add(reportEvery)
 	for _, s := range []*source{t.peer, t.anchor} {
-		for s != nil && s.hasRoom() {
-			if s.next.After(now) {
-				if s.next.Before(wake) {
-					wake = s.next
-				}
-				break
-			}
-			if !t.sendOne(ctx, s, now) {
-				break
-			}
+		if s != nil {
+			wake = s.fill(now, wake, func() bool { return t.sendOne(ctx, s, now) })
 		}
 	}
 	return wake
@@ -197,48 +164,12 @@ func (t *transfer) shouldCompare(anchorBusy bool) bool {
 	return t.survey.hasMore() && t.survey.asking < maxComparing && float64(queued) < 4*size
 }
 
-// start runs an exchange on its own goroutine.
-func (t *transfer) start(ctx context.Context, o outcome, exchange func(ask asker) ([]want, error)) {
-	o.from.sent(o.weight, o.sent)
-	patience := t.patienceWith(o.from)
-	t.pending++
-	t.calls.Go(func() {
-		o.wants, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
-			request.Version = version
-			began := time.Now()
-			reply, err := t.call(ctx, o.from.device, request, patience)
-			if o.roundTrip = time.Since(began); err != nil {
-				return nil, err
-			}
-			o.seatings = reply.GetSeatings()
-			return reply, nil
-		})
-		if errors.Is(o.err, errBadReply) {
-			o.err = &donorError{donor: o.from.device, err: errBadReply}
-		}
-		select {
-		case t.outcomes <- o:
-		case <-ctx.Done():
-		}
-	})
-}
-
-// patienceWith gives a peer no more time for being slow, since it could then hold up the last pages.
-func (t *transfer) patienceWith(s *source) time.Duration {
-	switch {
-	case s != t.anchor:
-		return firstPatience
-	case s.roundTrip() == 0:
-		return t.patience << s.silences
-	}
-	return (firstPatience + 4*s.roundTrip()) << s.silences
-}
-
 func (t *transfer) compare(ctx context.Context, now time.Time) {
 	sp, weight := t.survey.take(t.anchor.chunk())
 	staging, state, count := t.staging, t.state, t.survey.count
-	t.start(ctx, outcome{from: t.anchor, weight: weight, sent: now, span: sp}, func(ask asker) ([]want, error) {
-		return findDifferences(ask, staging, state, count, sp)
+	t.start(ctx, t.anchor, weight, now, func(ask asker) (pageOutcome, error) {
+		wants, err := findDifferences(ask, staging, state, count, sp)
+		return pageOutcome{span: sp, wants: wants}, err
 	})
 }
 
@@ -253,47 +184,41 @@ func (t *transfer) get(ctx context.Context, s *source, queue *[]want, remaining 
 		state = nil
 	}
 	t.getting += n
-	t.start(ctx, outcome{from: s, weight: n, sent: now, asked: asked}, func(ask asker) ([]want, error) {
-		return getPages(ask, staging, state, asked, remaining-n)
+	t.start(ctx, s, n, now, func(ask asker) (pageOutcome, error) {
+		lacked, err := getPages(ask, staging, state, asked, remaining-n)
+		return pageOutcome{asked: asked, wants: lacked}, err
 	})
 	return true
 }
 
 // settle takes in an outcome. An error ends the transfer.
-func (t *transfer) settle(o outcome) error {
-	t.pending--
-	t.getting -= len(o.asked)
-	if o.asked == nil {
-		t.survey.settle(o.span, o.wants, o.err == nil)
+func (t *transfer) settle(o outcome[pageOutcome]) error {
+	t.landed(o)
+	t.getting -= len(o.result.asked)
+	if o.result.asked == nil {
+		t.survey.settle(o.result.span, o.result.wants, o.err == nil)
 	}
 	if o.err != nil {
-		o.from.inFlight -= o.weight
-		t.wanted = append(t.wanted, o.asked...)
+		t.wanted = append(t.wanted, o.result.asked...)
 		return t.settleFailure(o)
 	}
-	o.from.answered(o.weight, o.roundTrip, time.Now())
-	if o.seatings > o.from.seatings {
-		o.from.drain()
-		o.from.seatings = o.seatings
-	}
-	o.from.proven, o.from.silences = true, 0
-	if o.asked == nil {
-		t.wanted = append(t.wanted, o.wants...)
+	if o.result.asked == nil {
+		t.wanted = append(t.wanted, o.result.wants...)
 		return nil
 	}
-	staged := len(o.asked) - len(o.wants)
+	staged := len(o.result.asked) - len(o.result.wants)
 	t.meter.done += staged
 	if o.from == t.anchor {
 		t.recordOf(t.anchor.device).pause = 0
 	} else {
-		t.peersLack = append(t.peersLack, o.wants...)
+		t.peersLack = append(t.peersLack, o.result.wants...)
 		t.meter.fromPeers += staged
 		t.fromPeers += staged
 	}
 	return nil
 }
 
-func (t *transfer) settleFailure(o outcome) error {
+func (t *transfer) settleFailure(o outcome[pageOutcome]) error {
 	failure, theirs := errors.AsType[*donorError](o.err)
 	s := o.from
 	switch {
@@ -308,19 +233,8 @@ func (t *transfer) settleFailure(o outcome) error {
 		t.blame(failure, false)
 		t.anchorBusy, s.next = failure, time.Now().Add(firstPause)
 	default:
-		t.recordOf(s.device).window = min(s.size, firstWindow)
+		t.giveUp(s)
 		return failure
 	}
 	return nil
-}
-
-// noteSilence backs off after a lost request, once for each round of them. It reports whether to give up.
-func (s *source) noteSilence(sent time.Time) bool {
-	if !sent.Before(s.silentAt) {
-		s.halve()
-		s.silentAt = time.Now()
-		s.next = s.silentAt.Add(firstPause << s.silences)
-		s.silences++
-	}
-	return s.silences >= maxSilences
 }

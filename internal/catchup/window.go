@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -30,7 +31,9 @@ type window struct {
 
 	latest [4]time.Duration // filtering these hides jitter
 	bases  [basePeriods]time.Duration
-	period time.Time // when bases[0] began
+	// opening is the round trip of the offer, if any. It precedes the first windows of rivals that start together.
+	opening time.Duration
+	period  time.Time // when bases[0] began
 }
 
 // chunk is the number of pages that one request should ask for.
@@ -75,7 +78,7 @@ func (w *window) sample(roundTrip time.Duration, now time.Time) {
 			w.latest[i] = roundTrip
 		}
 		for i := range w.bases {
-			w.bases[i] = roundTrip
+			w.bases[i] = min(roundTrip, cmp.Or(w.opening, roundTrip))
 		}
 	}
 	copy(w.latest[1:], w.latest[:])

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -65,7 +66,10 @@ type device struct {
 	pages *store.Pages
 	donor *Donor
 	rng   *rand.Rand
+	// smallEdits makes commit change a few bytes of a page, as a payment does.
+	smallEdits bool
 
+	log             memoryLog
 	uplink          uplink
 	dead            atomic.Bool
 	tamper          func(reply []byte) []byte
@@ -111,6 +115,11 @@ func (d *device) commit(count, rewrites int) *device {
 	c := pages.Changes{Count: uint32(count), Pages: map[uint32]*pages.Page{}}
 	write := func(n uint32) {
 		c.Pages[n] = new(pages.Page)
+		if d.smallEdits && n < head.Count() {
+			ok(d.world.t, head.Read(n, c.Pages[n]))
+			binary.LittleEndian.PutUint64(c.Pages[n][d.rng.IntN(pages.Size/2):], d.rng.Uint64())
+			return
+		}
 		_, _ = rand.NewChaCha8([32]byte{byte(n), byte(n >> 8), byte(n >> 16), byte(d.rng.Uint32()), byte(d.rng.Uint32())}).Read(c.Pages[n][:pages.Size/2])
 	}
 	for n := head.Count(); n < c.Count; n++ {
@@ -131,6 +140,11 @@ func (d *device) commit(count, rewrites int) *device {
 			m.Checksum += pages.Term(n, pages.Hash(c.Pages[n]))
 		}
 	}
+	if d.log.kept {
+		delta, _, err := new(pages.Encoder).Encode(head, 0, c)
+		ok(d.world.t, err)
+		d.log.append(delta)
+	}
 	if d.pages.Advance(m, c); d.pages.Dirty() > 4<<20 {
 		_, err := d.pages.Checkpoint()
 		ok(d.world.t, err)
@@ -149,6 +163,8 @@ func changed(c pages.Changes, before uint32) map[uint32]bool {
 	}
 	return set
 }
+
+func (d *device) holdings() Holdings { return Holdings{d.pages.Head, &d.log} }
 
 func list(devices ...*device) func() []ids.Device {
 	var listed []ids.Device
@@ -199,7 +215,7 @@ func (d *device) call(ctx context.Context, peer ids.Device, request []byte) ([]b
 	if err := sleep(ctx, oneWay); err != nil {
 		return nil, err
 	}
-	reply, err := donor.donor.Serve(ctx, d.id, strand, donor.pages.Head, request)
+	reply, err := donor.donor.Serve(ctx, d.id, strand, donor.holdings(), request)
 	if err != nil {
 		return nil, err
 	}

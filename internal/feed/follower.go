@@ -35,7 +35,7 @@ type FollowerOptions struct {
 	Sources func(failed bool) []ids.Device
 	// Applied is called after entries have been applied.
 	Applied func()
-	// TooFarBehind is called when only copying pages can help.
+	// TooFarBehind is called when the gap is one for package catchup to fill.
 	TooFarBehind func()
 }
 
@@ -160,18 +160,12 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
 		for _, e := range m.GetEntries() {
 			if r.gap = e.GetIndex() > next; e.GetIndex() == next {
-				entries = append(entries, &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: raftpb.EntryType(e.GetType()).Enum(), Data: e.GetData()})
+				entries = append(entries, raftEntry(e))
 				next++
 			}
 		}
 	}
-	if len(entries) == 0 || f.Replica.Disk.Full() {
-		return r
-	}
-	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.
-	if err := f.Replica.Log().Append(entries, &raftpb.HardState{Commit: new(next - 1)}); err != nil {
-		f.Replica.Logger.Warn("the feed could not be stored", "error", err)
-	} else if r.advanced = f.Replica.Apply(entries) == nil; r.advanced {
+	if r.advanced = len(entries) > 0 && advance(f.Replica, entries) == nil; r.advanced {
 		f.Applied()
 	}
 	return r

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
@@ -23,8 +21,9 @@ const (
 	// An acknowledgement is asked for after a quarter of the window or after ackEvery, and must come within dropAfter.
 	ackEvery  = 3 * time.Second
 	dropAfter = 20 * time.Second
-	// A subscriber further behind than bulkEntries is catching up, and yields to live traffic.
-	bulkEntries = 500
+	// The feed is for entries that are between livePeriod and twice that old, or newer. A subscriber that needs more than
+	// one message of older ones is sent to package catchup, which takes turns and yields to live traffic.
+	livePeriod = 5 * time.Second
 )
 
 type subscriber struct {
@@ -35,7 +34,6 @@ type subscriber struct {
 	askedIndex uint64
 	askedBytes int
 	acked      time.Time
-	bulk       bool
 	// owed is set when the subscriber should hear something even if there is nothing new.
 	owed bool
 }
@@ -48,11 +46,31 @@ type Source struct {
 
 	mu          sync.Mutex
 	subscribers map[ids.Device]*subscriber
+	horizon     horizon
+}
+
+// horizon tracks where the live entries begin, without a timer.
+type horizon struct {
+	index      uint64 // entries up to here are old
+	next, last uint64 // the replica's index at since, and when last seen
+	since      time.Time
+}
+
+// observe must be called whenever the replica has advanced.
+func (h *horizon) observe(index uint64, now time.Time) {
+	if age := now.Sub(h.since); age >= livePeriod {
+		if h.index = h.next; age >= 2*livePeriod {
+			h.index = h.last
+		}
+		h.next, h.since = h.last, now
+	}
+	h.last = index
 }
 
 // NewSource returns a Source with no subscribers.
 func NewSource(r *replica.Replica, send wire.Sender) *Source {
 	s := &Source{replica: r, send: send, subscribers: map[ids.Device]*subscriber{}}
+	s.horizon.last = r.State().Index
 	s.pump = task.NewWorker(func() {
 		if s.push() {
 			time.Sleep(pace)
@@ -74,7 +92,7 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	defer s.mu.Unlock()
 	sub := s.subscribers[from]
 	if sub == nil || m.GetRestart() {
-		sub = &subscriber{sent: m.GetApplied(), owed: true, bulk: s.replica.State().Index > m.GetApplied()+bulkEntries}
+		sub = &subscriber{sent: m.GetApplied(), owed: true}
 		s.subscribers[from] = sub
 	}
 	if sub.acked = time.Now(); !sub.asked.IsZero() && m.GetApplied() >= sub.askedIndex {
@@ -87,7 +105,7 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 func (s *Source) Applied() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.subscribers) > 0 {
+	if s.horizon.observe(s.replica.State().Index, time.Now()); len(s.subscribers) > 0 {
 		s.pump.Kick()
 	}
 }
@@ -106,6 +124,7 @@ func (s *Source) push() (sent bool) {
 	chunks := map[uint64]chunk{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.horizon.observe(state.Index, time.Now())
 	for device, sub := range s.subscribers {
 		if !state.Admits(device) || !state.Usable() {
 			s.drop(device, &wire.Feed{Declined: true})
@@ -123,7 +142,7 @@ func (s *Source) push() (sent bool) {
 			c = s.read(sub.sent, state.Index)
 			chunks[sub.sent] = c
 		}
-		if c.gone {
+		if old := s.horizon.index; c.gone || sub.sent+uint64(len(c.entries)) < old || sub.sent < old && c.bytes > messageBytes {
 			s.drop(device, &wire.Feed{TooFarBehind: true, Applied: state.Index})
 			continue
 		}
@@ -145,15 +164,9 @@ func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint6
 	if due && sub.asked.IsZero() {
 		m.Acknowledge, sub.asked, sub.askedIndex, sub.askedBytes = true, time.Now(), sub.sent, sub.inFlight
 	}
-	lane := link.Steady
-	if sub.bulk {
-		lane = link.Bulk
-	}
-	s.send(device, lane, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
+	s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	if sub.sent < applied {
 		s.pump.Kick()
-	} else {
-		sub.bulk = false
 	}
 }
 
@@ -167,15 +180,10 @@ func (s *Source) read(after, upTo uint64) (c chunk) {
 	if after >= upTo {
 		return c
 	}
-	entries, err := s.replica.Log().Entries(after+1, upTo+1, messageBytes)
-	c.gone = err != nil
+	entries, err := readEntries(s.replica, after, upTo, messageBytes)
+	c.entries, c.gone = entries, err != nil
 	for _, e := range entries {
-		data := e.GetData()
-		if e.GetType() == raftpb.EntryNormal {
-			data = wire.WithoutResults(data)
-		}
-		c.entries = append(c.entries, &wire.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: data})
-		c.bytes += len(data) + 16
+		c.bytes += len(e.GetData()) + 16
 	}
 	return c
 }

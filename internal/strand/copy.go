@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
@@ -22,7 +23,7 @@ import (
 // meteredAllowance is how much of one copy may be fetched on a metered network.
 const meteredAllowance = 8 << 20
 
-// copyPages replaces the replica with a recent one from its peers. Until then the old one stays readable,
+// copyPages brings the replica up to a voter's, by pages or by the log. Meanwhile it stays readable,
 // and the device neither votes nor follows.
 func (s *Strand) copyPages(ctx context.Context) error {
 	s.exclusive.Lock()
@@ -42,11 +43,32 @@ func (s *Strand) copyPages(ctx context.Context) error {
 	}()
 	s.copying.Store(new(catchup.Progress))
 	defer s.copying.Store(nil)
-	_, err := s.fetch(ctx, s.donors, s.peerDonors, s.lowestAcceptable())
-	if err != nil {
-		return err
+	err := s.fetch(ctx, catchup.Options{
+		Trusted: s.donors, Untrusted: s.peerDonors, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
+	})
+	if err == nil {
+		s.mustCopy.Store(false)
 	}
-	s.mustCopy.Store(false)
+	return err
+}
+
+// catchingUp is the replica as package catchup sees it.
+type catchingUp struct {
+	feed.Backlog
+	strand *Strand
+}
+
+// Applied offers the log only to a device that would take it from the feed. One with a seat gets it from Raft.
+func (c catchingUp) Applied() uint64 {
+	s, state := c.strand, c.Replica.State()
+	if !state.Usable() || s.courier.Voters().GetEpoch() > state.Epoch() || seatIn(state, s.seat()) != nil {
+		return 0
+	}
+	return state.Index
+}
+
+func (c catchingUp) Installed() error {
+	s := c.strand
 	if err := s.replica.Reload(); err != nil {
 		return err
 	}
@@ -70,26 +92,25 @@ func (s *Strand) lowestAcceptable() uint64 {
 	return lowest
 }
 
-func (s *Strand) fetch(ctx context.Context, trusted, untrusted func() []ids.Device, atLeast uint64) (uint64, error) {
+// fetch catches up over the bulk lane, and shows its progress.
+func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 	var metered atomic.Int64
-	mark, err := catchup.Fetch(ctx, s.replica.Pages(), catchup.Options{
-		Trusted: trusted, Untrusted: untrusted, AtLeast: atLeast,
-		Progress: func(p catchup.Progress) { s.copying.Store(&p) },
-		Call: func(ctx context.Context, peer ids.Device, request []byte) ([]byte, error) {
-			err := s.device.NetworkChanged.Until(ctx, func() bool {
-				return !s.device.Suspended.Load() && (!s.device.Metered.Load() || metered.Load() < meteredAllowance)
-			})
-			if err != nil {
-				return nil, err
-			}
-			reply, err := s.device.Call(ctx, peer, link.Bulk, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}})
-			if s.device.Metered.Load() {
-				metered.Add(int64(len(reply.GetBody())))
-			}
-			return reply.GetBody(), err
-		},
-	})
-	return mark.Index, err
+	o.Progress = func(p catchup.Progress) { s.copying.Store(&p) }
+	o.Call = func(ctx context.Context, peer ids.Device, request []byte) ([]byte, error) {
+		err := s.device.NetworkChanged.Until(ctx, func() bool {
+			return !s.device.Suspended.Load() && (!s.device.Metered.Load() || metered.Load() < meteredAllowance)
+		})
+		if err != nil {
+			return nil, err
+		}
+		reply, err := s.device.Call(ctx, peer, link.Bulk, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}})
+		if s.device.Metered.Load() {
+			metered.Add(int64(len(reply.GetBody())))
+		}
+		return reply.GetBody(), err
+	}
+	_, err := catchup.Fetch(ctx, s.replica.Pages(), o)
+	return err
 }
 
 // donors lists the voters, with the leader last since it has other work.

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
@@ -199,10 +201,10 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call) (*
 	if s.device.Metered.Load() && s.voter.Load() == nil {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")
 	}
-	body, err := s.device.Donor.Serve(ctx, from, s.id, func() *store.Snapshot {
+	body, err := s.device.Donor.Serve(ctx, from, s.id, catchup.Holdings{Log: feed.Backlog{Replica: s.replica}, Head: func() *store.Snapshot {
 		head, _ := s.replica.Head() // nil says that it can't serve
 		return head.Snapshot
-	}, call.GetPages())
+	}}, call.GetPages())
 	if err != nil {
 		return nil, err
 	}

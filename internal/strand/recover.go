@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -49,7 +50,7 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	}
 	if best, index := s.survey(ctx); index > s.replica.State().Index {
 		defer s.copying.Store(nil)
-		if _, err := s.fetch(ctx, func() []ids.Device { return []ids.Device{best} }, func() []ids.Device { return nil }, index); err != nil {
+		if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best} }, AtLeast: index}); err != nil {
 			return Recovery{}, err
 		}
 		if err := s.replica.Reload(); err != nil {

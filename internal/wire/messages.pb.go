@@ -1265,7 +1265,7 @@ type Feed struct {
 	// How far the sender has got.
 	Applied     uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	Acknowledge bool   `protobuf:"varint,3,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
-	// The sender's log no longer reaches back to the subscriber, which must copy pages.
+	// The subscriber is too far behind for the live feed, and must catch up.
 	TooFarBehind bool `protobuf:"varint,4,opt,name=too_far_behind,json=tooFarBehind,proto3" json:"too_far_behind,omitempty"`
 	// The sender can't feed this subscriber.
 	Declined      bool `protobuf:"varint,5,opt,name=declined,proto3" json:"declined,omitempty"`

@@ -28,7 +28,7 @@ const (
 	Refusal_BUSY        Refusal_Reason = 1
 	// The donor has no state that is recent enough.
 	Refusal_BEHIND Refusal_Reason = 2
-	// The donor no longer holds the offered state.
+	// The donor no longer holds the offered state, or the entries asked for.
 	Refusal_GONE          Refusal_Reason = 3
 	Refusal_DAMAGED       Refusal_Reason = 4
 	Refusal_OTHER_VERSION Refusal_Reason = 5
@@ -78,7 +78,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{6, 0}
+	return file_catchup_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Request struct {
@@ -93,6 +93,7 @@ type Request struct {
 	//	*Request_Open
 	//	*Request_Compare
 	//	*Request_Get
+	//	*Request_Tail
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +184,15 @@ func (x *Request) GetGet() *Get {
 	return nil
 }
 
+func (x *Request) GetTail() *Tail {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Tail); ok {
+			return x.Tail
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -199,11 +209,17 @@ type Request_Get struct {
 	Get *Get `protobuf:"bytes,6,opt,name=get,proto3,oneof"`
 }
 
+type Request_Tail struct {
+	Tail *Tail `protobuf:"bytes,7,opt,name=tail,proto3,oneof"`
+}
+
 func (*Request_Open) isRequest_Kind() {}
 
 func (*Request_Compare) isRequest_Kind() {}
 
 func (*Request_Get) isRequest_Kind() {}
+
+func (*Request_Tail) isRequest_Kind() {}
 
 type State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -262,7 +278,9 @@ type Open struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	AtLeast uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	// The receiver has no pages, so a small strand may come with the offer.
-	Empty         bool `protobuf:"varint,2,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,2,opt,name=empty,proto3" json:"empty,omitempty"`
+	// The index of the receiver's state, if it could go on from there by the log.
+	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +327,13 @@ func (x *Open) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *Open) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 // Compare gives the receiver's digests of consecutive groups of pages.
@@ -417,6 +442,67 @@ func (x *Get) GetPrefixes() []uint64 {
 	return nil
 }
 
+// Tail asks for part of a stream: the donor's committed entries after an index, each behind its length as a uvarint.
+type Tail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_catchup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_catchup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_catchup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tail) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Tail) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Tail) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -425,6 +511,7 @@ type Reply struct {
 	//	*Reply_Offer
 	//	*Reply_Differences
 	//	*Reply_Pages
+	//	*Reply_Piece
 	Kind isReply_Kind `protobuf_oneof:"kind"`
 	// How many seats the donor has ever given out. When it changes, receivers let their queues drain for a moment,
 	// so that the newcomer can measure the empty path.
@@ -435,7 +522,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_catchup_proto_msgTypes[5]
+	mi := &file_catchup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +534,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[5]
+	mi := &file_catchup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +547,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{5}
+	return file_catchup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetKind() isReply_Kind {
@@ -506,6 +593,15 @@ func (x *Reply) GetPages() *Pages {
 	return nil
 }
 
+func (x *Reply) GetPiece() *Piece {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_Piece); ok {
+			return x.Piece
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetSeatings() uint32 {
 	if x != nil {
 		return x.Seatings
@@ -533,6 +629,10 @@ type Reply_Pages struct {
 	Pages *Pages `protobuf:"bytes,4,opt,name=pages,proto3,oneof"`
 }
 
+type Reply_Piece struct {
+	Piece *Piece `protobuf:"bytes,6,opt,name=piece,proto3,oneof"`
+}
+
 func (*Reply_Refusal) isReply_Kind() {}
 
 func (*Reply_Offer) isReply_Kind() {}
@@ -540,6 +640,8 @@ func (*Reply_Offer) isReply_Kind() {}
 func (*Reply_Differences) isReply_Kind() {}
 
 func (*Reply_Pages) isReply_Kind() {}
+
+func (*Reply_Piece) isReply_Kind() {}
 
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +653,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_catchup_proto_msgTypes[6]
+	mi := &file_catchup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +665,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[6]
+	mi := &file_catchup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +678,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{6}
+	return file_catchup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -601,14 +703,16 @@ type Offer struct {
 	Meta     []byte                 `protobuf:"bytes,4,opt,name=meta,proto3" json:"meta,omitempty"`
 	Count    uint32                 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
 	// Every page, compressed, if the strand is small and the receiver empty.
-	Contents      []byte `protobuf:"bytes,6,opt,name=contents,proto3" json:"contents,omitempty"`
+	Contents []byte `protobuf:"bytes,6,opt,name=contents,proto3" json:"contents,omitempty"`
+	// About how much log follows Open.applied. Absent if the donor's log doesn't reach back that far.
+	LogBytes      *uint64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3,oneof" json:"log_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_catchup_proto_msgTypes[7]
+	mi := &file_catchup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +724,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[7]
+	mi := &file_catchup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +737,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{7}
+	return file_catchup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetState() *State {
@@ -678,6 +782,13 @@ func (x *Offer) GetContents() []byte {
 	return nil
 }
 
+func (x *Offer) GetLogBytes() uint64 {
+	if x != nil && x.LogBytes != nil {
+		return *x.LogBytes
+	}
+	return 0
+}
+
 type Differences struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each group compared: nothing if it is equal, else the digests of its pages.
@@ -688,7 +799,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_catchup_proto_msgTypes[8]
+	mi := &file_catchup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +811,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[8]
+	mi := &file_catchup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +824,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{8}
+	return file_catchup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Differences) GetGroups() [][]byte {
@@ -735,7 +846,7 @@ type Pages struct {
 
 func (x *Pages) Reset() {
 	*x = Pages{}
-	mi := &file_catchup_proto_msgTypes[9]
+	mi := &file_catchup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +858,7 @@ func (x *Pages) String() string {
 func (*Pages) ProtoMessage() {}
 
 func (x *Pages) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[9]
+	mi := &file_catchup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +871,7 @@ func (x *Pages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pages.ProtoReflect.Descriptor instead.
 func (*Pages) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{9}
+	return file_catchup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pages) GetLacking() []uint32 {
@@ -777,37 +888,98 @@ func (x *Pages) GetContents() []byte {
 	return nil
 }
 
+type Piece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Shorter than was asked for if the stream ends here for now.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// About how many bytes follow.
+	Rest          uint64 `protobuf:"varint,2,opt,name=rest,proto3" json:"rest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_catchup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_catchup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_catchup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Piece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Piece) GetRest() uint64 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
+}
+
 var File_catchup_proto protoreflect.FileDescriptor
 
 const file_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\rcatchup.proto\x12\x12strandline.catchup\"\x90\x02\n" +
+	"\rcatchup.proto\x12\x12strandline.catchup\"\xc0\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tremaining\x18\x02 \x01(\rR\tremaining\x12/\n" +
 	"\x05state\x18\x03 \x01(\v2\x19.strandline.catchup.StateR\x05state\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x18.strandline.catchup.OpenH\x00R\x04open\x127\n" +
 	"\acompare\x18\x05 \x01(\v2\x1b.strandline.catchup.CompareH\x00R\acompare\x12+\n" +
-	"\x03get\x18\x06 \x01(\v2\x17.strandline.catchup.GetH\x00R\x03getB\x06\n" +
+	"\x03get\x18\x06 \x01(\v2\x17.strandline.catchup.GetH\x00R\x03get\x12.\n" +
+	"\x04tail\x18\a \x01(\v2\x18.strandline.catchup.TailH\x00R\x04tailB\x06\n" +
 	"\x04kind\"9\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"7\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"Q\n" +
 	"\x04Open\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x14\n" +
-	"\x05empty\x18\x02 \x01(\bR\x05empty\"D\n" +
+	"\x05empty\x18\x02 \x01(\bR\x05empty\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\"D\n" +
 	"\aCompare\x12\x1f\n" +
 	"\vfirst_group\x18\x01 \x01(\rR\n" +
 	"firstGroup\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\"7\n" +
 	"\x03Get\x12\x14\n" +
 	"\x05pages\x18\x01 \x03(\rR\x05pages\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\x06R\bprefixes\"\x8f\x02\n" +
+	"\bprefixes\x18\x02 \x03(\x06R\bprefixes\"L\n" +
+	"\x04Tail\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xc2\x02\n" +
 	"\x05Reply\x127\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.strandline.catchup.RefusalH\x00R\arefusal\x121\n" +
 	"\x05offer\x18\x02 \x01(\v2\x19.strandline.catchup.OfferH\x00R\x05offer\x12C\n" +
 	"\vdifferences\x18\x03 \x01(\v2\x1f.strandline.catchup.DifferencesH\x00R\vdifferences\x121\n" +
-	"\x05pages\x18\x04 \x01(\v2\x19.strandline.catchup.PagesH\x00R\x05pages\x12\x1a\n" +
+	"\x05pages\x18\x04 \x01(\v2\x19.strandline.catchup.PagesH\x00R\x05pages\x121\n" +
+	"\x05piece\x18\x06 \x01(\v2\x19.strandline.catchup.PieceH\x00R\x05piece\x12\x1a\n" +
 	"\bseatings\x18\x05 \x01(\rR\bseatingsB\x06\n" +
 	"\x04kind\"\xc6\x01\n" +
 	"\aRefusal\x12:\n" +
@@ -820,19 +992,25 @@ const file_catchup_proto_rawDesc = "" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
 	"\x04GONE\x10\x03\x12\v\n" +
 	"\aDAMAGED\x10\x04\x12\x11\n" +
-	"\rOTHER_VERSION\x10\x05\"\xae\x01\n" +
+	"\rOTHER_VERSION\x10\x05\"\xde\x01\n" +
 	"\x05Offer\x12/\n" +
 	"\x05state\x18\x01 \x01(\v2\x19.strandline.catchup.StateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04meta\x18\x04 \x01(\fR\x04meta\x12\x14\n" +
 	"\x05count\x18\x05 \x01(\rR\x05count\x12\x1a\n" +
-	"\bcontents\x18\x06 \x01(\fR\bcontents\"%\n" +
+	"\bcontents\x18\x06 \x01(\fR\bcontents\x12 \n" +
+	"\tlog_bytes\x18\a \x01(\x04H\x00R\blogBytes\x88\x01\x01B\f\n" +
+	"\n" +
+	"_log_bytes\"%\n" +
 	"\vDifferences\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\fR\x06groups\"=\n" +
 	"\x05Pages\x12\x18\n" +
 	"\alacking\x18\x01 \x03(\rR\alacking\x12\x1a\n" +
-	"\bcontents\x18\x02 \x01(\fR\bcontentsB=Z;github.com/strandline/strandline/internal/catchup/catchuppbb\x06proto3"
+	"\bcontents\x18\x02 \x01(\fR\bcontents\"/\n" +
+	"\x05Piece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04rest\x18\x02 \x01(\x04R\x04restB=Z;github.com/strandline/strandline/internal/catchup/catchuppbb\x06proto3"
 
 var (
 	file_catchup_proto_rawDescOnce sync.Once
@@ -847,7 +1025,7 @@ func file_catchup_proto_rawDescGZIP() []byte {
 }
 
 var file_catchup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_catchup_proto_goTypes = []any{
 	(Refusal_Reason)(0), // 0: strandline.catchup.Refusal.Reason
 	(*Request)(nil),     // 1: strandline.catchup.Request
@@ -855,28 +1033,32 @@ var file_catchup_proto_goTypes = []any{
 	(*Open)(nil),        // 3: strandline.catchup.Open
 	(*Compare)(nil),     // 4: strandline.catchup.Compare
 	(*Get)(nil),         // 5: strandline.catchup.Get
-	(*Reply)(nil),       // 6: strandline.catchup.Reply
-	(*Refusal)(nil),     // 7: strandline.catchup.Refusal
-	(*Offer)(nil),       // 8: strandline.catchup.Offer
-	(*Differences)(nil), // 9: strandline.catchup.Differences
-	(*Pages)(nil),       // 10: strandline.catchup.Pages
+	(*Tail)(nil),        // 6: strandline.catchup.Tail
+	(*Reply)(nil),       // 7: strandline.catchup.Reply
+	(*Refusal)(nil),     // 8: strandline.catchup.Refusal
+	(*Offer)(nil),       // 9: strandline.catchup.Offer
+	(*Differences)(nil), // 10: strandline.catchup.Differences
+	(*Pages)(nil),       // 11: strandline.catchup.Pages
+	(*Piece)(nil),       // 12: strandline.catchup.Piece
 }
 var file_catchup_proto_depIdxs = []int32{
 	2,  // 0: strandline.catchup.Request.state:type_name -> strandline.catchup.State
 	3,  // 1: strandline.catchup.Request.open:type_name -> strandline.catchup.Open
 	4,  // 2: strandline.catchup.Request.compare:type_name -> strandline.catchup.Compare
 	5,  // 3: strandline.catchup.Request.get:type_name -> strandline.catchup.Get
-	7,  // 4: strandline.catchup.Reply.refusal:type_name -> strandline.catchup.Refusal
-	8,  // 5: strandline.catchup.Reply.offer:type_name -> strandline.catchup.Offer
-	9,  // 6: strandline.catchup.Reply.differences:type_name -> strandline.catchup.Differences
-	10, // 7: strandline.catchup.Reply.pages:type_name -> strandline.catchup.Pages
-	0,  // 8: strandline.catchup.Refusal.reason:type_name -> strandline.catchup.Refusal.Reason
-	2,  // 9: strandline.catchup.Offer.state:type_name -> strandline.catchup.State
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 4: strandline.catchup.Request.tail:type_name -> strandline.catchup.Tail
+	8,  // 5: strandline.catchup.Reply.refusal:type_name -> strandline.catchup.Refusal
+	9,  // 6: strandline.catchup.Reply.offer:type_name -> strandline.catchup.Offer
+	10, // 7: strandline.catchup.Reply.differences:type_name -> strandline.catchup.Differences
+	11, // 8: strandline.catchup.Reply.pages:type_name -> strandline.catchup.Pages
+	12, // 9: strandline.catchup.Reply.piece:type_name -> strandline.catchup.Piece
+	0,  // 10: strandline.catchup.Refusal.reason:type_name -> strandline.catchup.Refusal.Reason
+	2,  // 11: strandline.catchup.Offer.state:type_name -> strandline.catchup.State
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_catchup_proto_init() }
@@ -888,20 +1070,23 @@ func file_catchup_proto_init() {
 		(*Request_Open)(nil),
 		(*Request_Compare)(nil),
 		(*Request_Get)(nil),
+		(*Request_Tail)(nil),
 	}
-	file_catchup_proto_msgTypes[5].OneofWrappers = []any{
+	file_catchup_proto_msgTypes[6].OneofWrappers = []any{
 		(*Reply_Refusal)(nil),
 		(*Reply_Offer)(nil),
 		(*Reply_Differences)(nil),
 		(*Reply_Pages)(nil),
+		(*Reply_Piece)(nil),
 	}
+	file_catchup_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catchup_proto_rawDesc), len(file_catchup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

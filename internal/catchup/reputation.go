@@ -1,0 +1,110 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/catchup/catchuppb"
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// record is how a donor has behaved.
+type record struct {
+	notBefore time.Time
+	pause     time.Duration
+	// window is where the next transfer from it starts. It is lower after one that timed out.
+	window  float64
+	opening time.Duration // the round trip of its last offer
+}
+
+// donorError is a failure that is a donor's rather than this device's.
+type donorError struct {
+	donor   ids.Device
+	refusal *catchuppb.Refusal // or else err
+	err     error
+}
+
+var refusals = map[catchuppb.Refusal_Reason]string{
+	catchuppb.Refusal_BUSY:          "is busy with other devices; waiting for a turn",
+	catchuppb.Refusal_BEHIND:        "is not up to date itself",
+	catchuppb.Refusal_GONE:          "has moved on to a newer state",
+	catchuppb.Refusal_DAMAGED:       "has a damaged copy",
+	catchuppb.Refusal_OTHER_VERSION: "runs another version of Strandline",
+}
+
+func (e *donorError) Error() string {
+	if why, ok := refusals[e.refusal.GetReason()]; ok {
+		return fmt.Sprintf("device %s %s", e.donor.Short(), why)
+	}
+	if errors.Is(e.err, context.DeadlineExceeded) {
+		return fmt.Sprintf("device %s didn't answer", e.donor.Short())
+	}
+	return fmt.Sprintf("device %s: %v", e.donor.Short(), e.err)
+}
+
+func (e *donorError) busy() bool { return e.refusal.GetReason() == catchuppb.Refusal_BUSY }
+
+// lost reports that no reply came at all.
+func (e *donorError) lost() bool { return e.refusal == nil && !errors.Is(e.err, errBadReply) }
+
+// call makes one request, and turns a refusal into an error. It may be used from any goroutine.
+func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.Request, patience time.Duration) (*catchuppb.Reply, *donorError) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	encoded, err := proto.Marshal(request)
+	if err == nil {
+		encoded, err = f.Call(ctx, donor, encoded)
+	}
+	if err != nil {
+		if ctx.Err() != nil {
+			err = ctx.Err()
+		}
+		return nil, &donorError{donor: donor, err: err}
+	}
+	reply := new(catchuppb.Reply)
+	if proto.Unmarshal(encoded, reply) != nil {
+		return nil, &donorError{donor: donor, err: errBadReply}
+	}
+	if refusal := reply.GetRefusal(); refusal != nil {
+		return nil, &donorError{donor, refusal, errors.New("refused")}
+	}
+	return reply, nil
+}
+
+func (f *fetch) recordOf(donor ids.Device) *record {
+	if f.records[donor] == nil {
+		f.records[donor] = &record{window: firstWindow}
+	}
+	return f.records[donor]
+}
+
+// blame decides how long to leave a donor alone.
+func (f *fetch) blame(e *donorError, peer bool) {
+	r := f.recordOf(e.donor)
+	var wait time.Duration
+	switch {
+	case e.busy():
+		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, firstPause), maxReturnIn)
+	case peer && errors.Is(e.err, errBadReply):
+		wait = forever
+	case peer:
+		wait = peerPause
+	default:
+		r.pause = min(max(2*r.pause, firstPause), maxPause)
+		wait = r.pause
+	}
+	if until := time.Now().Add(wait); until.After(r.notBefore) {
+		r.notBefore = until
+	}
+}
+
+// available returns the donors that may be asked now.
+func (f *fetch) available(donors []ids.Device) []ids.Device {
+	now := time.Now()
+	return slices.DeleteFunc(slices.Clone(donors), func(d ids.Device) bool { return f.recordOf(d).notBefore.After(now) })
+}

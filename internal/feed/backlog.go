@@ -1,0 +1,80 @@
+package feed
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Backlog carries the same entries as the feed, through package catchup, for gaps that are too long for the feed.
+type Backlog struct{ Replica *replica.Replica }
+
+// Entries implements catchup.Log.
+func (b Backlog) Entries(after, last uint64, maxBytes int) ([][]byte, error) {
+	entries, err := readEntries(b.Replica, after, last, uint64(maxBytes))
+	encoded := make([][]byte, len(entries))
+	for i, e := range entries {
+		encoded[i] = wire.Marshal(e)
+	}
+	return encoded, err
+}
+
+// SizeAfter implements catchup.Log. It takes the entries to be of one size.
+func (b Backlog) SizeAfter(index uint64) (bytes uint64, ok bool) {
+	log := b.Replica.Log().State()
+	first, last := log.GetBaseIndex(), log.GetLastIndex()
+	if index < first || index >= last {
+		return 0, index >= first
+	}
+	return uint64(float64(log.GetBytes()) * float64(last-index) / float64(last-first)), true
+}
+
+// Apply takes the next entries, as Entries encoded them.
+func (b Backlog) Apply(encoded [][]byte) error {
+	entries, next := make([]*raftpb.Entry, len(encoded)), b.Replica.State().Index+1
+	for i, data := range encoded {
+		e := new(wire.Entry)
+		if err := wire.Unmarshal(data, e); err != nil {
+			return err
+		}
+		if entries[i] = raftEntry(e); e.GetIndex() != next+uint64(i) {
+			return fmt.Errorf("entry %d came in place of entry %d", e.GetIndex(), next+uint64(i))
+		}
+	}
+	return advance(b.Replica, entries)
+}
+
+// readEntries returns committed entries without their results, which only voters keep.
+func readEntries(r *replica.Replica, after, last, maxBytes uint64) ([]*wire.Entry, error) {
+	stored, err := r.Log().Entries(after+1, last+1, maxBytes)
+	entries := make([]*wire.Entry, len(stored))
+	for i, e := range stored {
+		data := e.GetData()
+		if e.GetType() == raftpb.EntryNormal {
+			data = wire.WithoutResults(data)
+		}
+		entries[i] = &wire.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: int32(e.GetType()), Data: data}
+	}
+	return entries, err
+}
+
+func raftEntry(e *wire.Entry) *raftpb.Entry {
+	return &raftpb.Entry{Index: &e.Index, Term: &e.Term, Type: raftpb.EntryType(e.GetType()).Enum(), Data: e.GetData()}
+}
+
+// advance stores and applies the next committed entries.
+func advance(r *replica.Replica, entries []*raftpb.Entry) error {
+	if r.Disk.Full() {
+		return store.ErrFull
+	}
+	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.
+	if err := r.Log().Append(entries, &raftpb.HardState{Commit: entries[len(entries)-1].Index}); err != nil {
+		r.Logger.Warn("the feed could not be stored", "error", err)
+		return err
+	}
+	return r.Apply(entries)
+}
