@@ -24,6 +24,7 @@ func commands() []*cobra.Command {
 		relayCostCommand(),
 		stormCommand(),
 		tallyfieldCommand(),
+		idleCommand(),
 		faultsCommand(),
 	}
 }
