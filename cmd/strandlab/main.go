@@ -25,6 +25,7 @@ func commands() []*cobra.Command {
 		stormCommand(),
 		tallyfieldCommand(),
 		idleCommand(),
+		sizesCommand(),
 		faultsCommand(),
 	}
 }

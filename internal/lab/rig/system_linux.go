@@ -78,3 +78,11 @@ func Tethered() *syscall.SysProcAttr {
 
 // Freeze stops a process with its sockets open.
 func Freeze(p *os.Process) error { return p.Signal(syscall.SIGSTOP) }
+
+// PeakMemory is the largest resident size that a process has had, in bytes.
+func PeakMemory(pid int) (bytes int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(text), "VmHWM:")
+	_, _ = fmt.Sscan(rest, &bytes)
+	return bytes << 10
+}

@@ -26,3 +26,6 @@ func Tethered() *syscall.SysProcAttr { return nil }
 
 // Freeze needs Linux.
 func Freeze(*os.Process) error { return errors.ErrUnsupported }
+
+// PeakMemory is zero here.
+func PeakMemory(int) int64 { return 0 }

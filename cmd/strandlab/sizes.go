@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/strandline/strandline/internal/lab/rig"
+	"github.com/strandline/strandline/internal/lab/sizes"
+)
+
+func sizesCommand() *cobra.Command {
+	var s sizes.Scenario
+	cmd := scenario("sizes", "Times joining, reads, blobs and migrations on small and large strands",
+		func(ctx context.Context, env rig.Env) (sizes.Result, error) { return s.Run(ctx, env) })
+	flags := cmd.Flags()
+	flags.IntSliceVar(&s.Megabytes, "megabytes", []int{20, 2000}, "the strands' sizes; each needs seven times as much disk")
+	flags.Float64Var(&s.Rate, "rate", wholeTallyfield.busiest, "payments a second beside each chore")
+	flags.DurationVar(&s.Watch, "watch", 10*time.Second, "the least time for which they are offered")
+	flags.IntVar(&s.Rounds, "rounds", 3, "turns that each interface has at each read")
+	flags.StringSliceVar(&s.Chores, "chores", sizes.Chores, "what is done among payments")
+	flags.StringVar(&s.Profiles, "cpu-profiles", "", "a folder for a CPU profile of the leader during each chore")
+	cmd.Args = cobra.MatchAll(positive("megabytes", "rate", "watch"), func(*cobra.Command, []string) error {
+		return among("chores", s.Chores, sizes.Chores)
+	})
+	return cmd
+}

@@ -1,0 +1,240 @@
+// Package sizes times everything beside the payment, on strands of several sizes: founding, joining and restarting,
+// reads by every interface, and large or slow transactions among payments.
+package sizes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
+	"github.com/strandline/strandline/internal/lab/testbed"
+)
+
+var economy = load.Economy{Accounts: 60, Members: 40}
+
+// Scenario runs on one new strand of each size in turn, on loopback.
+type Scenario struct {
+	Megabytes []int
+	// Rate is the payments a second beside each chore, and Watch the least time for which they are offered.
+	Rate  float64
+	Watch time.Duration
+	// Rounds is how many times the interfaces take turns at each read.
+	Rounds int
+	Chores []string
+	// Profiles, if set, is a folder for a CPU profile of the leader during each chore.
+	Profiles string
+}
+
+// Result has the largest strand's main figures, and then all of every strand's.
+type Result struct {
+	JoinMBPerS   float64 `json:"join_mb_per_s"`
+	JoinMemoryMB int64   `json:"join_memory_mb"`
+	// PointRatio and ScanRatio compare stale reads through Go with the plain file.
+	PointRatio float64 `json:"point_ratio"`
+	ScanRatio  float64 `json:"scan_ratio"`
+	// FreshRatio compares a fresh read with a commit.
+	FreshRatio float64 `json:"fresh_ratio"`
+	// PaymentRatio compares the voters' CPU time for a payment on the last strand and on the first.
+	PaymentRatio float64  `json:"payment_ratio"`
+	Strands      []Strand `json:"strands"`
+	LoadAverage  float64  `json:"load_average"`
+	rig.Verdict
+}
+
+// Strand is the figures of one size.
+type Strand struct {
+	Megabytes int64 `json:"megabytes"`
+	// Ms has the time of each step in the strand's life.
+	Ms           map[string]int64 `json:"ms"`
+	JoinMemoryMB int64            `json:"join_memory_mb"`
+	// ReadUs has median microseconds, by query and then by interface and level.
+	ReadUs map[string]map[string]float64 `json:"read_us"`
+	Chores map[string]Chore              `json:"chores"`
+}
+
+type run struct {
+	Scenario
+	Strand
+	env     rig.Env
+	verdict *rig.Verdict
+	plain   *plain
+	bed     *testbed.Bed
+	// device is a process, and embedded is another member in this one.
+	device   *devnet.Process
+	embedded *strandline.Strand
+}
+
+// Run runs the scenario.
+func (s Scenario) Run(ctx context.Context, env rig.Env) (result Result, err error) {
+	for i, megabytes := range s.Megabytes {
+		r := &run{Scenario: s, env: env, verdict: &result.Verdict}
+		r.env.Dir = filepath.Join(env.Dir, fmt.Sprintf("%d-%d-mb", i+1, megabytes))
+		r.Strand = Strand{Ms: map[string]int64{}, ReadUs: map[string]map[string]float64{}, Chores: map[string]Chore{}}
+		if err := r.measure(ctx, int64(megabytes)*1e6); err != nil {
+			return result, fmt.Errorf("%d MB: %w", megabytes, err)
+		}
+		result.Strands = append(result.Strands, r.Strand)
+	}
+	first, last := result.Strands[0], result.Strands[len(result.Strands)-1]
+	result.JoinMBPerS, result.JoinMemoryMB = load.Ratio(last.Megabytes*1000, last.Ms["join"]), last.JoinMemoryMB
+	result.PointRatio = load.Ratio(last.ReadUs["point"]["go stale"], last.ReadUs["point"]["plain"])
+	result.ScanRatio = load.Ratio(last.ReadUs["scan"]["go stale"], last.ReadUs["scan"]["plain"])
+	result.FreshRatio = load.Ratio(last.ReadUs["point"]["go fresh"], last.ReadUs["point"]["go commit"])
+	result.PaymentRatio = load.Ratio(last.Chores["none"].VoterCPUUs, first.Chores["none"].VoterCPUUs)
+	result.LoadAverage = rig.LoadAverage()
+	return result, nil
+}
+
+func (r *run) measure(ctx context.Context, bytes int64) (err error) {
+	if err := os.Mkdir(r.env.Dir, 0o700); err != nil {
+		return err
+	}
+	log.Printf("making a database of %d MB", bytes/1e6)
+	path := filepath.Join(r.env.Dir, "plain.db")
+	if r.plain, err = makePlain(ctx, path, bytes, r.env.Random(0)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.plain.close(), os.Remove(path)) }()
+	o := devnet.Options{Dir: filepath.Join(r.env.Dir, "network"), Program: r.env.Program, Relays: 1, Storage: 1, From: path}
+	if err := r.time("create", func() (err error) {
+		r.bed, err = testbed.Start(ctx, testbed.Options{Bare: true, Options: o})
+		return err
+	}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.bed.Close()) }()
+	for _, step := range []func(context.Context) error{r.grow, r.timeReads, r.timeChores, r.restart, r.compareReplicas} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) time(name string, step func() error) error {
+	began := time.Now()
+	if err := step(); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	r.Ms[name] = time.Since(began).Milliseconds()
+	log.Printf("%s: %d ms", name, r.Ms[name])
+	return nil
+}
+
+// grow adds two voters and two devices.
+func (r *run) grow(ctx context.Context) error {
+	for _, step := range []string{"second_voter", "third_voter"} {
+		p, err := r.bed.Add(ctx, devnet.Storage)
+		if err == nil {
+			err = r.time(step, func() error { return r.addVoter(ctx, p) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var err error
+	if r.device, err = r.bed.Add(ctx, devnet.Device); err != nil {
+		return err
+	}
+	if err := r.time("join", func() error { return r.bed.Join(ctx, r.device) }); err != nil {
+		return err
+	}
+	usage := rig.UsageOf(r.device.PID())
+	r.JoinMemoryMB = rig.PeakMemory(r.device.PID()) / 1e6
+	log.Printf("joining took %d MB of memory and %v of CPU", r.JoinMemoryMB, usage.CPU)
+	dbs, err := r.bed.Embed(ctx, 1)
+	if err != nil {
+		return err
+	}
+	r.embedded = dbs[0].(load.Embedded).Strand
+	status, err := r.embedded.Status(ctx)
+	r.Strand.Megabytes = status.Bytes / 1e6
+	return err
+}
+
+func (r *run) addVoter(ctx context.Context, p *devnet.Process) error {
+	if err := r.bed.Join(ctx, p); err != nil {
+		return err
+	}
+	return insist(ctx, func() error {
+		status, err := r.bed.StrandOn(p).Status(ctx)
+		if err == nil && !slices.Contains(status.Storage, p.Device) {
+			return failure.New(failure.CatchingUp, "%s doesn't vote", p.Name)
+		}
+		return err
+	})
+}
+
+// insist repeats a step for as long as it fails in a way that passes, up to two minutes.
+func insist(ctx context.Context, step func() error) error {
+	for deadline := time.Now().Add(2 * time.Minute); ; {
+		err := step()
+		passing := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.NoQuorum)
+		if !passing || time.Now().After(deadline) || !load.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)) {
+			return err
+		}
+	}
+}
+
+func (r *run) readFresh(ctx context.Context, p *devnet.Process) error {
+	return insist(ctx, func() error {
+		_, err := p.Client().DB(r.bed.Strand(), client.Fresh).Exec(ctx, "SELECT count(*) FROM account")
+		return err
+	})
+}
+
+// restart kills nodes that have just been busy, and times each from its start to a fresh read.
+func (r *run) restart(ctx context.Context) error {
+	leader, err := r.bed.Leader(ctx)
+	if err != nil {
+		return err
+	}
+	for i, p := range []*devnet.Process{r.device, leader} {
+		if err := p.Kill(); err != nil {
+			return err
+		}
+		if err := r.time([]string{"restart_device", "restart_leader"}[i], func() error {
+			if err := p.Restart(ctx); err != nil {
+				return err
+			}
+			return r.readFresh(ctx, p)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) compareReplicas(ctx context.Context) error {
+	if _, err := r.embedded.Query(ctx, strandline.SQL("SELECT 1")); err != nil {
+		return err
+	}
+	want, err := r.embedded.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, p := range r.bed.Nodes() {
+		if err := r.readFresh(ctx, p); err != nil {
+			return err
+		}
+		got, err := r.bed.StrandOn(p).Status(ctx)
+		if err != nil {
+			return err
+		}
+		if got.Position != want.Position || got.Checksum != want.Checksum {
+			r.verdict.Violate("%s has %s at position %d, not %s at %d", p.Name, got.Checksum, got.Position, want.Checksum, want.Position)
+		}
+	}
+	return nil
+}
