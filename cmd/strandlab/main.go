@@ -27,6 +27,7 @@ func commands() []*cobra.Command {
 		idleCommand(),
 		sizesCommand(),
 		faultsCommand(),
+		simCommand(),
 	}
 }
 

@@ -195,10 +195,10 @@ func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, err
 		tx.ExpiresMs = expires.UnixMilli()
 	}
 	id, err := o.enqueue(tx)
-	if err == nil {
-		err = o.announce()
+	if err != nil {
+		return "", err
 	}
-	return id.String(), err
+	return id.String(), o.announce()
 }
 
 func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {

@@ -16,10 +16,15 @@ import (
 // Fate decides what happens to one message.
 type Fate func(from, to ids.Device, lane link.Lane, message []byte) (delay time.Duration, lost bool)
 
+// Stray decides whether a message that is not lost takes an old path, where later ones overtake it.
+// On the Early lane the stray is a replay, and the message also arrives in its turn.
+type Stray func(lane link.Lane) (delay time.Duration, strays bool)
+
 // Net joins the devices that connect to it. It is safe for concurrent use.
 type Net struct {
 	mu      sync.Mutex
 	fate    Fate
+	stray   Stray
 	ports   map[ids.Device]*port
 	records map[[32]byte]map[ids.Device][]byte
 	sent    int
@@ -35,6 +40,13 @@ func (n *Net) SetFate(fate Fate) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.fate = fate
+}
+
+// SetStray lets messages arrive out of order. Stray is called under the network's lock.
+func (n *Net) SetStray(stray Stray) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.stray = stray
 }
 
 // Sent counts the messages so far.
@@ -95,6 +107,14 @@ func (p *port) Send(to ids.Device, lane link.Lane, message []byte) {
 		return
 	}
 	name := pipeName{to, lane}
+	if p.net.stray != nil {
+		if late, strays := p.net.stray(lane); strays {
+			time.AfterFunc(delay+late, func() { p.deliver(name, message) })
+			if lane != link.Early {
+				return
+			}
+		}
+	}
 	if p.pipes[name] == nil {
 		p.pipes[name] = new(pipe)
 		go p.carry(name, p.pipes[name])
@@ -114,13 +134,17 @@ func (p *port) carry(name pipeName, through *pipe) {
 		through.packets = through.packets[1:]
 		p.net.mu.Unlock()
 		time.Sleep(time.Until(next.due))
-		p.net.mu.Lock()
-		target := p.net.ports[name.to]
-		up := target.up()
-		p.net.mu.Unlock()
-		if up {
-			target.handler.Receive(p.self, name.lane, slices.Clone(next.message))
-		}
+		p.deliver(name, next.message)
+	}
+}
+
+func (p *port) deliver(name pipeName, message []byte) {
+	p.net.mu.Lock()
+	target := p.net.ports[name.to]
+	up := target.up()
+	p.net.mu.Unlock()
+	if up {
+		target.handler.Receive(p.self, name.lane, slices.Clone(message))
 	}
 }
 

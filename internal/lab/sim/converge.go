@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// converge demands that the healed strand settles by itself, and then audits it.
+func (w *world) converge() check.Audit {
+	time.Sleep(2 * longestStray)
+	var members, removed []client
+	for _, m := range w.all() {
+		l, s := m.life.Load(), m.strand()
+		switch {
+		case l == nil:
+			continue
+		case s == nil:
+			w.report(check.Converges, "%s has lost the strand", m.name)
+			continue
+		case m.member.Load():
+			members = append(members, client{l, s})
+		case m.removed.Load():
+			removed = append(removed, client{l, s})
+		}
+		w.eventually(m.name+" has a verdict on every write", func() bool { return s.Outbox().Waiting() == 0 })
+		client{l, s}.collectVerdicts()
+	}
+	if len(members) == 0 {
+		return check.Audit{}
+	}
+	// A transfer of nothing can't be rejected, so it must commit at the first attempt.
+	last := w.newTransfer()
+	last.Amount = 0
+	op := oneOf(w.dice, members...).submit(last, "")
+	if op.Code != "" {
+		w.report(check.Converges, "%s could not commit after the faults: %s", op.Node, op.Message)
+	}
+	w.demandAgreement(members, op.Position)
+	w.demandSilence(len(members) - len(w.all(isStorage)))
+	return w.audit(members, removed)
+}
+
+// demandAgreement asks nothing of any node, since asking would wake it. An idle device checks its feed only rarely.
+func (w *world) demandAgreement(members []client, position uint64) {
+	time.Sleep(2*feed.IdleCheck + patience)
+	first := members[0].strand.Status()
+	for _, c := range members {
+		status := c.strand.Status()
+		if status.Position < position || status.Checksum != first.Checksum || !c.seesVoters(status) {
+			w.report(check.Converges, "%s is left at %+v after a commit at %d", c.name, status, position)
+		}
+	}
+}
+
+// demandSilence allows only each follower's rare check of its feed, and the answer.
+func (w *world) demandSilence(followers int) {
+	const checks = 3
+	since := w.now()
+	time.Sleep(checks * feed.IdleCheck)
+	messages := w.messagesSince(since)
+	other := slices.IndexFunc(messages, func(e *wire.Envelope) bool { return e.GetFollow() == nil && e.GetFeed() == nil })
+	if other >= 0 || len(messages) > 2*(checks+1)*followers {
+		w.report(check.Converges, "an idle strand sent %d messages in an hour, such as %.100v", len(messages), messages[max(other, 0)].String())
+	}
+}
+
+func (w *world) audit(members, removed []client) (audit check.Audit) {
+	for _, c := range members {
+		read := c.read(check.Fresh)
+		ledger, err := c.ledger()
+		if read.Code != "" || err != nil {
+			w.report(check.Converges, "%s could not be audited: %s %v", c.name, read.Message, err)
+			continue
+		}
+		audit.Ledger = ledger
+		audit.Replicas = append(audit.Replicas, check.Replica{Node: c.name, State: read.State, Ledger: check.Digest(ledger)})
+	}
+	r, err := members[0].strand.Roster()
+	if err != nil {
+		return audit
+	}
+	for id := range r.Devices {
+		audit.Devices = append(audit.Devices, id.String())
+	}
+	for _, c := range removed {
+		if device, held := r.Devices[c.id], c.strand.Status().Position; device.Removed && held >= device.Since {
+			w.report(check.RemovedReads, "%s was removed at %d, and holds position %d", c.name, device.Since, held)
+		}
+	}
+	return audit
+}

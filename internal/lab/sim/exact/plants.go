@@ -1,0 +1,25 @@
+package exact
+
+import (
+	"maps"
+	"slices"
+)
+
+// plants are bugs that the simulation must catch, as edits relative to the repository.
+var plants = map[string][]edit{
+	"unsynced-log": {{"internal/consensus/storage.go", "return g.Log.Sync()", "return nil"}},
+	"read-without-quorum": {{"internal/consensus/reads.go", "g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, g.asked))",
+		"g.answerReads([]raft.ReadState{{Index: g.commit, RequestCtx: binary.BigEndian.AppendUint64(nil, g.asked)}})"}},
+	"verdict-before-commit": {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
+	"verdict-across-terms":  {{"internal/sequencer/batch.go", "state.Term != s.Term", "false"}},
+	"forgotten-verdicts":    {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
+	"doubt-as-refusal":      {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
+	"shown-before-synced":   {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
+	"unsynced-outbox":       {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
+	"feed-to-removed":       {{"internal/feed/source.go", "!state.Admits(device) || ", ""}},
+	"rollback-unwitnessed":  {{"internal/witness/witness.go", "stamp.GetStartedFrom() < p.stamp.GetCounter()", "false"}},
+	"never-rests":           {{"internal/consensus/pulse.go", "time.Since(g.wanted) > restAfter", "false"}},
+}
+
+// Plants lists the bugs that [Build] can plant.
+func Plants() []string { return slices.Sorted(maps.Keys(plants)) }

@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+const (
+	longestFault = 8 * time.Second
+	// longestAbsence is long enough for the others to rest and trim their logs.
+	longestAbsence  = time.Minute
+	maxActiveFaults = 3
+)
+
+// injectFaults starts faults that leave the members and their disks' contents alone. They overlap freely.
+// Each run uses only some kinds, so that one kind can't always mask another.
+func (w *world) injectFaults() {
+	kinds := []func(){
+		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
+		w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
+	}
+	if slowDisks {
+		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk)
+	}
+	w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	kinds = kinds[:3+w.IntN(len(kinds)-2)]
+	gap := oneOf(w.dice, time.Second, 3*time.Second, 8*time.Second)
+	for w.wait(0, gap) {
+		if w.idle.Load() && !w.oneIn(4) {
+			continue
+		}
+		if w.activeFaults.Add(1) > maxActiveFaults || w.calm.Load() {
+			w.activeFaults.Add(-1)
+			continue
+		}
+		w.chaos.Go(func() {
+			defer w.activeFaults.Add(-1)
+			oneOf(w.dice, kinds...)()
+		})
+	}
+}
+
+func (w *world) last() {
+	w.wait(0, oneOf(w.dice, time.Second, longestFault, longestFault, longestAbsence))
+}
+
+// victim picks a machine, and the leader more often than its share.
+func (w *world) victim() *machine {
+	m := oneOf(w.dice, w.all(func(m *machine) bool { return m.member.Load() || m.removed.Load() })...)
+	if s := m.strand(); s != nil && w.oneIn(3) {
+		leader := s.Status().Leader
+		for _, candidate := range w.all(func(c *machine) bool { return c.id == leader }) {
+			return candidate
+		}
+	}
+	return m
+}
+
+// onProcess runs a fault on a node that suffers no other such fault.
+func (w *world) onProcess(name string, fault func(*life)) {
+	if m := w.victim(); m.process.try() {
+		defer m.process.release()
+		w.note(m.name, name)
+		fault(m.life.Load())
+		w.add(event{who: m.name, what: "end of " + name})
+	}
+}
+
+func (w *world) crashOne() {
+	w.onProcess("fault: crash", func(l *life) { l.takeDown((*machine).crash, w.last) })
+}
+
+func (w *world) restartOne() {
+	w.onProcess("fault: restart", func(l *life) { l.takeDown((*machine).stop, w.last) })
+}
+
+func (w *world) cutAllPower() {
+	w.note("", "fault: power cut")
+	for _, m := range w.all(func(m *machine) bool { return m.process.try() }) {
+		w.activeFaults.Add(1)
+		w.chaos.Go(func() {
+			defer w.activeFaults.Add(-1)
+			defer m.process.release()
+			m.takeDown((*machine).crash, func() { w.wait(0, 3*time.Second) })
+		})
+	}
+}
+
+// troubleDisk ends either with the disk mending or with a crash.
+func (w *world) troubleDisk(l *life, effect check.Effect) {
+	defer w.suffer(l.machine, effect)()
+	if w.wait(0, longestFault); w.oneIn(2) {
+		l.takeDown((*machine).crash, func() {})
+	}
+	l.mendDisk()
+}
+
+func (w *world) slowDisk() {
+	w.onProcess("fault: slow disk", func(l *life) { l.diskSlow.Store(true); w.troubleDisk(l, check.Stalled) })
+}
+
+func (w *world) hangDisk() {
+	w.onProcess("fault: hung disk", func(l *life) { l.diskHung.Store(true); w.troubleDisk(l, check.Stalled) })
+}
+
+func (w *world) fillDisk() {
+	w.onProcess("fault: full disk", func(l *life) { l.diskFull.Store(true); w.troubleDisk(l, check.DiskFull) })
+}
+
+func (w *world) suspend() {
+	w.onProcess("fault: suspension", func(l *life) {
+		l.node.Suspend()
+		w.last()
+		l.node.Resume()
+	})
+}
+
+func (w *world) backUp() { w.onProcess("backup", func(l *life) { l.backUp() }) }
+
+func (m *machine) backUp() {
+	m.backup.Store(m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: m.world.Rand}))
+}
+
+// side picks one or two machines.
+func (w *world) side() (side []*machine, names []string) {
+	side = slices.Compact([]*machine{w.victim(), w.victim()}[:1+w.IntN(2)])
+	for _, m := range side {
+		names = append(names, m.name)
+	}
+	return side, names
+}
+
+func (w *world) obstruct(name string, names []string, barriers ...*barrier) {
+	w.note("", name, names)
+	defer w.network.raise(barriers...)()
+	w.last()
+	w.add(event{what: "end of " + name, details: []any{names}})
+}
+
+// partition cuts some machines off from everyone, or only from some others.
+func (w *world) partition() {
+	side, names := w.side()
+	var others []*machine
+	if w.oneIn(3) {
+		others, _ = w.side()
+	}
+	w.obstruct("fault: partition", names, &barrier{from: side, to: others, lossOdds: 1}, &barrier{from: others, to: side, lossOdds: 1})
+}
+
+func (w *world) partitionOneWay() {
+	side, names := w.side()
+	w.obstruct("fault: one-way partition", names, oneOf(w.dice, &barrier{from: side, lossOdds: 1}, &barrier{to: side, lossOdds: 1}))
+}
+
+func (w *world) dropHalf() {
+	side, names := w.side()
+	w.obstruct("fault: heavy loss", names, &barrier{from: side, lossOdds: 2}, &barrier{to: side, lossOdds: 2})
+}
+
+// holdMessages releases everything at once, late, as a paused process or a stalled relay does.
+func (w *world) holdMessages() {
+	side, names := w.side()
+	hold := w.between(0, longestFault)
+	both := []*barrier{{from: side, holdUntil: time.Now().Add(hold)}, {to: side, holdUntil: time.Now().Add(hold)}}
+	w.note("", "fault: held messages", names, hold)
+	defer w.network.raise(oneOf(w.dice, both, both[:1], both[1:])...)()
+	time.Sleep(hold)
+}
+
+// isolate leaves a sound node certainly without a majority, so that its refusals can be judged.
+func (w *world) isolate() {
+	w.onProcess("fault: no majority", func(l *life) {
+		if w.minVoters == 1 || !l.role.try() {
+			return
+		}
+		defer l.role.release()
+		alone := []*machine{l.machine}
+		defer w.network.raise(&barrier{from: alone, lossOdds: 1}, &barrier{to: alone, lossOdds: 1})()
+		// A backlog from an earlier fault must have passed.
+		if w.wait(time.Second, 2*time.Second) && l.member.Load() {
+			defer w.suffer(l.machine, check.NoMajority)()
+			w.wait(longestFault, 2*longestFault)
+		}
+	})
+}
+
+// jumpClock moves one machine's wall clock by up to three days. A sole voter's is the strand's, and only goes back.
+func (w *world) jumpClock() {
+	by := w.between(0, oneOf(w.dice, time.Minute, 72*time.Hour))
+	if w.minVoters == 1 || w.oneIn(2) {
+		by = -by
+	}
+	w.note(w.badClock.name, "fault: clock jump", by)
+	w.badClock.clockError.Store(int64(by))
+	w.last()
+	w.badClock.clockError.Store(0)
+}

@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+)
+
+// client makes one application's requests of one life of a node.
+type client struct {
+	*life
+	strand *strand.Strand
+}
+
+var requests = []func(client){
+	client.pay, client.pay, client.pay, client.payWithKey, client.payInteractively, client.payInteractively,
+	client.queue, client.queue, client.collectVerdicts, client.addBallast,
+	func(c client) { c.read(check.Fresh) }, func(c client) { c.read(check.Fresh) },
+	func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Remote) },
+}
+
+// offerLoad starts requests without waiting for earlier ones.
+func (l *life) offerLoad() {
+	for l.world.faulting.Err() == nil && task.Sleep(l.ctx, l.world.between(0, l.pause)) {
+		if l.world.idle.Load() {
+			task.Sleep(l.ctx, time.Second)
+		} else if s, err := l.node.Strand(strandName); err == nil && l.machine.life.Load() == l && (l.member.Load() || l.removed.Load()) {
+			request := oneOf(l.world.dice, requests...)
+			l.requests.Go(func() { request(client{l, s}) })
+		}
+	}
+}
+
+// ask records a request, which do fills in, and returns it.
+func (l *life) ask(op check.Op, do func(ctx context.Context, op *check.Op) error) check.Op {
+	op.Node, op.Device, op.Start = l.name, l.id.String(), l.world.now()
+	if l.machine.life.Load() != l {
+		op.Code = check.NotSent
+		return op
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	defer cancel()
+	err := failure.From(do(ctx, &op))
+	switch op.End = l.world.now(); {
+	case op.Code == check.NotSent:
+		op.Message = err.Message
+	case l.crashed.Load():
+		op.Code, op.Position, op.Ticket = check.NoReply, 0, ""
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		op.Code = check.TimedOut
+	case err != nil:
+		op.Code, op.Message, op.Ticket, op.Position = err.Code, err.Message, cmp.Or(err.ID, op.Ticket), 0
+	}
+	l.world.add(event{who: l.name, what: string(op.Kind) + " " + string(op.Code), details: []any{op}})
+	l.world.recorder.Add(op)
+	return op
+}
+
+func (w *world) newTransfer() check.Transfer {
+	payer := w.IntN(check.Accounts)
+	return check.Transfer{
+		ID: check.TransferID(w.transfers.Add(1)), Payer: payer, Payee: (payer + 1 + w.IntN(check.Accounts-1)) % check.Accounts,
+		Amount: 1 + w.Int64N(check.OpeningBalance),
+	}
+}
+
+func program(statements ...check.Statement) []byte {
+	converted := make([]engine.Statement, len(statements))
+	for i, s := range statements {
+		converted[i] = engine.Statement{SQL: s.SQL, Args: s.Args}
+	}
+	p, err := engine.OneShot(converted, engine.OneShotOptions{})
+	if err != nil {
+		panic(err) // the workload's own SQL
+	}
+	return p
+}
+
+func (c client) submit(t check.Transfer, key string) check.Op {
+	return c.ask(check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+		receipt, err := c.strand.Submit(ctx, strand.Request{Program: program(t.Relative()...), Key: key})
+		op.Position = receipt.Position
+		return err
+	})
+}
+
+func (c client) pay() { c.submit(c.world.newTransfer(), "") }
+
+// payWithKey sends a payment twice, whatever became of it the first time.
+func (c client) payWithKey() {
+	t := c.world.newTransfer()
+	c.submit(t, fmt.Sprint(t.ID))
+	c.submit(t, fmt.Sprint(t.ID))
+}
+
+func (c client) queue() {
+	t := c.world.newTransfer()
+	c.ask(check.Op{Kind: check.Queue, Transfer: t}, func(_ context.Context, op *check.Op) (err error) {
+		op.Ticket, err = c.strand.Outbox().Add(program(t.Relative()...), "", time.Time{})
+		return err
+	})
+}
+
+// inTransaction runs fn on a snapshot.
+func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*strand.Reading, *engine.Tx) error) error {
+	reading, err := c.strand.Read(ctx, level)
+	if err != nil {
+		return err
+	}
+	defer reading.Release()
+	tx, err := c.node.Pool().Begin(reading.Base, reading.Env, level == strand.Optimistic)
+	if err != nil {
+		return err
+	}
+	defer tx.Close()
+	return fn(reading, tx)
+}
+
+func query(ctx context.Context, tx *engine.Tx, sql string, args ...any) ([][]any, error) {
+	result, err := tx.Run(ctx, engine.Statement{SQL: sql, Args: args})
+	if err != nil {
+		return nil, err
+	}
+	return result.Rows, nil
+}
+
+// payInteractively decides in the application, from balances that may be old.
+func (c client) payInteractively() {
+	c.ask(check.Op{Kind: check.Pay, Transfer: c.world.newTransfer()}, func(ctx context.Context, op *check.Op) error {
+		var request strand.Request
+		err := c.inTransaction(ctx, strand.Optimistic, func(_ *strand.Reading, tx *engine.Tx) error {
+			err := decide(ctx, tx, op)
+			request = strand.Request{Program: tx.Program(op.Kind == check.Pay), Harmless: op.Kind != check.Pay}
+			return err
+		})
+		if err != nil {
+			op.Code = check.NotSent
+			return err
+		}
+		receipt, err := c.strand.Submit(ctx, request)
+		op.Position = receipt.Position
+		return err
+	})
+}
+
+func decide(ctx context.Context, tx *engine.Tx, op *check.Op) error {
+	t := op.Transfer
+	for _, account := range []int{t.Payer, t.Payee} {
+		rows, err := query(ctx, tx, check.SelectBalance, int64(account))
+		if err != nil {
+			return err
+		}
+		balance := rows[0][0].(int64)
+		op.Saw = append(op.Saw, check.Balance{Account: account, Min: balance, Max: balance})
+	}
+	if op.Saw[0].Min < t.Amount {
+		op.Kind = check.Decline
+		return nil
+	}
+	for _, s := range t.Absolute(op.Saw[0].Min, op.Saw[1].Min) {
+		if _, err := query(ctx, tx, s.SQL, s.Args...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func stateOf(row []any) check.State {
+	return check.NewState(row[0].(int64), row[1].(int64), row[2].(string))
+}
+
+func (c client) read(level check.Level) check.Op {
+	return c.ask(check.Op{Kind: check.Read, Level: level}, func(ctx context.Context, op *check.Op) error {
+		if level == check.Remote {
+			return c.readRemotely(ctx, op)
+		}
+		local := strand.Fresh
+		if level == check.Stale {
+			local = strand.Stale
+		}
+		return c.inTransaction(ctx, local, func(reading *strand.Reading, tx *engine.Tx) error {
+			rows, err := query(ctx, tx, check.SelectState)
+			if err == nil {
+				op.State, op.Position = stateOf(rows[0]), reading.Env.Position
+				op.LabelledStale, op.LacksOwnWrites = reading.Env.Stale, reading.LacksOwnWrites
+			}
+			return err
+		})
+	})
+}
+
+func (c client) readRemotely(ctx context.Context, op *check.Op) error {
+	receipt, err := c.strand.Remote(ctx, program(check.Statement{SQL: check.SelectState}))
+	if err != nil {
+		return err
+	}
+	results, err := engine.DecodeResults(receipt.Results)
+	if err == nil {
+		op.State, op.Position = stateOf(results[0].Rows[0]), receipt.Position
+	}
+	return err
+}
+
+// collectVerdicts records what the outbox has settled, and dismisses some of it.
+func (c client) collectVerdicts() {
+	writes, err := c.strand.Outbox().List()
+	if err != nil {
+		return // the node has stopped
+	}
+	for _, write := range writes {
+		if write.State == outbox.Queued {
+			continue
+		}
+		if _, seen := c.seen.LoadOrStore(write.ID, true); seen {
+			continue
+		}
+		op := c.ask(check.Op{Kind: check.Settle, Ticket: write.ID, Position: write.Position}, func(context.Context, *check.Op) error { return write.Reason })
+		if op.Code != check.NoReply && op.Code != check.NotSent && c.world.oneIn(2) {
+			_ = c.strand.Outbox().Dismiss(write.ID) // if this fails, the verdict is collected again after a restart
+		}
+	}
+}
+
+// addBallast fills the log, a few times in the runs that have any.
+func (c client) addBallast() {
+	if c.world.ballast.Add(-1) >= 0 {
+		ctx, cancel := context.WithTimeout(c.ctx, patience)
+		defer cancel()
+		fill := program(check.Statement{SQL: `REPLACE INTO ballast VALUES(1, randomblob(300000))`})
+		_, _ = c.strand.Submit(ctx, strand.Request{Program: fill, Harmless: true}) // it needn't commit
+	}
+}
+
+func (c client) ledger() (ledger []check.Row, err error) {
+	err = c.inTransaction(c.ctx, strand.Fresh, func(_ *strand.Reading, tx *engine.Tx) error {
+		rows, err := query(c.ctx, tx, check.SelectRows, int64(0), int64(math.MaxInt32))
+		for _, values := range rows {
+			row, malformed := check.NewRow(values)
+			ledger, err = append(ledger, row), errors.Join(err, malformed)
+		}
+		return err
+	})
+	return ledger, err
+}

@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+)
+
+const dataDir = "/data"
+
+// machine is a device through all its restarts.
+type machine struct {
+	world *world
+	name  string
+	id    ids.Device
+	// syncTime is the longest that a healthy sync takes, and pause the longest between two of its clients' requests.
+	syncTime, pause time.Duration
+	clockError      atomic.Int64
+
+	// What the machine is meant to be. Only changeMembers writes these.
+	member, storage, removed atomic.Bool
+	// A fault holds process while it may stop the node or slow its disk, and role while the node may not be whole.
+	process, role claim
+	fs            *vfs.MemFS // belongs to the holder of process
+	backup        atomic.Pointer[vfs.MemFS]
+	life          atomic.Pointer[life] // nil while down
+}
+
+type claim struct{ held atomic.Bool }
+
+func (c *claim) try() bool { return c.held.CompareAndSwap(false, true) }
+func (c *claim) release()  { c.held.Store(false) }
+
+func isMember(m *machine) bool  { return m.member.Load() }
+func isStorage(m *machine) bool { return m.storage.Load() }
+
+// life is one run of a node.
+type life struct {
+	*machine
+	node   *node.Node
+	ctx    context.Context //nolint:containedctx // the process's lifetime
+	cancel context.CancelFunc
+	// crashed says that nothing it answers reaches its clients any more.
+	crashed  atomic.Bool
+	requests sync.WaitGroup
+	// seen holds the tickets whose verdicts have been recorded.
+	seen sync.Map
+
+	diskFull, diskHung, diskSlow atomic.Bool
+	diskChanged                  task.Signal
+}
+
+// newMachine starts a node whose process and role the caller holds.
+func (w *world) newMachine() *machine {
+	m := &machine{world: w, name: fmt.Sprint("d", len(w.all())), fs: vfs.NewCrashableMem()}
+	m.pause = oneOf(w.dice, 150*time.Millisecond, time.Second, 3*time.Second)
+	if slowDisks {
+		m.syncTime = oneOf(w.dice, 100*time.Microsecond, 5*time.Millisecond, 40*time.Millisecond)
+	}
+	m.process.try()
+	m.role.try()
+	m.start()
+	w.network.change(func() { w.network.machines[m.id] = m })
+	w.note(m.name, "device", m.id.Short())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.machines = append(w.machines, m)
+	return m
+}
+
+func (m *machine) start() {
+	l := &life{machine: m}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	var err error
+	l.node, err = node.Open(node.Config{
+		Dir: dataDir, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
+		Logger: slog.New(logHandler{m.world.journal, m.name}),
+		Now:    func() time.Time { return time.Now().Round(0).Add(time.Duration(m.clockError.Load())) },
+	})
+	if err != nil {
+		panic(fmt.Sprintf("%s can't start: %v", m.name, err))
+	}
+	if m.id.IsZero() {
+		m.id = l.node.Device()
+	}
+	m.world.note(m.name, "start")
+	l.requests.Go(l.offerLoad)
+	m.life.Store(l)
+}
+
+// diskOp runs before each operation on the disk.
+func (l *life) diskOp(op errorfs.Op) error {
+	switch op.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileSyncData:
+		if l.diskSlow.Load() {
+			time.Sleep(l.world.between(50*time.Millisecond, time.Second))
+		} else if l.syncTime > 0 {
+			time.Sleep(l.world.between(l.syncTime/4, l.syncTime))
+		}
+		return l.diskChanged.Until(context.Background(), func() bool { return !l.diskHung.Load() })
+	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+		if l.diskFull.Load() {
+			return syscall.ENOSPC
+		}
+	default:
+	}
+	return nil
+}
+
+func (l *life) mendDisk() {
+	l.diskFull.Store(false)
+	l.diskHung.Store(false)
+	l.diskSlow.Store(false)
+	l.diskChanged.Broadcast()
+}
+
+// stop shuts the node down in good order, with requests still under way.
+func (m *machine) stop() {
+	if l := m.life.Swap(nil); l != nil {
+		m.world.note(m.name, "stop")
+		if err := l.node.Close(); err != nil {
+			m.world.report(check.Answered, "%s didn't close cleanly: %v", m.name, err)
+		}
+		l.cancel()
+		l.requests.Wait()
+	}
+}
+
+// crash kills the process, and keeps none, some or all of what the disk had not synced.
+func (m *machine) crash() {
+	l, kept := m.life.Swap(nil), oneOf(m.world.dice, 0, 0, 50, 100)
+	m.world.note(m.name, "crash", "kept", kept)
+	l.crashed.Store(true)
+	m.world.network.Unplug(m.id)
+	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: m.world.Rand})
+	l.cancel()
+	l.mendDisk()
+	m.world.leftovers.Go(func() {
+		l.requests.Wait()
+		_ = l.node.Close() // it only tidies a disk that nobody will read
+	})
+}
+
+// takeDown ends the node in the given way, and starts it again after meanwhile. The caller holds the process.
+func (m *machine) takeDown(end func(*machine), meanwhile func()) {
+	defer m.world.suffer(m, check.Down)()
+	end(m)
+	meanwhile()
+	m.start()
+}
+
+// strand returns nil unless the node is running and holds the strand.
+func (m *machine) strand() *strand.Strand {
+	l := m.life.Load()
+	if l == nil {
+		return nil
+	}
+	s, _ := l.node.Strand(strandName)
+	return s
+}
+
+// whole reports whether the machine is current, and sees the voters that there are meant to be.
+func (m *machine) whole() bool {
+	l, s := m.life.Load(), m.strand()
+	if l == nil || s == nil {
+		return false
+	}
+	reading, err := s.Read(l.ctx, strand.Fresh)
+	if err != nil {
+		return false
+	}
+	reading.Release()
+	return m.seesVoters(s.Status())
+}
+
+func (m *machine) seesVoters(status strand.Status) bool {
+	voters := m.world.all(isStorage)
+	return status.Ready && len(status.Storage) == len(voters) &&
+		!slices.ContainsFunc(voters, func(v *machine) bool { return !slices.Contains(status.Storage, v.id) })
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/simnet"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// longestStray bounds how late a message can be.
+const longestStray = 20 * time.Second
+
+// barrier stands between two groups of machines, in one direction.
+type barrier struct {
+	// A nil group is everyone who isn't in the other.
+	from, to []*machine
+	// Messages wait until holdUntil if it is set, and are otherwise lost, one in lossOdds.
+	holdUntil time.Time
+	lossOdds  int
+}
+
+func (b *barrier) stops(from, to *machine) bool {
+	sends, receives := slices.Contains(b.from, from), slices.Contains(b.to, to)
+	return (sends || b.from == nil && !slices.Contains(b.to, from)) && (receives || b.to == nil && !slices.Contains(b.from, to))
+}
+
+// network decides the fate of each message.
+type network struct {
+	*simnet.Net
+	world   *world
+	latency time.Duration
+
+	mu                  sync.Mutex
+	machines            map[ids.Device]*machine
+	barriers            []*barrier
+	lossOdds, strayOdds int
+}
+
+func newNetwork(w *world) *network {
+	n := &network{world: w, machines: map[ids.Device]*machine{}}
+	n.latency = oneOf(w.dice, 200*time.Microsecond, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond)
+	n.Net = simnet.New(n.fate)
+	n.SetStray(n.stray)
+	return n
+}
+
+func (n *network) change(fn func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	fn()
+}
+
+func (n *network) worsen() {
+	n.change(func() { n.lossOdds, n.strayOdds = oneOf(n.world.dice, 0, 0, 200, 20), oneOf(n.world.dice, 0, 200, 20) })
+}
+
+func (n *network) mend() { n.change(func() { n.lossOdds, n.strayOdds = 0, 0 }) }
+
+// raise puts up barriers until lift is called.
+func (n *network) raise(barriers ...*barrier) (lift func()) {
+	n.change(func() { n.barriers = append(n.barriers, barriers...) })
+	return func() {
+		n.change(func() {
+			n.barriers = slices.DeleteFunc(n.barriers, func(b *barrier) bool { return slices.Contains(barriers, b) })
+		})
+	}
+}
+
+func (n *network) fate(sender, receiver ids.Device, _ link.Lane, message []byte) (delay time.Duration, lost bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	from, to := n.machines[sender], n.machines[receiver]
+	if from == nil || to == nil {
+		return 0, true
+	}
+	delay, lost = n.world.between(n.latency, 2*n.latency), n.world.oneIn(n.lossOdds)
+	for _, b := range n.barriers {
+		if b.stops(from, to) {
+			delay, lost = max(delay, time.Until(b.holdUntil)), lost || n.world.oneIn(b.lossOdds)
+		}
+	}
+	what := "to "
+	if lost {
+		what = "lost to "
+	}
+	n.world.add(event{who: from.name, what: what + to.name, message: message})
+	return delay, lost
+}
+
+func (n *network) stray(link.Lane) (time.Duration, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.world.oneIn(n.strayOdds) {
+		return 0, false
+	}
+	return n.world.between(0, oneOf(n.world.dice, 4*n.latency, time.Second, longestStray)), true
+}
