@@ -22,6 +22,8 @@ const (
 	IdleCheck = 20 * time.Minute
 	// lastRetry is the longest pause between attempts to find a source, for a strand in use.
 	lastRetry = 3 * time.Second
+	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
+	eagerMoves = 4
 	// maxInbox bounds the messages that wait to be applied. A source that keeps to its window never fills it.
 	maxInbox = 4096
 )
@@ -212,7 +214,7 @@ func (f *Follower) plan(r report) step {
 	}
 	next := wait
 	switch timedOut := !f.asked.IsZero() && now.Sub(f.asked) >= patience; {
-	case r.declined || timedOut:
+	case r.declined && f.failures < eagerMoves || timedOut:
 		f.failures++
 		next = moveOn
 	case f.source.IsZero():

@@ -42,6 +42,7 @@ type subscriber struct {
 type Source struct {
 	replica *replica.Replica
 	send    wire.Sender
+	current func() bool
 	pump    *task.Worker
 
 	mu          sync.Mutex
@@ -67,9 +68,10 @@ func (h *horizon) observe(index uint64, now time.Time) {
 	h.last = index
 }
 
-// NewSource returns a Source with no subscribers.
-func NewSource(r *replica.Replica, send wire.Sender) *Source {
-	s := &Source{replica: r, send: send, subscribers: map[ids.Device]*subscriber{}}
+// NewSource returns a Source with no subscribers. It declines them unless current says that Raft keeps the replica so:
+// a subscriber can't tell an ex-voter that hears nothing from a strand in which nothing happens.
+func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Source {
+	s := &Source{replica: r, send: send, current: current, subscribers: map[ids.Device]*subscriber{}}
 	s.horizon.last = r.State().Index
 	s.pump = task.NewWorker(func() {
 		if s.push() {
@@ -101,7 +103,7 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	s.pump.Kick()
 }
 
-// Applied says that the replica has advanced.
+// Applied says that the replica has advanced, or is no longer kept current.
 func (s *Source) Applied() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -126,7 +128,7 @@ func (s *Source) push() (sent bool) {
 	defer s.mu.Unlock()
 	s.horizon.observe(state.Index, time.Now())
 	for device, sub := range s.subscribers {
-		if !state.Admits(device) || !state.Usable() {
+		if !state.Admits(device) || !state.Usable() || !s.current() {
 			s.drop(device, &wire.Feed{Declined: true})
 			continue
 		}

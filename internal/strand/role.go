@@ -147,6 +147,7 @@ func storageSeats(r *roster.Roster) map[ids.Device]uint64 {
 func (s *Strand) dropRole() {
 	if v := s.voter.Swap(nil); v != nil {
 		v.group.Close()
+		s.source.Applied()
 	}
 	if f := s.follower.Swap(nil); f != nil {
 		f.Close()

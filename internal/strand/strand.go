@@ -116,7 +116,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		Strand: id, Disk: d.Disk, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
 	})
 	if err == nil {
-		s.source = feed.NewSource(s.replica, s.send)
+		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
 		s.courier = courier.New(courier.Options{
 			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
 			IsAdmin: s.isAdmin, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
