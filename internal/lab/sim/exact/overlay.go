@@ -34,6 +34,14 @@ var runtimeEdits = []edit{
 	{"sync/mutex.go", "m.mu.Unlock()", "m.mu.Unlock(); runtime.MaybeYield()"},
 	{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1 << 62"},
 
+	// A context's children are kept by address, which varies. They are cancelled in the order of their birth instead.
+	{"context/context.go", `"errors"`, `"cmp"; "errors"; "maps"; "slices"`},
+	{"context/context.go", "children map[canceler]struct{}", "births int; children map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.births++; p.children[child] = p.births"},
+	{"context/context.go", "for child := range c.children {", "for _, child := range slices.SortedFunc(maps.Keys(c.children), " +
+		"func(a, b canceler) int { return cmp.Compare(c.children[a], c.children[b]) }) {"},
+
 	// Virtual time goes on while a goroutine waits for a mutex, whose holder may be waiting for a slow disk.
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{", "var isIdleInSynctest = [len(waitReasonStrings)]bool{" +
 		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
