@@ -53,13 +53,14 @@ func ledgerFile(b *testing.B) string {
 }
 
 // loadLedger returns a strand that holds the ledger.
-func loadLedger(b *testing.B, path string) versions {
+func loadLedger(b *testing.B, path string) *Pages {
 	file, err := os.Open(path)
 	ok(b, err)
 	defer file.Close()
 	info, err := file.Stat()
 	ok(b, err)
-	p := newVersions(b)
+	p, err := open(b, b.TempDir(), Options{}).Pages(strand)
+	ok(b, err)
 	for n, count := uint32(0), uint32(info.Size()/pages.Size); n < count; {
 		c := pages.Changes{Pages: map[uint32]*pages.Page{}}
 		for ; n < count && len(c.Pages) < 4096; n++ {
@@ -97,7 +98,7 @@ func bytesWritten() (written float64) {
 func cpu(r syscall.Rusage) time.Duration { return time.Duration(r.Utime.Nano() + r.Stime.Nano()) }
 
 // latest reads whichever state is the head.
-type latest struct{ pages.Source }
+type latest struct{ *Snapshot }
 
 func BenchmarkLedger(b *testing.B) {
 	path := ledgerFile(b)
@@ -111,7 +112,7 @@ func BenchmarkLedger(b *testing.B) {
 
 // benchmarkReads takes turns between the store and the plain file, and reports the medians for one query.
 // The plain file is read in one transaction with a prepared statement, which is its best case.
-func benchmarkReads(b *testing.B, path string, p versions, turn int, sql string) {
+func benchmarkReads(b *testing.B, path string, p *Pages, turn int, sql string) {
 	plain, err := sqlite3.Open(path)
 	ok(b, errors.Join(err, plain.Exec("BEGIN")))
 	defer plain.Close()
@@ -120,8 +121,8 @@ func benchmarkReads(b *testing.B, path string, p versions, turn int, sql string)
 	defer stmt.Close()
 	pool := engine.NewPool()
 	defer pool.Close()
-	head, release := p.head()
-	defer release()
+	head := p.Head()
+	defer head.Release()
 
 	rng, times := rand.New(rand.NewPCG(2, 0)), map[string][]float64{}
 	take := func(name string, query func(row int) error) {
@@ -147,10 +148,9 @@ func benchmarkReads(b *testing.B, path string, p versions, turn int, sql string)
 }
 
 // benchmarkPayments does a leader's work on pages: SQL, the delta both ways, and a checkpoint for every 32 MiB.
-func benchmarkPayments(b *testing.B, p versions, rng *rand.Rand, batch int) {
-	head, release := p.head()
-	defer func() { release() }()
-	base := &latest{head}
+func benchmarkPayments(b *testing.B, p *Pages, rng *rand.Rand, batch int) {
+	base := &latest{p.Head()}
+	defer func() { base.Release() }()
 	w, err := engine.NewWriter(base)
 	ok(b, err)
 	defer w.Close()
@@ -180,8 +180,8 @@ func benchmarkPayments(b *testing.B, p versions, rng *rand.Rand, batch int) {
 			_, err := p.Checkpoint()
 			ok(b, err)
 		}
-		release()
-		base.Source, release = p.head()
+		base.Release()
+		base.Snapshot = p.Head()
 	})
 	b.ReportMetric(float64(bytes)/float64(b.N), "delta-B/op")
 	b.ReportMetric(encoding.Seconds()*1e6/float64(b.N), "encode-µs/op")
@@ -194,18 +194,19 @@ func BenchmarkIdleStrands(b *testing.B) {
 	s := open(b, dir, Options{})
 	name := func(i int) ids.Strand { return ids.Strand{byte(i), byte(i >> 8), byte(i >> 16)} }
 	measure(b, func(i int) {
-		p := versionsOf(b, s, name(i))
+		p, err := s.Pages(name(i))
+		ok(b, err)
 		_, c := model{}.change(rng, 12, 12)
 		p.Advance(Mark{}, c)
-		_, err := p.Checkpoint()
-		ok(b, err)
+		checkpoint(b, p)
 		p.Rest()
 	})
 	ok(b, s.Close())
 	before, began := heap(), time.Now()
 	s = open(b, dir, Options{})
 	for i := range b.N {
-		versionsOf(b, s, name(i))
+		_, err := s.Pages(name(i))
+		ok(b, err)
 	}
 	b.ReportMetric(time.Since(began).Seconds(), "restart-s")
 	b.ReportMetric((heap()-before)/float64(b.N), "heap-B/strand")
