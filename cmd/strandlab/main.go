@@ -22,6 +22,7 @@ func commands() []*cobra.Command {
 		natCommand(),
 		rehomeCommand(),
 		relayCostCommand(),
+		idlePhoneCommand(),
 		stormCommand(),
 		tallyfieldCommand(),
 		idleCommand(),

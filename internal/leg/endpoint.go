@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -22,8 +23,12 @@ import (
 )
 
 const (
-	// quicHeadStart outlasts one lost packet on a mobile link, so that TCP is seldom tried in vain.
-	quicHeadStart = 400 * time.Millisecond
+	// QUIC's head start over TCP goes by which last worked. At first it outlasts one lost packet on a mobile link.
+	// After QUIC, slowness more likely means a busy relay, which a second handshake would only make busier.
+	// After TCP, QUIC needs next to none: it takes fewer round trips, so it wins once it works again.
+	firstHeadStart     = 400 * time.Millisecond
+	headStartAfterQUIC = 1500 * time.Millisecond
+	headStartAfterTCP  = 20 * time.Millisecond
 	// afterTCPFails is how much longer QUIC is given. It can't tell a closed port from a slow one, and TCP can.
 	afterTCPFails = 600 * time.Millisecond
 	// handshakeTimeout bounds every handshake, in or out.
@@ -87,7 +92,7 @@ type Endpoint struct {
 	quic       *quic.Transport
 	tcp        net.Listener
 	handshakes atomic.Int32
-	udpBlocked atomic.Bool
+	headStart  atomic.Int64
 }
 
 // Listen opens address for QUIC, and for TCP too if asked.
@@ -204,18 +209,18 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 		first = second
 	}
 	if first.err == nil && to.Name == "" {
-		e.udpBlocked.Store(!first.conn.OverUDP())
+		next := headStartAfterTCP
+		if first.conn.OverUDP() {
+			next = headStartAfterQUIC
+		}
+		e.headStart.Store(int64(next))
 	}
 	return first.conn, first.err
 }
 
 func (e *Endpoint) dialTCPLater(ctx context.Context, to Target, quicFailed <-chan struct{}) (Conn, error) {
-	wait := quicHeadStart
-	if e.udpBlocked.Load() {
-		wait /= 20 // QUIC needs fewer round trips, so it still wins once it works again
-	}
 	select {
-	case <-time.After(wait):
+	case <-time.After(cmp.Or(time.Duration(e.headStart.Load()), firstHeadStart)):
 	case <-quicFailed:
 	case <-ctx.Done():
 		return nil, ctx.Err()

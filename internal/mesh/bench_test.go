@@ -32,7 +32,7 @@ func BenchmarkEcho(b *testing.B) {
 				for waiting := 0; pb.Next(); {
 					d.Send(leader.id, link.Urgent, request)
 					if waiting++; waiting == window {
-						<-d.inbox
+						<-d.echoes
 						waiting--
 					}
 				}

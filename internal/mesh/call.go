@@ -122,8 +122,8 @@ func (p *peer) giveUpOn(c class, waited time.Duration) {
 // candidate is a route to try.
 type candidate struct {
 	route
-	// doubtful routes are tried, but not waited for.
-	doubtful bool
+	// troubled routes are tried but not waited for, and nor are those on which a session has stalled.
+	troubled, stalled bool
 }
 
 // candidates returns the routes to the peer, likeliest first, and how many denials end the search.
@@ -143,7 +143,7 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 		r := route{station: p.up.station(a)}
 		stalled := slices.ContainsFunc(p.sessions, func(s *session) bool { return s.route == r && s.suspect })
 		if p.current[c] == nil || !r.isLeaving() {
-			routes = append(routes, candidate{r, stalled || r.station.isTroubled()})
+			routes = append(routes, candidate{r, r.station.isTroubled(), stalled})
 		}
 	}
 	state := &p.calls[c]
@@ -151,7 +151,7 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 		return routes, pools
 	}
 	state.searched = time.Now()
-	if state.searches++; state.searches%deepSearch == 0 {
+	if state.searches++; state.searches%deepSearch == 0 && errors.Is(p.problem, errOffline) {
 		return routes, len(routes)
 	}
 	return routes, searchDepth + pools - 1
@@ -163,16 +163,20 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 	routes, depth := p.candidates(c)
 	results, pending := make(chan error, len(routes)), 0
 	problem = errNoRelay
-	for denials := 0; ; {
+	// A callee that is merely slow must not send its callers on to every relay, each a new connection.
+	for budget := max(depth, searchDepth); ; {
 		wait := 2 * hedge
-		if len(routes) > 0 && denials < depth {
+		if len(routes) > 0 && depth > 0 && budget > 0 {
 			next := routes[0]
 			routes, wait = routes[1:], hedge
+			if !next.troubled {
+				budget--
+			}
 			if !p.startAttempt(c, next.route, results) {
 				problem = errStalled
 				continue
 			}
-			if pending++; next.doubtful {
+			if pending++; next.troubled || next.stalled {
 				continue
 			}
 		} else if pending == 0 {
@@ -184,7 +188,9 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 				return nil
 			}
 			if errors.Is(err, relay.ErrAbsent) {
-				denials++
+				depth--
+			} else if errors.Is(err, relay.ErrTurnedAway) {
+				budget++
 			}
 			problem = worse(problem, err)
 		case <-time.After(wait + p.up.allowance()):

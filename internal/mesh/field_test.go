@@ -282,3 +282,34 @@ func TestNewRelayTakesItsShareCalmly(t *testing.T) {
 	}
 	eventually(t, overlap+5*time.Second, "the old one is rid of them", func() bool { return relays[0].Load().Reservations == len(devices)-movers })
 }
+
+func TestSlowStorageDoesNotSendCallersToEveryRelay(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 12)
+	var slow []string
+	var wires []*wire
+	for _, r := range relays {
+		w := startWire(t, r)
+		wires, slow = append(wires, w), append(slow, w.address)
+	}
+	storage := startDevice(t, "storage", relayedOnly).join(slow, true, "phone").awaitHomes(t, 2)
+	phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
+	secret := [32]byte{1}
+	storage.Publish(secret, slow[place("storage", slow, 0):][:1], []byte("here"))
+	eventually(t, 5*time.Second, "the record is filed", func() bool { return storage.publisher.Due(time.Now()) == nil })
+	phone.reach(t, storage.id, time.Second)
+	for _, w := range wires {
+		w.silence(true)
+	}
+	for range 50 {
+		phone.Send(storage.id, link.Early, []byte("?"))
+		time.Sleep(100 * time.Millisecond)
+	}
+	if len(phone.lookup(t, secret, addresses)) != 1 {
+		t.Error("the record was not found")
+	}
+	// Its home, three for the search, and for the lookup one at random and one if the answer is slow.
+	if dials := phone.metrics.relayDials.Load(); dials > 1+searchDepth+2 {
+		t.Errorf("%d dials", dials)
+	}
+}

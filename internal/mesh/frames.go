@@ -136,7 +136,7 @@ func (a *assembler) feed(record []byte, limit int, deliver func(link.Lane, []byt
 				skipped++
 			} else {
 				// Beyond this, memory is taken only as the bytes arrive.
-				part.message = make([]byte, 0, min(part.missing, 1<<20))
+				part.message = make([]byte, 0, min(part.missing, limit/64))
 			}
 		}
 		var n int

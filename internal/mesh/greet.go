@@ -59,7 +59,7 @@ func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
 	}
 	s := p.newSession(r, stream, h, c, theirs)
 	// The callee can't tell this call from a replay until it gets a record.
-	s.outbound, s.roundTrip, s.heard, s.ackDue = true, time.Since(began), time.Now(), time.Now()
+	s.outbound, s.roundTrip, s.ackDue = true, time.Since(began), time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for early := &p.queues[link.Early]; early.popped < first.carries.to; {
@@ -112,12 +112,24 @@ func isDenial(err error) bool {
 
 // answer makes a session as the callee. The handshake proves that the caller is who the relay says.
 func (up *uplink) answer(from ids.Device, stream leg.Stream, r route) {
-	known := up.directory.knows(from)
-	if !known && (up.strangerSessions.Load() >= maxStrangerSessions || !up.strangerCalls.Allow()) {
+	if up.directory.knows(from) {
+		up.accept(from, stream, r, true)
+		return
+	}
+	if up.strangerSessions.Load() >= maxStrangerSessions || !up.strangerCalls.Allow() {
 		up.metrics.refused.Add(1)
 		stream.Reset()
 		return
 	}
+	// Strangers who ring and say nothing must not hold up members' calls.
+	up.strangerSessions.Add(1)
+	go func() {
+		defer up.strangerSessions.Add(-1)
+		up.accept(from, stream, r, false)
+	}()
+}
+
+func (up *uplink) accept(from ids.Device, stream leg.Stream, r route, known bool) {
 	h, theirs, err := up.respond(from, stream)
 	if err != nil {
 		return

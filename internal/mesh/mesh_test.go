@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/leg"
@@ -129,15 +130,25 @@ func TestRelayedOnlyOnEitherSideKeepsThePathRelayed(t *testing.T) {
 	}
 }
 
+// The question must arrive though the caller has had nothing but the leg's handshake,
+// and the answer though the caller can then send nothing more.
 func TestColdCallTakesTwoRoundTrips(t *testing.T) {
 	t.Parallel()
-	const roundTrip = 200 * time.Millisecond
 	relays, addresses := startRelays(t, 1)
-	w := startWire(t, relays[0]).set(func(w *wire) { w.delay = roundTrip / 2 })
+	w := startWire(t, relays[0]).set(func(w *wire) { w.gated = true })
 	b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 1)
 	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b")
-	if took := a.reach(t, b.id, 5*time.Second); took >= 3*roundTrip {
-		t.Errorf("the first answer took %v", took)
+	a.Send(b.id, link.Early, []byte("question"))
+	b.next(t)
+	b.Send(a.id, link.Urgent, []byte("answer"))
+	w.set(func(w *wire) {
+		w.gated, w.mute = false, true
+		for _, pass := range w.held {
+			pass()
+		}
+	})
+	if got := a.next(t); string(got.message) != "answer" {
+		t.Errorf("got %q", got.message)
 	}
 }
 
@@ -360,5 +371,51 @@ func TestServerWithTenThousandStrands(t *testing.T) {
 	}
 	if d := server.directory; len(d.ties) > 0 || len(d.pools) > 1 {
 		t.Errorf("%d ties and %d pools are left", len(d.ties), len(d.pools))
+	}
+}
+
+func TestSilentStrangersDoNotHoldUpMembers(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 1)
+	a, b := pair(t, addresses, relayedOnly)
+	var strangers []*relay.Client
+	for i := range 20 {
+		up := startDevice(t, fmt.Sprint("stranger", i), relayedOnly).awake.Load()
+		client, err := relay.Dial(t.Context(), up.endpoint, relays[0].address, 1, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		strangers = append(strangers, client)
+	}
+	var calls errgroup.Group
+	for _, client := range slices.Repeat(strangers, 16) {
+		calls.Go(func() error {
+			_, err := client.Connect(t.Context(), b.id, false, nil)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	if waiting := b.awake.Load().strangerSessions.Load(); waiting < 300 {
+		t.Fatalf("only %d silent calls are open", waiting)
+	}
+	a.reach(t, b.id, time.Second)
+}
+
+func TestHeavySteadyLaneGetsItsOwnCircuitAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 1)
+	a, b := pair(t, addresses, relayedOnly)
+	const messages = 300
+	for range messages {
+		a.Send(b.id, link.Steady, make([]byte, 20_000))
+		time.Sleep(time.Millisecond)
+	}
+	for range messages {
+		b.next(t)
+	}
+	if circuits := relays[0].Load().Circuits; circuits != 2 || len(b.inbox) > 0 {
+		t.Errorf("%d circuits, and %d messages too many", circuits, len(b.inbox))
 	}
 }

@@ -51,7 +51,7 @@ func BenchmarkColdCall(b *testing.B) {
 						began := time.Now()
 						phone.Resume()
 						phone.Send(leader.id, link.Early, []byte("?"))
-						<-phone.inbox
+						<-phone.echoes
 						waits[n] = time.Since(began)
 					}
 				})

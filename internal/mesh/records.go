@@ -1,15 +1,10 @@
 package mesh
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/rendezvous"
 )
 
@@ -89,58 +84,4 @@ func (st *station) noteInstance() {
 	if st.standing.Instance != 0 {
 		st.up.publisher.Met(st.address, st.standing.Instance, time.Now())
 	}
-}
-
-// Lookup implements [link.Network]. It fails only if no relay answered.
-func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
-	up := m.awake.Load()
-	if up == nil {
-		return errSuspended
-	}
-	addresses := m.directory.parse(relays)
-	if len(addresses) == 0 {
-		return errors.New("there is no relay to ask")
-	}
-	type answer struct {
-		filings []rendezvous.Filing
-		err     error
-	}
-	search, answers := rendezvous.NewSearch(secret), make(chan answer, len(addresses))
-	for _, a := range addresses {
-		tags := search.Tags(a.Key, time.Now())
-		go func() {
-			filings, err := up.find(ctx, a, tags)
-			if err != nil {
-				err = fmt.Errorf("relay %s: %w", a.HostPort, err)
-			}
-			answers <- answer{filings, err}
-		}()
-	}
-	var failures []error
-	for range addresses {
-		a := <-answers
-		if a.err != nil {
-			failures = append(failures, a.err)
-		}
-		for _, r := range search.Sift(a.filings) {
-			found(r.Publisher, r.Content)
-		}
-	}
-	if len(failures) < len(addresses) {
-		return nil
-	}
-	return errors.Join(append(failures, ctx.Err())...)
-}
-
-func (up *uplink) find(ctx context.Context, a relay.Address, tags []rendezvous.Tag) ([]rendezvous.Filing, error) {
-	up.mu.Lock()
-	st := up.station(a)
-	up.mu.Unlock()
-	client, err := st.acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer st.release()
-	defer time.AfterFunc(stallProbe.silent, st.check).Stop()
-	return client.Find(ctx, tags)
 }

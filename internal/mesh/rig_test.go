@@ -28,11 +28,12 @@ type delivery struct {
 }
 
 // device is a Mesh with an inbox. It answers a message that starts with '?' by sending it back with a '!'.
+// Such echoes have their own inbox, since one question asked twice has two.
 type device struct {
 	*Mesh
-	id    ids.Device
-	inbox chan delivery
-	ready chan struct{}
+	id            ids.Device
+	inbox, echoes chan delivery
+	ready         chan struct{}
 }
 
 func (d *device) Receive(from ids.Device, lane link.Lane, message []byte) {
@@ -42,15 +43,19 @@ func (d *device) Receive(from ids.Device, lane link.Lane, message []byte) {
 		d.Send(from, max(lane, link.Urgent), message)
 		return
 	}
+	into := d.inbox
+	if len(message) > 0 && message[0] == '!' {
+		into = d.echoes
+	}
 	select {
-	case d.inbox <- delivery{from, lane, message}:
+	case into <- delivery{from, lane, message}:
 	default:
 	}
 }
 
 func startDevice(t testing.TB, name string, o Options) *device {
 	t.Helper()
-	d := &device{id: idOf(name), inbox: make(chan delivery, 1<<15), ready: make(chan struct{})}
+	d := &device{id: idOf(name), inbox: make(chan delivery, 1<<12), echoes: make(chan delivery, 64), ready: make(chan struct{})}
 	if o.Listen == "" {
 		o.Listen = "127.0.0.1:0"
 	}
@@ -92,7 +97,7 @@ func (d *device) reach(t testing.TB, to ids.Device, limit time.Duration) time.Du
 	d.Send(to, link.Early, []byte("?"+body))
 	for deadline := time.After(limit); ; {
 		select {
-		case got := <-d.inbox:
+		case got := <-d.echoes:
 			if string(got.message) == "!"+body {
 				return time.Since(began)
 			}

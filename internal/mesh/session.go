@@ -92,7 +92,7 @@ func (p *peer) newSession(r route, stream leg.Stream, h *handshake, c class, the
 	now := time.Now()
 	return &session{
 		peer: p, route: r, class: c, instance: theirs.GetInstance(), stream: stream, ciphers: h.ciphers,
-		wake: make(chan struct{}, 1), storage: theirs.GetStorage() && p.up.directory.storesFor(p.id), active: now,
+		wake: make(chan struct{}, 1), storage: theirs.GetStorage() && p.up.directory.storesFor(p.id), heard: now, active: now,
 	}
 }
 
@@ -158,7 +158,7 @@ func (s *session) expectAnswer(now time.Time) {
 // hear notes that bytes arrived. With data among them, they must be acknowledged.
 func (s *session) hear(now time.Time, data bool, messages int) {
 	p := s.peer
-	if s.heard.IsZero() && !s.outbound {
+	if s.roundTrip == 0 && !s.owed.IsZero() { // the caller's first record, which answers the handshake
 		s.roundTrip = now.Sub(s.owed)
 	}
 	s.heard, s.owed = now, time.Time{}
@@ -260,6 +260,10 @@ func (s *session) tick() {
 	now := time.Now()
 	p.up.noteLag(now.Sub(s.armed))
 	next := earliest{now, now.Add(storageIdleLife)}
+	if s.stranger && p.up.directory.knows(p.id) {
+		s.stranger = false
+		p.up.strangerSessions.Add(-1)
+	}
 	if !s.ackDue.IsZero() && next.reached(s.ackDue) {
 		signal(s.wake)
 	}

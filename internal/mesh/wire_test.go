@@ -16,14 +16,17 @@ type wire struct {
 	behind  *net.UDPAddr
 	address string // the relay's, by way of the wire
 
-	mu       sync.Mutex
-	random   *rand.Rand
-	delay    time.Duration
-	loss     float64
-	silent   bool
-	mappings map[netip.AddrPort]*mapping
-	packets  []time.Time
-	bytes    int
+	mu     sync.Mutex
+	random *rand.Rand
+	delay  time.Duration
+	loss   float64
+	silent bool
+	// While gated, callers get only handshake packets, and the rest are held. While mute, they can send nothing.
+	gated, mute bool
+	held        []func()
+	mappings    map[netip.AddrPort]*mapping
+	packets     []time.Time
+	bytes       int
 }
 
 type mapping struct {
@@ -95,16 +98,25 @@ func (w *wire) carry(caller netip.AddrPort, data []byte, up bool) {
 	if m == nil && up {
 		m = w.open(caller)
 	}
-	if m == nil || w.silent || w.random.Float64() < w.loss {
+	if m == nil || w.silent || (up && w.mute) || w.random.Float64() < w.loss {
 		return
 	}
 	line := m.down
 	if up {
 		line = m.up
 	}
-	select {
-	case line <- packet{time.Now().Add(w.delay), append([]byte(nil), data...)}:
-	default:
+	p := packet{time.Now().Add(w.delay), append([]byte(nil), data...)}
+	pass := func() {
+		select {
+		case line <- p:
+		default:
+		}
+	}
+	const longHeader = 0x80
+	if w.gated && !up && data[0]&longHeader == 0 {
+		w.held = append(w.held, pass)
+	} else {
+		pass()
 	}
 }
 

@@ -28,9 +28,9 @@ import (
 const DefaultMaxReservations = 50_000
 
 const (
-	// A drain gives each reservation this long to move, so that the other relays see about 1,500 handshakes a second.
-	drainPace      = 700 * time.Microsecond
-	maxDrainSpread = 15 * time.Second
+	// A drain gives each reservation this long to move, so that the other relays see about 2,000 handshakes a second in all.
+	drainPace      = 500 * time.Microsecond
+	maxDrainSpread = 7 * time.Second
 	// drainGrace is how long the last device to be told gets to move.
 	drainGrace = 2 * time.Second
 )

@@ -1,4 +1,5 @@
-// Package rehome fails a crowded relay under load, and times how its devices come back.
+// Package rehome measures the network layer: how the devices of a crowded relay come back when it fails,
+// and what relays and idle phones cost.
 package rehome
 
 import (
