@@ -50,7 +50,7 @@ type Config struct {
 type HostQuota struct {
 	// Strands is 10,000 if zero.
 	Strands int `json:"strands"`
-	// Bytes, if set, refuses new strands once those stored take this much. They can still grow.
+	// Bytes, if set, bounds the strands' sizes together. One that outgrows it carries on without this host.
 	Bytes int64 `json:"bytes"`
 }
 

@@ -67,7 +67,7 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.node.Enlist(ctx, address, l); err != nil {
+	if err := s.node.Enlist(ctx, address, l, s.strand.Status().Bytes); err != nil {
 		_, _ = s.Revoke(ctx, l.ID()) // or else it expires
 		return err
 	}

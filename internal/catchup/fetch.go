@@ -46,6 +46,8 @@ type Options struct {
 	AtLeast uint64
 	// Replica, which may be nil, lets Fetch use the log: after the pages, and instead of them where that is less.
 	Replica Replica
+	// Reserve, which may be nil, can refuse a state for its size in bytes.
+	Reserve func(bytes int64) error
 	// Progress, which may be nil, is called a few times a second from Fetch's goroutine.
 	Progress func(Progress)
 }
@@ -116,6 +118,11 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 
 // take acts on an offer.
 func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Offer) error {
+	if f.Reserve != nil {
+		if err := f.Reserve(int64(offer.GetCount()) * pages.Size); err != nil {
+			return &donorError{donor: anchor, err: err} // so that it is asked less and less often
+		}
+	}
 	began := time.Now()
 	if err := f.chooseWay(ctx, anchor, offer); err != nil {
 		return err

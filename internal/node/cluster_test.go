@@ -44,10 +44,11 @@ type cluster struct {
 
 type device struct {
 	*cluster
-	name string
-	fs   *vfs.MemFS
-	node *node.Node
-	id   ids.Device
+	name  string
+	fs    *vfs.MemFS
+	node  *node.Node
+	id    ids.Device
+	quota *node.HostQuota
 }
 
 func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, false }
@@ -145,7 +146,7 @@ func (d *device) start() {
 	d.Helper()
 	logger := slog.New(slog.NewTextHandler(d.Output(), nil)).With("device", d.name)
 	var err error
-	d.node, err = node.Open(node.Config{Dir: "/data", FS: d.fs, Connect: d.net.Connect, Logger: logger})
+	d.node, err = node.Open(node.Config{Dir: "/data", FS: d.fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
 	d.must(err)
 	d.id = d.node.Device()
 }

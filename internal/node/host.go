@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -25,8 +27,15 @@ const (
 type HostQuota struct {
 	// MaxStrands is 10,000 if zero.
 	MaxStrands int
-	// MaxBytes, if set, refuses new strands once those stored take this much.
+	// MaxBytes, if set, bounds the strands' sizes together.
 	MaxBytes int64
+}
+
+func (h *HostQuota) start() *quota.Quota {
+	if h == nil {
+		return nil
+	}
+	return quota.New(cmp.Or(h.MaxStrands, 10_000), h.MaxBytes)
 }
 
 // hostToken is the secret part of the host address. It follows from the key, so the address never changes.
@@ -67,8 +76,8 @@ func ParseHostAddress(text string) (a HostAddress, err error) {
 	return a, nil
 }
 
-// Enlist asks a host to redeem an invitation, and returns once it has.
-func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link) error {
+// Enlist asks a host to redeem an invitation to a strand of so many bytes, and returns once it has.
+func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, bytes int64) error {
 	host, err := ParseHostAddress(hostAddress)
 	if err != nil {
 		return err
@@ -80,7 +89,7 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link) er
 	for range enlistAttempts {
 		attempt, cancel := context.WithTimeoutCause(ctx, enlistTimeout, silent)
 		_, err = n.call(attempt, host.Device, link.Urgent, errand, &wire.Call{
-			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String()}},
+			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes}},
 		})
 		cancel()
 		if !errors.Is(err, failure.NoQuorum) {
@@ -91,31 +100,24 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link) er
 }
 
 func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
-	quota := n.config.Host
-	if quota == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
+	if n.config.Host == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
 		return failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
 	}
 	l, err := invite.Parse(request.GetLink())
 	if err != nil {
 		return err
 	}
-	limit := quota.MaxStrands
-	if limit == 0 {
-		limit = 10_000
+	if n.device.Disk.Full() {
+		return quota.ErrFull
 	}
-	n.mu.RLock()
-	full := len(n.slots) >= limit && n.slots[l.Strand] == nil
-	n.mu.RUnlock()
-	if full || n.device.Disk.Full() || quota.MaxBytes > 0 && n.storedBytes() >= quota.MaxBytes {
-		return failure.New(failure.Overloaded, "the host is full")
+	if n.config.Host.MaxBytes > 0 {
+		n.Strands() // a strand's size is known once it is open
 	}
-	_, err = n.Join(ctx, l, "")
+	if err := n.device.Quota.Reserve(l.Strand, max(request.GetBytes(), 0)); err != nil {
+		return err
+	}
+	if _, err = n.Join(ctx, l, ""); err != nil && n.slotOf(l.Strand) == nil {
+		n.device.Quota.Release(l.Strand)
+	}
 	return err
-}
-
-func (n *Node) storedBytes() (total int64) {
-	for _, s := range n.Strands() {
-		total += s.Status().Bytes
-	}
-	return total
 }

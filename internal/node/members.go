@@ -147,6 +147,7 @@ func (n *Node) drop(s *strand.Strand) error {
 	if !held {
 		return nil
 	}
+	defer n.device.Quota.Release(s.ID())
 	return errors.Join(s.Erase(), strand.SaveMembership(n.device.Disk, s.ID(), &wire.Membership{Forgotten: true}))
 }
 

@@ -102,7 +102,7 @@ func Open(c Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.device = &strand.Device{
 		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(), Donor: catchup.NewDonor(),
-		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call,
+		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, Quota: c.Host.start(),
 	}
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
@@ -157,6 +157,7 @@ func (n *Node) insert(s *slot) {
 	defer n.mu.Unlock()
 	n.slots[s.id], n.names[s.membership.GetName()] = s, s
 	delete(n.left, s.id)
+	n.device.Quota.Count(s.id, 0)
 }
 
 func (n *Node) open(s *slot) (*strand.Strand, error) {

@@ -94,6 +94,9 @@ func (r *Replica) apply(e *raftpb.Entry) error {
 			return err
 		}
 	}
+	if changes.Count > head.Count() {
+		r.Quota.Grew(r.Strand, int64(changes.Count)*pages.Size)
+	}
 	r.publish(&next, &changes, tables)
 	if reshaped {
 		r.Changed()

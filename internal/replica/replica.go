@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
@@ -67,6 +68,7 @@ func (s *State) Removed(d ids.Device) bool { return s.Roster != nil && s.Roster.
 type Options struct {
 	Strand ids.Strand
 	Disk   *store.Store
+	Quota  *quota.Quota
 	Pool   *engine.Pool
 	Logger *slog.Logger
 	// KeepLog says whether others may want old entries, and the index after which none may be dropped.
@@ -125,6 +127,7 @@ func (r *Replica) Reload() error {
 	r.Pool.Rest(r.Strand)
 	head := r.pages.Head()
 	defer head.Release()
+	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
 	next := &State{Mark: head.Mark(), Config: new(wire.Config)}
 	if next.Index < r.log.State().GetBaseIndex() {
 		return r.Damage(errors.New("the pages are older than the log"))
@@ -194,6 +197,9 @@ func (r *Replica) Damage(cause error) error {
 
 // State returns what has been applied.
 func (r *Replica) State() *State { return r.state.Load() }
+
+// Full reports whether the replica must take no more entries for now, for want of disk or of a host's quota.
+func (r *Replica) Full() bool { return r.Disk.Full() || r.Quota.Over(r.Strand) }
 
 // Log returns the replica's log.
 func (r *Replica) Log() *Log { return r.log }

@@ -96,6 +96,7 @@ func (s *Strand) lowestAcceptable() uint64 {
 func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 	var metered atomic.Int64
 	o.Progress = func(p catchup.Progress) { s.copying.Store(&p) }
+	o.Reserve = func(bytes int64) error { return s.device.Quota.Reserve(s.id, bytes) }
 	o.Call = func(ctx context.Context, peer ids.Device, request []byte) ([]byte, error) {
 		err := s.device.NetworkChanged.Until(ctx, func() bool {
 			return !s.device.Suspended.Load() && (!s.device.Metered.Load() || metered.Load() < meteredAllowance)

@@ -96,8 +96,8 @@ func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
 	case len(m.GetTransactions()) > sequencer.MaxWindow:
 	case q == nil:
 		sequencer.Refuse(s.send, from, m, m.GetTransactions(), sequencer.ErrNotLeading)
-	case s.device.Disk.Full():
-		sequencer.Refuse(s.send, from, m, m.GetTransactions(), failure.New(failure.DiskFull, "the leader's disk is full"))
+	case s.replica.Full():
+		sequencer.Refuse(s.send, from, m, m.GetTransactions(), failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full"))
 	default:
 		q.Submit(from, m)
 	}

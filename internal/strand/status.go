@@ -78,6 +78,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
+	warn(s.device.Quota.Over(s.id), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
+		"Raise --host-bytes, or have the strand use another host")
 	warn(m.GetAbandonedCopy() != "", "the strand was recovered without some commits that this device held. They are in %s", m.GetAbandonedCopy())
 	return warnings
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -42,6 +43,7 @@ type Device struct {
 	Pool    *engine.Pool
 	Witness *witness.Witness
 	Donor   *catchup.Donor
+	Quota   *quota.Quota
 	Network link.Network
 	Now     func() time.Time
 	Logger  *slog.Logger
@@ -113,7 +115,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.steward = task.NewWorker(s.adjust)
 	var err error
 	s.replica, err = replica.Open(replica.Options{
-		Strand: id, Disk: d.Disk, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
+		Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
 	})
 	if err == nil {
 		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })

@@ -142,7 +142,7 @@ func (v *voter) Distance() time.Duration {
 }
 
 // DiskFull implements [consensus.Host].
-func (v *voter) DiskFull() bool { return v.device.Disk.Full() }
+func (v *voter) DiskFull() bool { return v.replica.Full() }
 
 func (s *Strand) votersTime() time.Time {
 	others := slices.DeleteFunc(council.Devices(s.replica.State().Council()), func(d ids.Device) bool { return d == s.device.Self })

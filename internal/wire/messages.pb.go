@@ -1744,9 +1744,11 @@ func (*Call_Progress) isCall_Request() {}
 
 // Enlist asks a host to store a strand.
 type Enlist struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Link          string                 `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Link  string                 `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
+	// The strand's size, so that a host without room can say so at once.
+	Bytes         int64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,6 +1795,13 @@ func (x *Enlist) GetLink() string {
 		return x.Link
 	}
 	return ""
+}
+
+func (x *Enlist) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type Reply struct {
@@ -2166,10 +2175,11 @@ const file_messages_proto_rawDesc = "" +
 	"remoteRead\x121\n" +
 	"\x06enlist\x18\x04 \x01(\v2\x17.strandline.wire.EnlistH\x00R\x06enlist\x12\x1c\n" +
 	"\bprogress\x18\x05 \x01(\bH\x00R\bprogressB\t\n" +
-	"\arequest\"2\n" +
+	"\arequest\"H\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
-	"\x04link\x18\x02 \x01(\tR\x04link\"\x91\x01\n" +
+	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x91\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
