@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,17 +41,6 @@ func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return log, metrics
-}
-
-// ballast is never touched, so it takes no real memory, but the collector counts it as live.
-var ballast []byte //nolint:unused // being reachable is its use
-
-// tuneCollector lets 32 MB more garbage gather between collections. A node's live heap is small and its turnover high,
-// so by default it would collect several times a second. Raising GOGC would do that too, but multiply a big server's heap.
-func tuneCollector() {
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		ballast = make([]byte, 32<<20)
-	}
 }
 
 // explainListen adds the way out of a failure to open a port.

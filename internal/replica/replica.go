@@ -119,6 +119,9 @@ func Open(o Options) (*Replica, error) {
 	if err := r.Reload(); err != nil && !r.State().Damaged {
 		return nil, err
 	}
+	if !r.awake.Load() {
+		r.rest() // nothing was replayed, so no timer will
+	}
 	return r, nil
 }
 

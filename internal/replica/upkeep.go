@@ -41,13 +41,18 @@ func (r *Replica) tidy() {
 		r.restTimer.Reset(restAfter)
 		return
 	}
-	r.Pool.Rest(r.Strand)
-	r.pages.Rest()
-	r.log.rest()
+	r.rest()
 	r.awake.Store(false)
 	if r.used.Load() {
 		r.touch()
 	}
+}
+
+// rest gives up the replica's SQLite connections, file and caches.
+func (r *Replica) rest() {
+	r.Pool.Rest(r.Strand)
+	r.pages.Rest()
+	r.log.rest()
 }
 
 func (r *Replica) checkpoint() error {

@@ -47,8 +47,9 @@ type Result struct {
 
 // Cost is what an idle server takes.
 type Cost struct {
-	MemoryMB int64   `json:"memory_mb"`
-	Cores    float64 `json:"cores"`
+	MemoryMB  int64   `json:"memory_mb"`
+	Cores     float64 `json:"cores"`
+	OpenFiles int64   `json:"open_files"`
 	// MessageBytes is all that it said to other nodes, consensus included.
 	MessageBytes int64 `json:"message_bytes"`
 	// BytesPerS is all traffic both ways, with IP headers. It is not measured on loopback.
@@ -115,7 +116,7 @@ func (r *run) measure(ctx context.Context) (err error) {
 // reading is a server's totals at one moment.
 type reading struct {
 	rig.Usage
-	said, traffic int64
+	said, files, traffic int64
 }
 
 func (r *run) read(ctx context.Context) ([]reading, error) {
@@ -125,19 +126,25 @@ func (r *run) read(ctx context.Context) ([]reading, error) {
 		if err != nil {
 			return nil, err
 		}
-		_, rest, _ := strings.Cut(string(metrics), "\nstrandline_mesh_sent_bytes_total ")
-		value, _, _ := strings.Cut(rest, "\n")
-		said, err := strconv.ParseFloat(value, 64)
+		said, err := metric(metrics, "strandline_mesh_sent_bytes_total")
 		if err != nil {
 			return nil, fmt.Errorf("%s doesn't count the bytes that it sends: %w", p.Name, err)
 		}
-		readings[i] = reading{Usage: rig.UsageOf(p.PID()), said: int64(said)}
+		files, _ := metric(metrics, "process_open_fds") // not every system counts them
+		readings[i] = reading{Usage: rig.UsageOf(p.PID()), said: said, files: files}
 		if r.bed.Lab != nil {
 			traffic := r.bed.Host(p).Traffic()
 			readings[i].traffic = traffic.SentBytes + traffic.ReceivedBytes
 		}
 	}
 	return readings, nil
+}
+
+func metric(metrics []byte, name string) (int64, error) {
+	_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, err := strconv.ParseFloat(text, 64)
+	return int64(value), err
 }
 
 func (r *run) idleCost(ctx context.Context) (worst Cost, err error) {
@@ -151,6 +158,7 @@ func (r *run) idleCost(ctx context.Context) (worst Cost, err error) {
 	after, err := r.read(ctx)
 	for i, a := range after {
 		worst.MemoryMB = max(worst.MemoryMB, a.Memory/1e6)
+		worst.OpenFiles = max(worst.OpenFiles, a.files)
 		worst.Cores = max(worst.Cores, load.Ratio(a.CPU-before[i].CPU, r.Watch))
 		worst.MessageBytes = max(worst.MessageBytes, a.said-before[i].said)
 		worst.BytesPerS = max(worst.BytesPerS, load.Ratio(float64(a.traffic-before[i].traffic), window.Seconds()))

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	ballastBytes = 32 << 20
+	// A heap above largeHeap gathers half as much garbage between collections, since most of it is idle strands.
+	largeHeap = 128 << 20
+	// A process that has not collected for quietAfter gives its spare memory back, if that is at least worthReturning.
+	quietAfter     = 10 * time.Second
+	worthReturning = 64 << 20
+)
+
+// ballast is never touched, so it takes no real memory, but the collector counts it as live.
+var ballast []byte //nolint:unused // being reachable is its use
+
+// tuneCollector lets 32 MB more garbage gather between collections. A node's live heap is small and its turnover high,
+// so by default it would collect several times a second. Raising GOGC would do that too, but multiply a big server's heap.
+func tuneCollector() {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	ballast = make([]byte, ballastBytes)
+	quiet := time.AfterFunc(quietAfter, returnSpareMemory)
+	afterEachCollection(func() {
+		percent := 100
+		if live, _ := heapBytes(); live > largeHeap+ballastBytes {
+			percent = 50
+		}
+		debug.SetGCPercent(percent)
+		quiet.Reset(quietAfter)
+	})
+}
+
+func afterEachCollection(fn func()) {
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		fn()
+		afterEachCollection(fn)
+	}, struct{}{})
+}
+
+// returnSpareMemory undoes a burst of work. By itself the runtime keeps room for the garbage of a next one.
+func returnSpareMemory() {
+	if _, spare := heapBytes(); spare >= worthReturning {
+		debug.FreeOSMemory()
+	}
+}
+
+// heapBytes returns what the last collection found alive, and what a new one could return to the system besides.
+func heapBytes() (live, spare int64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	live = int64(samples[0].Value.Uint64())
+	return live, int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()) - live
+}
