@@ -25,7 +25,7 @@ func faultsCommand() *cobra.Command {
 		})
 	flags := cmd.Flags()
 	flags.DurationVar(&o.Duration, "duration", 30*time.Minute, "how long faults keep starting")
-	flags.Float64Var(&o.Rate, "rate", 2000, "requests a second offered to all nodes together")
+	flags.Float64Var(&o.Rate, "rate", 3000, "requests a second offered to all nodes together")
 	flags.IntVar(&o.Relays, "relays", 2, "relays")
 	flags.IntVar(&o.Storage, "storage", 3, "storage nodes")
 	flags.IntVar(&o.Devices, "devices", 3, "other devices")

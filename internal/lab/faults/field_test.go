@@ -114,9 +114,9 @@ func TestWakingLeaderServesNoOldRead(t *testing.T) {
 // Damaged files lost acknowledged writes, and spread: jepsen.io/blog/2025-12-08-nats-2.12.1.
 func TestDamagedVoterElectsNoLaggard(t *testing.T) {
 	for name, harm := range map[string]func(*stage, *machine) error{
-		"flipped":   func(s *stage, m *machine) error { return s.damageLogs(m, "flip") },
-		"shortened": func(s *stage, m *machine) error { return s.damageLogs(m, "shorten") },
-		"deleted":   func(s *stage, m *machine) error { return s.damageLogs(m, "delete") },
+		"flipped":   func(s *stage, m *machine) error { return s.damageAll(m, ".log", "flip") },
+		"shortened": func(s *stage, m *machine) error { return s.damageAll(m, ".log", "shorten") },
+		"deleted":   func(s *stage, m *machine) error { return s.damageAll(m, ".log", "delete") },
 		// Old and empty disks made a voter panic: github.com/etcd-io/etcd/issues/13509.
 		"restored": func(_ *stage, m *machine) error { return restore(m) },
 		"emptied":  func(_ *stage, m *machine) error { return empty(m) },
@@ -161,14 +161,14 @@ func (s *stage) loseLastCopy(victim *machine, harm func() error) {
 	s.awaitWhole(s.ctx, victim)
 }
 
-// damageLogs harms the write-ahead logs, where the newest entries are.
-func (s *stage) damageLogs(m *machine, way string) error {
+// damageAll harms one kind of file: ".log" has the newest entries, and ".sst" older ones.
+func (s *stage) damageAll(m *machine, suffix, way string) error {
 	files, err := filesIn(m.process.Data)
-	logs := slices.DeleteFunc(files, func(path string) bool { return !strings.HasSuffix(path, ".log") })
-	if len(logs) == 0 {
-		return errors.Join(err, errors.New("found no log to damage"))
+	files = slices.DeleteFunc(files, func(path string) bool { return !strings.HasSuffix(path, suffix) })
+	if len(files) == 0 {
+		return errors.Join(err, fmt.Errorf("found no %s file to damage", suffix))
 	}
-	for _, path := range logs {
+	for _, path := range files {
 		err = errors.Join(err, s.damageFile(path, way))
 	}
 	return err

@@ -1,12 +1,15 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -69,6 +72,28 @@ func TestRunawayWritesStallNobodyElse(t *testing.T) {
 	}
 	if err := <-stopped; !errors.Is(err, failure.TooLarge) {
 		t.Errorf("the runaway ended with %v", err)
+	}
+}
+
+// Damage in old entries shows only when something reads them, long after the start. It must not take a restart to mend.
+func TestDamageFoundWhileRunningMendsByItself(t *testing.T) {
+	s := newStage(t, true)
+	_, followers := s.leaderAndFollowers()
+	victim := followers[0]
+	s.bloat(24)
+	s.awaitWhole(s.ctx, victim)
+	defer s.suffer("damaged", victim.node, check.DiskLost)()
+	s.must(s.takeDown(s.ctx, victim, (*devnet.Process).Stop, func() error { return s.damageAll(victim, ".sst", "flip") }))
+	s.loadAll()
+	for range 4 {
+		s.bloat(40) // checkpoints trim the log, and compactions read it
+	}
+	s.awaitWhole(s.ctx, victim)
+	s.without(followers[1:], func() { s.commit(victim) })
+	s.sameBloat(s.devices[0], victim)
+	text, err := os.ReadFile(victim.process.Log)
+	if complaints := bytes.Count(text, []byte("damaged")); err != nil || complaints > 20 {
+		t.Errorf("it complained %d times of damage that it didn't mend: %v", complaints, err)
 	}
 }
 
