@@ -240,6 +240,7 @@ func (g *Group) maybeBeginTenure() {
 		return
 	}
 	g.leading, g.tenure = true, Tenure{Term: g.term, serial: g.tenure.serial + 1}
+	g.changeIndex = min(g.changeIndex, g.Applied) // a later one was overwritten
 	g.Host.Lead(g.tenure)
 }
 

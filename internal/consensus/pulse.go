@@ -158,7 +158,8 @@ func (g *Group) tickLeader() {
 		return
 	}
 	hung := !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline)
-	if g.leading && (hung || g.Host.DiskFull()) && g.handOver() {
+	// A failed hand-over leaves no tenure, and a stuck disk can't begin another.
+	if (hung || g.Host.DiskFull()) && g.node.BasicStatus().LeadTransferee == raft.None && g.handOver() {
 		return
 	}
 	g.maybeBeginTenure()

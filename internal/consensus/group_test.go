@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// member is a Group's log and host, in memory.
+type member struct {
+	*trio
+	group  *Group
+	device ids.Device
+	hung   atomic.Bool
+
+	mu      sync.Mutex
+	hard    *raftpb.HardState
+	entries []*raftpb.Entry // from index 1
+}
+
+type trio struct {
+	members []*member
+	config  *wire.Config
+	// lose is the kind of Raft message that is being lost, if not 0.
+	lose atomic.Int32
+}
+
+// runTrio gives a test three voters, of which the first leads.
+func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &trio{config: new(wire.Config)}
+		var keys []ed25519.PrivateKey
+		var devices []ids.Device
+		for seat := range uint64(3) {
+			_, key, _ := ed25519.GenerateKey(nil)
+			m := &member{trio: c, device: ids.DeviceOf(key), entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
+			c.members, keys, devices = append(c.members, m), append(keys, key), append(devices, m.device)
+			c.config.Seats = append(c.config.Seats, &wire.Seat{Id: seat + 1, Device: m.device[:], Voting: true})
+		}
+		c.config.Councils = []*wire.Council{council.New(0, 0, devices...)}
+		for i, m := range c.members {
+			var err error
+			m.group, err = Open(Options{Key: keys[i], Seat: uint64(i + 1), Applied: 1, Config: c.config, Log: m, Host: m, Logger: slog.New(slog.DiscardHandler)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer time.Sleep(time.Second) // for what is still in the network
+			defer m.group.Close()
+			defer m.hung.Store(false)
+		}
+		c.members[0].group.Wake()
+		if time.Sleep(time.Second); !c.members[0].group.Status().Leading {
+			t.Fatal("the only member that woke doesn't lead")
+		}
+		test(t, c)
+	})
+}
+
+func (m *member) State() *wire.LogState {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.entries[len(m.entries)-1]
+	return &wire.LogState{Term: m.hard.GetTerm(), Vote: m.hard.GetVote(), BaseIndex: 1, BaseTerm: 1, LastIndex: last.GetIndex(), LastTerm: last.GetTerm()}
+}
+
+func (m *member) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.entries[lo-1 : hi-1]), nil
+}
+
+func (m *member) Term(index uint64) (uint64, error) {
+	entries, err := m.Entries(index, index+1, 0)
+	return entries[0].GetTerm(), err
+}
+
+func (m *member) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.hard = hard; len(entries) > 0 {
+		m.entries = append(m.entries[:entries[0].GetIndex()-1], entries...)
+	}
+	return nil
+}
+
+func (m *member) Sync() error {
+	for m.hung.Load() {
+		time.Sleep(tickEvery)
+	}
+	return nil
+}
+
+func (m *member) Send(to ids.Device, _ link.Lane, p *wire.Peer) {
+	message := new(raftpb.Message)
+	if lose := m.lose.Load(); lose != 0 && proto.Unmarshal(p.GetRaft(), message) == nil && int32(message.GetType()) == lose {
+		return
+	}
+	for _, other := range m.members {
+		if other.device == to {
+			time.AfterFunc(time.Millisecond, func() { other.group.Receive(m.device, p) })
+		}
+	}
+}
+
+func (m *member) Apply([]*raftpb.Entry) (*wire.Config, error) { return m.config, nil }
+
+func (*member) Lead(Tenure)               {}
+func (*member) Yield()                    {}
+func (*member) Lonely()                   {}
+func (*member) Halt(_ Trouble, err error) { panic(err) }
+func (*member) DiskFull() bool            { return false }
+func (*member) Distance() time.Duration   { return 0 }
+
+func (m *member) tenure() (t Tenure) {
+	m.group.do(func() { t = m.group.tenure })
+	return t
+}
+
+func TestLeaderWithAHungDiskKeepsTryingToHandOver(t *testing.T) {
+	runTrio(t, func(t *testing.T, c *trio) {
+		leader := c.members[0]
+		leader.hung.Store(true)
+		c.lose.Store(int32(raftpb.MsgTimeoutNow))
+		if _, err := leader.group.Propose(leader.tenure(), []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * hungAfter)
+		c.lose.Store(0)
+		time.Sleep(time.Second)
+		if !c.members[1].group.Status().Leading && !c.members[2].group.Status().Leading {
+			t.Fatal("nobody has taken over")
+		}
+	})
+}
+
+func TestChangeOfSeatsThatWasOverwrittenHoldsNothingUp(t *testing.T) {
+	runTrio(t, func(t *testing.T, c *trio) {
+		g := c.members[0].group
+		g.do(func() { g.changeIndex = g.last + 100 }) // as proposed in an earlier term, far beyond what survived it
+		g.Abandon(c.members[0].tenure())
+		if time.Sleep(time.Second); g.Seated(ids.Device{1}) {
+			t.Fatal("a change still counts as under way")
+		}
+	})
+}
