@@ -139,9 +139,20 @@ const (
 
 // Check records a storage member's stamp.
 func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) Finding {
+	finding, news := w.note(from, stamp)
+	// A write to a full disk waits for space, and the network must not wait with it.
+	if news && !w.disk.Full() {
+		if err := w.save(peerKey(from, stamp.GetDisk()), stamp, false); err != nil {
+			w.log.Warn("a peer's counter was not saved", "error", err)
+		}
+	}
+	return finding
+}
+
+func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, news bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p, finding := w.peers[from], Unchanged
+	p := w.peers[from]
 	if p == nil || p.stamp.GetDisk() != stamp.GetDisk() {
 		seen, err := w.load(peerKey(from, stamp.GetDisk()))
 		if err != nil {
@@ -153,18 +164,15 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) Finding {
 	}
 	if stamp.GetRun() != p.stamp.GetRun() {
 		if stamp.GetStartedFrom() < p.stamp.GetCounter() {
-			return RolledBack
+			return RolledBack, false
 		}
 		finding = Restarted
 	}
-	if finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter() {
+	if news = finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter(); news {
 		p.stamp = stamp
-		if err := w.save(peerKey(from, stamp.GetDisk()), stamp, false); err != nil {
-			w.log.Warn("a peer's counter was not saved", "error", err)
-		}
 	}
 	p.clock, p.at = time.UnixMilli(stamp.GetTimeMs()), time.Now()
-	return finding
+	return finding, news
 }
 
 // Time returns the median of this node's clock and those of the other voters, and between two the earlier, since a
