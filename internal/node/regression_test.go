@@ -1,8 +1,15 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // The tests in this file pin what the simulation, or a review of the protocol, once found.
@@ -17,6 +24,104 @@ func TestFollowerLeavesASourceThatNoLongerVotes(t *testing.T) {
 		heir.remove(founder)
 		time.Sleep(time.Minute)
 		heir.mustExec(increment)
+		c.converge(1, phone)
+	})
+}
+
+func TestFollowerLeavesAVoterThatSleptThroughItsRemoval(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		watcher := phone.strand().Watch()
+		defer watcher.Close()
+		heir, other := c.join("admin,storage"), c.join("write,storage")
+		c.awaitVoters(3, heir, other)
+		time.Sleep(time.Minute)
+		c.isolate(founder, phone)
+		heir.remove(founder)
+		c.net.SetFate(healthy)
+		heir.mustExec(increment)
+		c.converge(1, phone)
+	})
+}
+
+func TestWritesMadeWhileAJoinIsInDoubtWaitForIt(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		invitation, phone := c.devices[0].invite("write"), c.newDevice()
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			return oneWay, wire.Unmarshal(message, e) != nil || e.GetVerdicts() != nil
+		})
+		if _, err := phone.node.Join(c.Context(), invitation, "phone"); !errors.Is(err, failure.UnknownOutcome) {
+			c.Fatal("a join whose verdict was lost gave", err)
+		}
+		c.net.SetFate(healthy)
+		queued := phone.queue(increment)
+		if _, err := phone.exec(increment); !errors.Is(err, failure.CatchingUp) {
+			c.Fatal("a commit before the join had ended gave", err)
+		}
+		if w := phone.settled(queued); w.State != outbox.Committed {
+			c.Fatalf("settled as %+v", w)
+		}
+		c.converge(1, phone)
+	})
+}
+
+func TestDeviceThatMissedItsRemovalCanJoinAgain(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[1]
+		time.Sleep(time.Minute)
+		c.isolate(phone)
+		admin.remove(phone)
+		invitation := admin.invite("write")
+		time.Sleep(time.Second)
+		c.net.SetFate(healthy)
+		_, err := phone.node.Join(c.Context(), invitation, "again")
+		c.must(err)
+		phone.mustExec(increment)
+		c.converge(1, phone)
+	})
+}
+
+func TestJoiningAgainSurvivesAnOldQueuedWrite(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[1]
+		admin.remove(phone)
+		c.eventually("the phone hears", phone.strand().Removed)
+		c.isolate(phone)
+		queued, invitation := phone.queue("UPDATE t SET pad = 1"), admin.invite("write")
+		c.net.SetFate(healthy)
+		_, err := phone.node.Join(c.Context(), invitation, "again")
+		c.must(err)
+		phone.settled(queued)
+		phone.mustExec(increment)
+		c.converge(1, phone)
+	})
+}
+
+func TestJoiningAgainFromALaggingDonorIsNotUndone(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[3]
+		time.Sleep(time.Minute)
+		lagging := c.devices[2]
+		c.isolate(lagging)
+		admin.remove(phone)
+		c.eventually("the phone hears", func() bool { _, err := phone.exec(increment); return errors.Is(err, failure.Removed) })
+		invitation := admin.invite("write")
+		// Only the lagging voter gives pages, and the restart forgets how far the join had got.
+		c.net.SetFate(func(from, to ids.Device, lane link.Lane, _ []byte) (time.Duration, bool) {
+			if from == lagging.id || to == lagging.id {
+				return oneWay, from != phone.id && to != phone.id
+			}
+			return oneWay, lane == link.Bulk
+		})
+		_, err := phone.node.Join(c.Context(), invitation, "again")
+		c.must(err)
+		phone.crash()
+		phone.start()
+		time.Sleep(time.Minute)
+		c.net.SetFate(healthy)
+		time.Sleep(time.Minute)
+		phone.mustExec(increment)
 		c.converge(1, phone)
 	})
 }

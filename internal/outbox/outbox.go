@@ -62,6 +62,8 @@ type Options struct {
 	Courier *courier.Courier
 	Now     func() time.Time
 	Logger  *slog.Logger
+	// Joined reports whether the device may send yet. Call Kick once it may.
+	Joined func() bool
 	// Settled is called with each verdict, once it is on disk.
 	Settled func(ID, courier.Answer)
 }

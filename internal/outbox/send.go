@@ -27,6 +27,9 @@ func (o *Outbox) Kick() {
 }
 
 func (o *Outbox) send() {
+	if !o.Joined() {
+		return
+	}
 	err := o.sendOldest()
 	o.mu.Lock()
 	defer o.mu.Unlock()

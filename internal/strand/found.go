@@ -85,6 +85,22 @@ func Invited(l invite.Link, name, memberName string) (*wire.Membership, error) {
 // Joined reports whether the device has been admitted.
 func (s *Strand) Joined() bool { return s.membership.Load().GetJoinedAt() != 0 }
 
+// errJoining holds back a device's writes until it knows when it joined. The leader would take them for a removed device's.
+var errJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
+
+// AskIfRemoved has a quorum say whether the device is still a member. [Strand.Removed] then gives the answer.
+func (s *Strand) AskIfRemoved(ctx context.Context) error {
+	if s.Removed() || !s.Joined() {
+		return nil
+	}
+	_, err := s.courier.ReadIndex(ctx)
+	if errors.Is(err, failure.Removed) || s.Removed() {
+		s.noteRemoval()
+		return nil
+	}
+	return err
+}
+
 // Redeem uses an invitation. Repeating it from the same device does no harm, so a joiner that crashed can resume.
 func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 	ctx, done, err := s.bind(ctx)
@@ -102,6 +118,7 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 	if err != nil {
 		return err
 	}
+	defer s.outbox.Kick()
 	return s.remember(func(m *wire.Membership) {
 		if m.GetJoinedAt() == 0 {
 			m.JoinedAt, m.Member = receipt.Position, member

@@ -44,8 +44,10 @@ func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 func (s *Strand) noteRoster(state *replica.State) {
 	r, voters := state.Roster, s.courier.Voters()
 	if r != nil && council.Compare(state.Council(), voters) >= 0 {
+		me := r.Devices[s.device.Self]
 		_ = s.remember(func(m *wire.Membership) { // if this fails, the replica says it again after a restart
-			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || state.Removed(s.device.Self)
+			// A device that has joined again may be replaying its earlier removal.
+			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || me.Removed && me.Since > m.GetJoinedAt()
 		})
 	}
 	circle := s.wantedCircle(r, voters)

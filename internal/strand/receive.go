@@ -23,6 +23,8 @@ const (
 	// A device that probed during an election is told its result, if that comes within askerLife.
 	askerLife = 2 * time.Second
 	maxAskers = 1024
+
+	confirmSeatEvery = time.Minute
 )
 
 type asker struct {
@@ -48,6 +50,7 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 		}
 	case *wire.Envelope_Follow:
 		s.source.Follow(from, body.Follow)
+		s.confirmSeat(from, body.Follow)
 	case *wire.Envelope_Probe:
 		s.receiveProbe(from, body.Probe)
 	case *wire.Envelope_Standing:
@@ -60,6 +63,18 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 		if s.replica.State().Admits(from) {
 			s.courier.Introduce(from)
 		}
+	}
+}
+
+// confirmSeat has an idle voter check that it still is one, when a subscriber asks whether anything is new.
+// If it slept through its own removal, nobody else would ever tell either of them.
+func (s *Strand) confirmSeat(from ids.Device, m *wire.Follow) {
+	v := s.voter.Load()
+	if v == nil || !m.GetRestart() || !s.replica.State().Admits(from) || v.group.Status().Awake {
+		return
+	}
+	if period := time.Now().Truncate(confirmSeatEvery).Unix(); v.confirmed.Swap(period) != period {
+		s.probeSoon()
 	}
 }
 

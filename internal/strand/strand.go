@@ -124,7 +124,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 			IsAdmin: s.isAdmin, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
 		})
 		s.outbox, err = outbox.Open(outbox.Options{
-			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Settled: s.settled,
+			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Joined: s.Joined, Settled: s.settled,
 		})
 	}
 	if err != nil {

@@ -40,6 +40,9 @@ func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 		return Receipt{}, err
 	}
 	defer done()
+	if !s.Joined() && !s.Removed() {
+		return Receipt{}, errJoining
+	}
 	began := time.Now()
 	receipt, err := s.submit(ctx, &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}, !r.Harmless)
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {

@@ -27,6 +27,8 @@ type voter struct {
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
+	// confirmed is the period in which the voter last checked that it still is one.
+	confirmed atomic.Int64
 }
 
 // meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
