@@ -32,10 +32,7 @@ func (w *world) converge() check.Audit {
 	if len(members) == 0 {
 		return check.Audit{}
 	}
-	// A transfer of nothing can't be rejected, so it must commit at the first attempt.
-	last := w.newTransfer()
-	last.Amount = 0
-	op := oneOf(w.dice, members...).submit(last, "")
+	op := oneOf(w.dice, members...).payNothing()
 	if op.Code != "" {
 		w.report(check.Converges, "%s could not commit after the faults: %s", op.Node, op.Message)
 	}
@@ -56,14 +53,16 @@ func (w *world) demandAgreement(members []client, position uint64) {
 	}
 }
 
-// demandSilence allows only each follower's rare check of its feed, and the answer.
+// demandSilence allows only each follower's rare check of its feed, for which its source checks with the other voters.
 func (w *world) demandSilence(followers int) {
 	const checks = 3
 	since := w.now()
 	time.Sleep(checks * feed.IdleCheck)
 	messages := w.messagesSince(since)
-	other := slices.IndexFunc(messages, func(e *wire.Envelope) bool { return e.GetFollow() == nil && e.GetFeed() == nil })
-	if other >= 0 || len(messages) > 2*(checks+1)*followers {
+	other := slices.IndexFunc(messages, func(e *wire.Envelope) bool {
+		return e.GetFollow() == nil && e.GetFeed() == nil && !e.GetProbe().GetPassive() && e.GetStanding() == nil
+	})
+	if other >= 0 || len(messages) > 2*(checks+1)*followers*len(w.all(isStorage)) {
 		w.report(check.Converges, "an idle strand sent %d messages in an hour, such as %.100v", len(messages), messages[max(other, 0)].String())
 	}
 }

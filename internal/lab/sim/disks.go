@@ -40,30 +40,17 @@ func (w *world) rollDiskBack() bool {
 	defer m.role.release()
 	var snapshot *vfs.MemFS
 	w.holding(m, func() { snapshot = m.fs.CrashClone(vfs.CrashCloneCfg{}) })
-	if isStorage(m) && !w.workCalmly(m) {
+	work := func() {
+		for range 10 {
+			client{m.life.Load(), m.strand()}.pay()
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+	if isStorage(m) && !w.calmly(work) {
 		return false
 	}
 	w.last()
 	return w.harmDisk(m, "fault: rolled-back disk", func() error { m.fs = snapshot; return nil })
-}
-
-func (w *world) workCalmly(m *machine) bool {
-	w.calm.Store(true)
-	defer w.calm.Store(false)
-	w.network.mend()
-	defer func() {
-		if w.faulting.Err() == nil {
-			w.network.worsen()
-		}
-	}()
-	if !w.eventually("the faults pause", func() bool { return w.activeFaults.Load() == 0 }) || !w.awaitWhole() {
-		return false
-	}
-	for range 10 {
-		client{m.life.Load(), m.strand()}.pay()
-		time.Sleep(500 * time.Millisecond)
-	}
-	return true
 }
 
 // emptyDisk leaves a voter only its key. Nobody would come looking for another device.

@@ -96,6 +96,13 @@ func (c client) submit(t check.Transfer, key string) check.Op {
 
 func (c client) pay() { c.submit(c.world.newTransfer(), "") }
 
+// payNothing makes a transfer that can't be rejected.
+func (c client) payNothing() check.Op {
+	t := c.world.newTransfer()
+	t.Amount = 0
+	return c.submit(t, "")
+}
+
 // payWithKey sends a payment twice, whatever became of it the first time.
 func (c client) payWithKey() {
 	t := c.world.newTransfer()

@@ -54,7 +54,11 @@ func (n *network) change(fn func()) {
 }
 
 func (n *network) worsen() {
-	n.change(func() { n.lossOdds, n.strayOdds = oneOf(n.world.dice, 0, 0, 200, 20), oneOf(n.world.dice, 0, 200, 20) })
+	n.change(func() {
+		if n.world.faulting.Err() == nil {
+			n.lossOdds, n.strayOdds = oneOf(n.world.dice, 0, 0, 200, 20), oneOf(n.world.dice, 0, 200, 20)
+		}
+	})
 }
 
 func (n *network) mend() { n.change(func() { n.lossOdds, n.strayOdds = 0, 0 }) }
