@@ -6,7 +6,7 @@ import "github.com/strandline/strandline/internal/failure"
 type Error = failure.Error
 
 // Code classifies an [Error]. Its text is the same in Go, JSON and the outbox.
-type Code = failure.Code
+type Code = failure.Code //nolint:errname // an error only so that errors.Is works
 
 // The classes of error, for errors.Is.
 const (

@@ -19,10 +19,13 @@ type Stamp struct {
 	Stale bool `json:"stale"`
 	// LacksOwnWrites is set if a stale snapshot is older than a commit that this device has acknowledged.
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
+	// Provisional is set if an [Optimistic] transaction also sees this device's pending ones, which may yet fail.
+	// It then can't commit either, unless it would have seen the same without them.
+	Provisional bool `json:"provisional,omitempty"`
 }
 
 func stampOf(r *strand.Reading) Stamp {
-	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites}
+	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites, Provisional: r.Base.Provisional}
 }
 
 // Column describes one column of a [Result].

@@ -164,8 +164,7 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 		if err != nil {
 			return Stamp{}, err
 		}
-		tx.ctx, tx.managed = ctx, true
-		if err := tx.view(fn); !errors.Is(tx.err, ErrConflict) {
+		if err := tx.view(ctx, fn); !errors.Is(tx.err, ErrConflict) {
 			return tx.Stamp(), err
 		}
 	}
@@ -183,8 +182,7 @@ func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option)
 		if err != nil {
 			return 0, err
 		}
-		tx.ctx, tx.managed = ctx, true
-		position, refusal, err := tx.update(fn)
+		position, refusal, err := tx.update(ctx, fn)
 		if !errors.Is(err, ErrConflict) {
 			return position, cmp.Or(err, refusal)
 		}

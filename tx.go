@@ -3,7 +3,6 @@ package strandline
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -24,9 +23,9 @@ type Tx struct {
 	managed bool
 	ended   bool
 
-	// A transaction is either local, on a snapshot that release lets go of,
+	// A transaction is either local, on a snapshot,
 	local      *engine.Tx
-	release    func()
+	reading    *strand.Reading
 	optimistic bool
 	ran        bool
 	// or remote, with the statements and answers so far.
@@ -49,7 +48,7 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.stamp, t.release = stampOf(reading), reading.Release
+	t.stamp, t.reading = stampOf(reading), reading
 	if t.local, err = s.node.Pool().Begin(reading.Base, reading.Env, !o.readOnly); err != nil {
 		reading.Release()
 		return nil, err
@@ -92,6 +91,9 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
 	if t.local == nil {
 		return t.runRemotely(ctx, statement)
 	}
+	if err := t.rolledBack(); err != nil {
+		return nil, err
+	}
 	bound, err := statement.bind()
 	if err != nil {
 		return nil, err
@@ -112,7 +114,7 @@ func (t *Tx) runRemotely(ctx context.Context, statement Statement) (*Result, err
 	if t.err != nil {
 		return nil, t.err
 	}
-	asked := append(t.asked, statement)
+	asked := append(slices.Clip(t.asked), statement)
 	reply, err := t.strand.readRemotely(ctx, asked)
 	if err != nil {
 		return nil, err
@@ -148,6 +150,16 @@ func (t *Tx) Err() error {
 	return t.local.Err()
 }
 
+func (t *Tx) rolledBack() error {
+	cause := failure.From(t.Err())
+	if cause == nil {
+		return nil
+	}
+	e := *cause
+	e.Message = "an earlier error rolled the transaction back: " + e.Message
+	return &e
+}
+
 // Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once:
 // Commit has already waited for the state that the next attempt needs.
 // A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic].
@@ -161,7 +173,7 @@ func (t *Tx) Commit(ctx context.Context) (Position, error) {
 	defer t.end()
 	switch {
 	case t.Err() != nil:
-		return 0, t.Err()
+		return 0, t.rolledBack()
 	case t.local == nil || !t.local.Wrote() && !t.optimistic:
 		return t.stamp.Position, nil
 	default:
@@ -179,35 +191,33 @@ func (t *Tx) Rollback() {
 func (t *Tx) end() {
 	if !t.ended && t.local != nil {
 		t.local.Close()
-		t.release()
+		t.reading.Release()
 	}
 	t.ended = true
 }
 
 // submit has the leader validate what the transaction saw and, if commit is set, commit it.
 func (t *Tx) submit(ctx context.Context, commit bool) (Position, error) {
-	t.end()
-	receipt, err := t.strand.strand.Submit(ctx, strand.Request{Program: t.local.Program(commit), Harmless: !commit})
-	if errors.Is(err, ErrConflict) {
-		err = cmp.Or(t.strand.strand.WaitApplied(ctx, receipt.Index), err)
-	}
-	return receipt.Position, err
+	t.ended = true
+	return positionOf(t.strand.strand.Commit(ctx, t.reading, t.local, commit))
 }
 
-func (t *Tx) view(fn func(*Tx) error) error {
+func (t *Tx) view(ctx context.Context, fn func(*Tx) error) error {
+	t.ctx, t.managed = ctx, true
 	defer t.end()
 	return fn(t)
 }
 
 // update is one attempt of [Strand.Update]. refusal is why fn's work was not to be committed; it stands only if err is nil.
-func (t *Tx) update(fn func(*Tx) error) (position Position, refusal, err error) {
+func (t *Tx) update(ctx context.Context, fn func(*Tx) error) (position Position, refusal, err error) {
+	t.ctx, t.managed = ctx, true
 	defer t.end()
 	refusal = cmp.Or(fn(t), t.Err())
 	switch {
 	case refusal == nil:
-		position, err = t.submit(t.ctx, t.local.Wrote())
+		position, err = t.submit(ctx, t.local.Wrote())
 	case t.ran:
-		_, err = t.submit(t.ctx, false)
+		_, err = t.submit(ctx, false)
 	}
 	return position, refusal, err
 }

@@ -33,7 +33,11 @@ type parcel struct {
 	// copies counts those that were sent and not refused. While it is 0, the transaction can't commit.
 	copies  int
 	refusal error
+	// collected says that nobody waits for it any more.
+	collected bool
 }
+
+func (p *parcel) pending() bool { return p.Verdict == nil && !p.collected }
 
 // Answer is what became of one transaction.
 type Answer struct {
@@ -48,33 +52,69 @@ type Answer struct {
 // Deliver sends transactions, in order, until each has a verdict. Otherwise it returns why it gave up.
 // No two calls may carry the same transaction at once.
 func (c *Courier) Deliver(ctx context.Context, m *wire.Submit) ([]Answer, error) {
-	signal := make(chan struct{}, 1)
-	parcels := make([]parcel, len(m.GetTransactions()))
-	c.mu.Lock()
-	for i, tx := range m.GetTransactions() {
-		parcels[i] = parcel{tx: tx, signal: signal}
-		c.parcels[parcelID{m.GetIncarnation(), tx.GetSequence()}] = &parcels[i]
-	}
-	c.mu.Unlock()
-
-	err := c.insist(ctx, signal, func(to ids.Device) int { return c.sendParcels(to, m, parcels) },
-		func() (bool, error) { return progress(parcels) })
-
-	answers := make([]Answer, len(parcels))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, p := range parcels {
-		delete(c.parcels, parcelID{m.GetIncarnation(), p.tx.GetSequence()})
-		answers[i] = Answer{p.Verdict, p.Index, p.Verdict == nil && p.copies > 0}
+	d := c.Prepare(m)
+	err := d.Run(ctx)
+	answers := make([]Answer, len(d.parcels))
+	for i := range answers {
+		answers[i] = d.Collect(i)
 	}
 	return answers, err
 }
 
+// Delivery is [Courier.Deliver] in steps, for transactions whose callers may stop waiting at different times.
+type Delivery struct {
+	courier *Courier
+	submit  *wire.Submit
+	parcels []parcel
+	signal  chan struct{}
+}
+
+// Prepare returns a delivery. The caller must Collect each of its transactions, once.
+func (c *Courier) Prepare(m *wire.Submit) *Delivery {
+	d := &Delivery{c, m, make([]parcel, len(m.GetTransactions())), make(chan struct{}, 1)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, tx := range m.GetTransactions() {
+		d.parcels[i] = parcel{tx: tx, signal: d.signal}
+		c.parcels[parcelID{m.GetIncarnation(), tx.GetSequence()}] = &d.parcels[i]
+	}
+	return d
+}
+
+// Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
+func (d *Delivery) Run(ctx context.Context) error {
+	return d.courier.insist(ctx, d.signal, func(to ids.Device) int { return d.courier.sendParcels(to, d.submit, d.parcels) },
+		func() (bool, error) { return progress(d.parcels) })
+}
+
+// Collect returns what has become of transaction i, which is not sent again.
+func (d *Delivery) Collect(i int) Answer {
+	d.courier.mu.Lock()
+	defer d.courier.mu.Unlock()
+	p := &d.parcels[i]
+	p.collected = true
+	delete(d.courier.parcels, parcelID{d.submit.GetIncarnation(), p.tx.GetSequence()})
+	task.Notify(d.signal)
+	return Answer{p.Verdict, p.Index, p.Verdict == nil && p.copies > 0}
+}
+
+// Verdicts returns the verdicts so far, and the highest log index among them.
+func (d *Delivery) Verdicts() (verdicts []*wire.Verdict, index uint64) {
+	d.courier.mu.Lock()
+	defer d.courier.mu.Unlock()
+	for _, p := range d.parcels {
+		if p.Verdict != nil {
+			verdicts, index = append(verdicts, p.Verdict), max(index, p.Index)
+		}
+	}
+	return verdicts, index
+}
+
 func (c *Courier) sendParcels(to ids.Device, m *wire.Submit, parcels []parcel) (size int) {
-	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered(), JoinedAt: c.JoinedAt()}
+	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered(), Chain: m.GetChain(), JoinedAt: c.JoinedAt()}
 	c.mu.Lock()
 	for i := range parcels {
-		if p := &parcels[i]; p.Verdict == nil {
+		if p := &parcels[i]; p.pending() {
 			p.copies, p.refusal = p.copies+1, nil
 			out.Transactions = append(out.Transactions, p.tx)
 			size += len(p.tx.GetProgram())
@@ -92,7 +132,7 @@ func (c *Courier) sendParcels(to ids.Device, m *wire.Submit, parcels []parcel) (
 // progress reports whether the delivery is over, and the refusal that ended it or that calls for another try.
 func progress(parcels []parcel) (done bool, refusal error) {
 	for i := range parcels {
-		if p := &parcels[i]; p.Verdict == nil {
+		if p := &parcels[i]; p.pending() {
 			return p.refusal != nil && p.copies == 0 && failure.From(p.refusal).Code != failure.NoQuorum, p.refusal
 		}
 	}

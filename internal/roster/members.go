@@ -208,7 +208,7 @@ func (c *change) removeDevice(d Device) error {
 
 // rotateDiscoveryKey adds a key, and drops those under which no remaining device joined.
 func (r *Roster) rotateDiscoveryKey() {
-	keys, eras := make([][32]byte, 1), make([]int64, 1)
+	keys, eras := [][32]byte{{}}, []int64{0}
 	rand.Read(keys[0][:])
 	needed := map[int64]bool{}
 	for _, d := range r.Devices {

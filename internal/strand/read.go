@@ -26,6 +26,7 @@ const (
 	// Stale reads the local replica, after a moment's wait for this device's own commits.
 	Stale
 	// Optimistic reads the local replica at once, for a transaction that the leader will validate.
+	// While the device is contended it waits for a place in a chain instead, and sees the transactions before it there.
 	Optimistic
 )
 
@@ -46,13 +47,30 @@ type Reading struct {
 	LacksOwnWrites bool
 
 	snapshot replica.Snapshot
+	level    Level
+	// place is set if the transaction is to be a link of a chain.
+	place *place
 }
 
 // Release lets go of the snapshot.
-func (r *Reading) Release() { r.snapshot.Release() }
+func (r *Reading) Release() {
+	r.snapshot.Release()
+	if r.place != nil {
+		close(r.place.left)
+	}
+}
 
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
 func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
+	if level == Optimistic && s.gate.Closed() {
+		if r, err := s.awaitPlace(ctx); r != nil || err != nil {
+			return r, err
+		}
+	}
+	return s.read(ctx, level)
+}
+
+func (s *Strand) read(ctx context.Context, level Level) (*Reading, error) {
 	if err := s.prepareRead(ctx, level); err != nil {
 		return nil, err
 	}
@@ -60,7 +78,7 @@ func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reading{Base: snapshot.Base(), snapshot: snapshot, LacksOwnWrites: level != Fresh && snapshot.Index < s.acknowledged.Load()}
+	r := &Reading{Base: snapshot.Base(), snapshot: snapshot, level: level, LacksOwnWrites: level != Fresh && snapshot.Index < s.acknowledged.Load()}
 	if r.Env, err = s.env(snapshot, s.device.Self); err != nil {
 		snapshot.Release()
 		return nil, err
@@ -118,13 +136,18 @@ func (s *Strand) waitBriefly(ctx context.Context, d time.Duration, index uint64)
 
 func (s *Strand) env(snapshot replica.Snapshot, d ids.Device) (env engine.Env, err error) {
 	env.Device, env.Position = d, snapshot.Position
+	s.freshen(&env)
+	env.Member, env.Caps, err = snapshot.Roster.Authority(d)
+	return env, err
+}
+
+// freshen gives env a new seed and the present time.
+func (s *Strand) freshen(env *engine.Env) {
 	rand.Read(env.Seed[:])
 	var known bool
 	if env.Now, known = s.courier.LeaderTime(); !known {
 		env.Now = s.device.Now()
 	}
-	env.Member, env.Caps, err = snapshot.Roster.Authority(d)
-	return env, err
 }
 
 // catchUp returns once the replica holds every commit acknowledged before the call.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
@@ -58,14 +59,16 @@ type Device struct {
 
 // Strand is safe for concurrent use.
 type Strand struct {
-	device  *Device
-	id      ids.Strand
-	log     *slog.Logger
-	replica *replica.Replica
-	courier *courier.Courier
-	source  *feed.Source
-	outbox  *outbox.Outbox
-	direct  numbering
+	device   *Device
+	id       ids.Strand
+	log      *slog.Logger
+	replica  *replica.Replica
+	courier  *courier.Courier
+	source   *feed.Source
+	outbox   *outbox.Outbox
+	direct   numbering
+	gate     contention.Gate[*Reading]
+	chaining *task.Worker
 
 	ctx    context.Context //nolint:containedctx // the strand's lifetime
 	cancel context.CancelCauseFunc
@@ -112,7 +115,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s := &Strand{device: d, id: id, log: d.Logger.With("strand", m.GetName()), askers: map[ids.Device]asker{}, direct: newNumbering()}
 	s.membership.Store(m)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.steward = task.NewWorker(s.adjust)
+	s.steward, s.chaining = task.NewWorker(s.adjust), task.NewWorker(s.sendChains)
 	var err error
 	s.replica, err = replica.Open(replica.Options{
 		Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
@@ -160,6 +163,7 @@ func (s *Strand) Close() error {
 	s.cancel(ErrClosed)
 	s.mu.Unlock()
 	s.steward.Close()
+	s.chaining.Close()
 	s.outbox.Close()
 	s.exclusive.Lock()
 	s.dropRole()

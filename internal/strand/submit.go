@@ -35,6 +35,14 @@ type Receipt struct {
 // Submit sends a transaction to the leader and waits for its verdict.
 // Any error but unknown_outcome means that it has not committed and never will.
 func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
+	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
+}
+
+func (r Request) transaction() *wire.Transaction {
+	return &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}
+}
+
+func (s *Strand) request(ctx context.Context, r Request, deliver func(context.Context) (Receipt, error)) (Receipt, error) {
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return Receipt{}, err
@@ -44,7 +52,7 @@ func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 		return Receipt{}, errJoining
 	}
 	began := time.Now()
-	receipt, err := s.submit(ctx, &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}, !r.Harmless)
+	receipt, err := deliver(ctx)
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
 	}
@@ -60,13 +68,16 @@ func (s *Strand) submit(ctx context.Context, tx *wire.Transaction, settle bool) 
 	if ctx.Err() != nil {
 		return Receipt{}, context.Cause(ctx)
 	}
-	id, floor, err := s.direct.take()
+	m, err := s.direct.number(tx)
 	if err != nil {
 		return Receipt{}, err
 	}
-	tx.Sequence = id.Sequence
-	answers, err := s.courier.Deliver(ctx, &wire.Submit{Incarnation: id.Incarnation, Floor: floor, Transactions: []*wire.Transaction{tx}})
-	return s.conclude(id, answers[0], err, settle)
+	answers, err := s.courier.Deliver(ctx, m)
+	return s.conclude(idIn(m, 0), answers[0], err, settle)
+}
+
+func idIn(m *wire.Submit, i int) outbox.ID {
+	return outbox.ID{Incarnation: m.GetIncarnation(), Sequence: m.GetTransactions()[i].GetSequence()}
 }
 
 // conclude turns what became of a transaction into what its caller is told.
@@ -125,20 +136,23 @@ func newNumbering() numbering {
 	return numbering{mu: new(sync.Mutex), last: outbox.ID{Incarnation: ids.Nonce()}, floor: 1, open: map[uint64]struct{}{}}
 }
 
-func (n *numbering) take() (id outbox.ID, floor uint64, err error) {
+// number gives transactions consecutive ids.
+func (n *numbering) number(txs ...*wire.Transaction) (*wire.Submit, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.open) >= sequencer.MaxWindow/2 {
-		return id, 0, failure.New(failure.Overloaded, "this device already has %d transactions unanswered", len(n.open))
+		return nil, failure.New(failure.Overloaded, "this device already has %d transactions unanswered", len(n.open))
 	}
-	if n.last.Sequence-n.floor+1 >= sequencer.MaxWindow {
+	if n.last.Sequence+uint64(len(txs))-n.floor >= sequencer.MaxWindow {
 		// One slow transaction pins the leader's window. It can keep that one, while the others start afresh.
 		n.last, n.floor = outbox.ID{Incarnation: ids.Nonce()}, 1
 		clear(n.open)
 	}
-	n.last.Sequence++
-	n.open[n.last.Sequence] = struct{}{}
-	return n.last, n.floor, nil
+	for _, tx := range txs {
+		n.last.Sequence++
+		tx.Sequence, n.open[n.last.Sequence] = n.last.Sequence, struct{}{}
+	}
+	return &wire.Submit{Incarnation: n.last.Incarnation, Floor: n.floor, Transactions: txs}, nil
 }
 
 func (n *numbering) release(id outbox.ID) {

@@ -769,7 +769,9 @@ type Submit struct {
 	Ordered      bool           `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	Transactions []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The position at which the sender joined. What it sent before a removal stays rejected after it has joined again.
-	JoinedAt      uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	JoinedAt uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	// The transactions were run one on top of another, and ask to be judged together in the next round.
+	Chain         bool `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,6 +839,13 @@ func (x *Submit) GetJoinedAt() uint64 {
 		return x.JoinedAt
 	}
 	return 0
+}
+
+func (x *Submit) GetChain() bool {
+	if x != nil {
+		return x.Chain
+	}
+	return false
 }
 
 type Transaction struct {
@@ -1000,7 +1009,9 @@ type Verdict struct {
 	// The verdict answers a cancellation.
 	Cancel bool `protobuf:"varint,7,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// It committed earlier, and its results were not kept.
-	ResultsLost   bool `protobuf:"varint,8,opt,name=results_lost,json=resultsLost,proto3" json:"results_lost,omitempty"`
+	ResultsLost bool `protobuf:"varint,8,opt,name=results_lost,json=resultsLost,proto3" json:"results_lost,omitempty"`
+	// The device is near the front of the next round, so a long chain is worth sending.
+	Turn          bool `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1098,13 @@ func (x *Verdict) GetCancel() bool {
 func (x *Verdict) GetResultsLost() bool {
 	if x != nil {
 		return x.ResultsLost
+	}
+	return false
+}
+
+func (x *Verdict) GetTurn() bool {
+	if x != nil {
+		return x.Turn
 	}
 	return false
 }
@@ -2103,13 +2121,14 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"probe_sent\x18\n" +
 	" \x01(\x04R\tprobeSent\"\t\n" +
-	"\aSummons\"\xb9\x01\n" +
+	"\aSummons\"\xcf\x01\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12@\n" +
 	"\ftransactions\x18\x04 \x03(\v2\x1c.strandline.wire.TransactionR\ftransactions\x12\x1b\n" +
-	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\"\x9c\x01\n" +
+	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12\x14\n" +
+	"\x05chain\x18\x06 \x01(\bR\x05chain\"\x9c\x01\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2121,7 +2140,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x18.strandline.wire.VerdictR\bverdicts\"\x86\x02\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x18.strandline.wire.VerdictR\bverdicts\"\x9a\x02\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -2130,7 +2149,8 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x16\n" +
 	"\x06cancel\x18\a \x01(\bR\x06cancel\x12!\n" +
-	"\fresults_lost\x18\b \x01(\bR\vresultsLost\"\x1b\n" +
+	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x12\n" +
+	"\x04turn\x18\t \x01(\bR\x04turn\"\x1b\n" +
 	"\tReadIndex\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"j\n" +
 	"\x0eReadIndexReply\x12\x0e\n" +

@@ -1,0 +1,26 @@
+// Package contention keeps transactions committing when they read values that others keep changing.
+//
+// Such a value can be used by only one device in each round trip, so the aim is to make each use count.
+// A device that keeps conflicting closes its [Gate]: it runs its waiting transactions one on top of another, and sends
+// them as a chain. The leader gathers chains into [Rounds] that all start from one committed state, and runs first
+// the device that has waited longest. One good round trip then commits a device's whole backlog.
+//
+// Nothing here bears on correctness. The leader replays each transaction of a chain and checks what it saw, as it does
+// any other, so one that built on a failed predecessor is simply a conflict.
+// Transactions outside chains wait only for a rare [Rounds.Hush].
+package contention
+
+import "time"
+
+const (
+	// MaxChain is the most transactions that a device sends when it has the turn.
+	MaxChain = 64
+	// shortChain is the most that it sends otherwise. Those often lose, and running more would be wasted.
+	shortChain = 2
+	// MaxChainBytes bounds the programs of a chain together.
+	MaxChainBytes = 256 << 10
+	// MaxChainPages ends a chain whose transactions have written this many, which the device holds in memory.
+	MaxChainPages = 2048
+	// maxBuildTime bounds the making of a chain, which the other contenders may be waiting for.
+	maxBuildTime = 100 * time.Millisecond
+)

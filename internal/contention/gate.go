@@ -1,0 +1,205 @@
+package contention
+
+import (
+	"context"
+	"iter"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
+)
+
+const (
+	// The gate closes once closeAt of the last 16 transactions have conflicted, which a guard that flips now and then
+	// never reaches. It opens when they have been fewer than stayAt for calmTime.
+	closeAt, stayAt = 11, 4
+	calmTime        = 5 * time.Second
+	// lingerTime is how long a chain waits for the retry of a transaction that has just conflicted.
+	lingerTime = 10 * time.Millisecond
+	// PlaceTime is how long a transaction may keep its place in a chain while the others wait.
+	PlaceTime = 50 * time.Millisecond
+	// After maxStragglers in a row have overstayed, the application is too slow for chains, and the gate opens.
+	maxStragglers = 3
+	maxWaiting    = 4096
+	// Once the oldest has waited longWait, it gets one place in oldestEvery. The rest go to the newest,
+	// whose callers are least likely to give up before the verdict.
+	longWait, oldestEvery = time.Second, 8
+)
+
+// Gate is where a contended device's transactions wait for their places, of type T, in its next chain.
+// It is safe for concurrent use, but only one goroutine builds chains. The zero value is an open gate.
+type Gate[T any] struct {
+	arrival task.Signal
+
+	mu          sync.Mutex
+	history     uint16 // a bit for each recent transaction, set if it conflicted
+	closedUntil time.Time
+	waiting     []waiter[T]
+	trip        time.Duration // from the start of a chain to its answer, smoothed
+	began       time.Time     // of the latest chain
+	turn        bool
+	retries     int // expected, from the last chain's conflicts
+	stragglers  int
+}
+
+type waiter[T any] struct {
+	granted  chan T
+	since    time.Time
+	deadline time.Time // or zero
+}
+
+// Note records a transaction's verdict, whether or not it was in a chain.
+func (g *Gate[T]) Note(conflict bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.history <<= 1; !conflict {
+		return
+	}
+	g.history |= 1
+	if n, now := bits.OnesCount16(g.history), time.Now(); n >= closeAt || n >= stayAt && now.Before(g.closedUntil) {
+		g.closedUntil = now.Add(calmTime)
+	}
+}
+
+// Closed reports whether a transaction should Wait, rather than run alone.
+func (g *Gate[T]) Closed() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Now().Before(g.closedUntil)
+}
+
+// Wait returns a place in a chain, or the zero T if the gate has opened. It calls wake once it is in line.
+func (g *Gate[T]) Wait(ctx context.Context, wake func()) (place T, err error) {
+	granted := make(chan T, 1)
+	g.mu.Lock()
+	if len(g.waiting) >= maxWaiting {
+		g.mu.Unlock()
+		return place, failure.New(failure.Overloaded, "%d transactions are waiting for data that others keep changing", maxWaiting)
+	}
+	deadline, _ := ctx.Deadline()
+	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, time.Now(), deadline}), g.retries-1
+	g.mu.Unlock()
+	g.arrival.Broadcast()
+	wake()
+	select {
+	case place = <-granted:
+		return place, nil
+	case <-ctx.Done():
+	}
+	if g.leave(granted) {
+		return place, context.Cause(ctx)
+	}
+	return <-granted, nil
+}
+
+func (g *Gate[T]) leave(granted chan T) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.IndexFunc(g.waiting, func(w waiter[T]) bool { return w.granted == granted })
+	if i >= 0 {
+		g.waiting = slices.Delete(g.waiting, i, i+1)
+	}
+	return i >= 0
+}
+
+// Busy reports whether any transaction could be admitted.
+func (g *Gate[T]) Busy() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.waiting, g.hasTime())
+}
+
+// hasTime passes over transactions that would give up before their verdict came. They time out here instead,
+// which tells their callers that nothing was committed, and leaves the place to one that can use it.
+func (g *Gate[T]) hasTime() func(waiter[T]) bool {
+	answer := time.Now().Add(g.trip + g.trip/2)
+	return func(w waiter[T]) bool { return w.deadline.IsZero() || w.deadline.After(answer) }
+}
+
+// Admit yields the transactions for one chain. The caller must send each its place.
+func (g *Gate[T]) Admit() iter.Seq[chan<- T] {
+	return func(yield func(chan<- T) bool) {
+		began := time.Now()
+		limit := g.begin(began)
+		for i := 0; i < limit && time.Since(began) < maxBuildTime; i++ {
+			if granted := g.next((i+1)%oldestEvery == 0); granted == nil || !yield(granted) {
+				return
+			}
+		}
+	}
+}
+
+// begin starts a chain, and returns how long it may be.
+func (g *Gate[T]) begin(now time.Time) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.began = now
+	return MaxChain
+}
+
+func (g *Gate[T]) next(oldest bool) chan T {
+	for {
+		arrival := g.arrival.Next()
+		granted, expected := g.take(oldest)
+		if granted != nil || !expected {
+			return granted
+		}
+		select {
+		case <-arrival:
+		case <-time.After(lingerTime):
+			return nil
+		}
+	}
+}
+
+func (g *Gate[T]) take(oldest bool) (granted chan T, expected bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	hasTime := g.hasTime()
+	i := slices.IndexFunc(g.waiting, hasTime)
+	if i < 0 {
+		return nil, g.retries > 0
+	}
+	if last := len(g.waiting) - 1; !oldest && time.Since(g.waiting[i].since) > longWait && hasTime(g.waiting[last]) {
+		i = last
+	}
+	granted = g.waiting[i].granted
+	g.waiting = slices.Delete(g.waiting, i, i+1)
+	return granted, true
+}
+
+// Left records whether a transaction gave up its place within PlaceTime.
+func (g *Gate[T]) Left(inTime bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stragglers++; inTime {
+		g.stragglers = 0
+	} else if g.stragglers >= maxStragglers {
+		g.open()
+	}
+}
+
+// Answered records the leader's answer to a chain, before its transactions hear of it.
+func (g *Gate[T]) Answered(conflicts int, turn bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.retries, g.turn = conflicts, turn
+	g.trip += (min(time.Since(g.began), time.Second) - g.trip) / 4
+}
+
+// Open lets every transaction run alone, until conflicts close the gate again.
+func (g *Gate[T]) Open() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.open()
+}
+
+func (g *Gate[T]) open() {
+	for _, w := range g.waiting {
+		close(w.granted)
+	}
+	g.waiting, g.history, g.closedUntil, g.retries, g.stragglers = nil, 0, time.Time{}, 0, 0
+}

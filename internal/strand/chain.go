@@ -1,0 +1,194 @@
+package strand
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/contention"
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// chain is transactions that were run one on top of another, on their way to the leader together.
+// Package contention says why.
+type chain struct {
+	base    *Reading
+	changes pages.Changes // replaced, never changed: a straggler may still be reading them
+	txs     []*wire.Transaction
+	bytes   int
+
+	// submit and delivery are set before sent is closed, unless it couldn't be; err is set before answered is.
+	sent, answered chan struct{}
+	submit         *wire.Submit
+	delivery       *courier.Delivery
+	err            error
+}
+
+// place is a transaction's right to be the next link of a chain.
+type place struct {
+	chain *chain
+	index int
+	join  chan chainLink
+	// left is closed by the transaction when it ends, and expired by the chain when it goes on without it.
+	left, expired chan struct{}
+}
+
+type chainLink struct {
+	tx      *wire.Transaction
+	changes pages.Changes
+}
+
+// Commit closes tx, releases the reading that it ran on, and has the leader validate it. If write is false, nothing
+// is committed. It returns a conflict once the replica holds the state that the next attempt needs.
+func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bool) (Receipt, error) {
+	request := Request{Program: tx.Program(write), Harmless: !write}
+	end := sync.OnceFunc(func() { tx.Close(); r.Release() })
+	defer end()
+	receipt, err := s.request(ctx, request, func(ctx context.Context) (Receipt, error) {
+		chained := r.place != nil && ctx.Err() == nil && r.place.take(request, tx)
+		if end(); chained {
+			return s.collect(ctx, r.place, write)
+		}
+		return s.submit(ctx, request.transaction(), write)
+	})
+	conflict := errors.Is(err, failure.Conflict)
+	if r.level == Optimistic {
+		s.gate.Note(conflict)
+	}
+	if conflict {
+		err = cmp.Or(s.WaitApplied(ctx, receipt.Index), err)
+	}
+	return receipt, err
+}
+
+// take adds a finished transaction to the chain, unless that has gone on without it.
+func (p *place) take(r Request, tx *engine.Tx) bool {
+	link := chainLink{tx: r.transaction()}
+	if !r.Harmless {
+		link.changes, _ = tx.Changes() // if it can't be built on, the leader says what becomes of it
+	}
+	select {
+	case p.join <- link:
+		return true
+	case <-p.expired:
+		return false
+	}
+}
+
+func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, error) {
+	c := p.chain
+	if <-c.sent; c.delivery == nil {
+		return Receipt{}, c.err
+	}
+	var undelivered error
+	select {
+	case <-c.answered:
+		undelivered = c.err
+	case <-ctx.Done():
+		undelivered = context.Cause(ctx)
+	}
+	return s.conclude(idIn(c.submit, p.index), c.delivery.Collect(p.index), undelivered, settle)
+}
+
+// awaitPlace returns a reading at the end of a chain, or nil if the transaction should run alone after all.
+func (s *Strand) awaitPlace(ctx context.Context) (*Reading, error) {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return s.gate.Wait(ctx, s.chaining.Kick)
+}
+
+// sendChains sends one chain at a time for as long as transactions wait. After any trouble they find out for themselves.
+func (s *Strand) sendChains() {
+	for s.gate.Busy() {
+		c, err := s.buildChain()
+		if err == nil && len(c.txs) > 0 {
+			err = s.sendChain(c)
+		}
+		if err != nil {
+			s.gate.Open()
+		}
+	}
+}
+
+func (s *Strand) buildChain() (*chain, error) {
+	base, err := s.read(s.ctx, Optimistic)
+	if err != nil {
+		return nil, err
+	}
+	defer base.Release()
+	c := &chain{base: base, sent: make(chan struct{}), answered: make(chan struct{})}
+	for granted := range s.gate.Admit() {
+		r := s.readingAtEnd(c)
+		granted <- r
+		s.gate.Left(c.await(r.place))
+		if c.bytes > contention.MaxChainBytes/2 || len(c.changes.Pages) > contention.MaxChainPages {
+			break
+		}
+	}
+	return c, nil
+}
+
+func (s *Strand) readingAtEnd(c *chain) *Reading {
+	r := *c.base
+	r.snapshot.Retain()
+	s.freshen(&r.Env)
+	if len(c.changes.Pages) > 0 {
+		r.Base.Pages, r.Base.Provisional = pages.Overlay{Base: r.Base.Pages, Changes: c.changes}, true
+	}
+	r.place = &place{chain: c, index: len(c.txs), join: make(chan chainLink), left: make(chan struct{}), expired: make(chan struct{})}
+	return &r
+}
+
+// await reports whether the transaction in a place ended in time.
+func (c *chain) await(p *place) bool {
+	defer close(p.expired)
+	select {
+	case link := <-p.join:
+		c.txs, c.bytes = append(c.txs, link.tx), c.bytes+len(link.tx.GetProgram())
+		if len(link.changes.Pages) > 0 {
+			all := make(map[uint32]*pages.Page, len(c.changes.Pages)+len(link.changes.Pages))
+			maps.Copy(all, c.changes.Pages)
+			maps.Copy(all, link.changes.Pages)
+			c.changes = pages.Changes{Count: link.changes.Count, Pages: all}
+		}
+	case <-p.left:
+	case <-time.After(contention.PlaceTime):
+		return false
+	}
+	return true
+}
+
+// sendChain returns once the replica holds the end of the chain's round.
+func (s *Strand) sendChain(c *chain) error {
+	if c.submit, c.err = s.direct.number(c.txs...); c.err != nil {
+		close(c.sent)
+		return c.err
+	}
+	c.submit.Chain = true
+	c.delivery = s.courier.Prepare(c.submit)
+	close(c.sent)
+	c.err = c.delivery.Run(s.ctx)
+	verdicts, index := c.delivery.Verdicts()
+	conflicts, turn := 0, false
+	for _, v := range verdicts {
+		if turn = turn || v.GetTurn(); v.GetFailure().Is(failure.Conflict) {
+			conflicts++
+		}
+	}
+	s.gate.Answered(conflicts, turn)
+	close(c.answered)
+	if c.err != nil {
+		return c.err
+	}
+	return s.WaitApplied(s.ctx, index)
+}
