@@ -7,6 +7,8 @@ import (
 	"iter"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -238,4 +240,32 @@ func TestDatabaseSQL(t *testing.T) {
 	n.is(errOf(db.ExecContext(n.ctx, "DELETE FROM notes; SELECT require(0, 'no')")), strandline.ErrRejected)
 	n.is(read.QueryRowContext(n.ctx, sql.Named("id", 1)).Scan(&at), nil)
 	n.is(errOf(sql.Open("strandline", "nowhere")), strandline.ErrInvalid)
+}
+
+func TestManyUpdatesOfOneCounter(t *testing.T) {
+	n := newNetwork(t)
+	var writers sync.WaitGroup
+	var provisional atomic.Bool
+	for _, p := range []*peer{n.root, n.join("ada", ""), n.join("bob", "")} {
+		for range 30 {
+			writers.Go(func() {
+				for range 5 {
+					must(p.Update(n.ctx, func(tx *strandline.Tx) error {
+						var balance int
+						provisional.CompareAndSwap(false, tx.Stamp().Provisional)
+						return errors.Join(tx.QueryRow("SELECT balance FROM accounts WHERE id = 1").Scan(&balance),
+							errOf(tx.Exec("UPDATE accounts SET balance = ? WHERE id = 1", balance+1)))
+					}))
+					if stamp := must(p.Query(n.ctx, strandline.SQL("SELECT 1"), strandline.Stale())).Stamp; stamp.Provisional {
+						t.Error("a plain read saw pending transactions")
+					}
+				}
+			})
+		}
+	}
+	writers.Wait()
+	n.shows(n.root, "SELECT balance FROM accounts WHERE id = 1", "[[550]]")
+	if !provisional.Load() {
+		t.Error("no transaction was chained")
+	}
 }

@@ -136,8 +136,10 @@ func (g *Gate[T]) Admit() iter.Seq[chan<- T] {
 func (g *Gate[T]) begin(now time.Time) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.began = now
-	return MaxChain
+	if g.began = now; g.turn {
+		return MaxChain
+	}
+	return shortChain
 }
 
 func (g *Gate[T]) next(oldest bool) chan T {
@@ -187,7 +189,7 @@ func (g *Gate[T]) Answered(conflicts int, turn bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.retries, g.turn = conflicts, turn
-	g.trip += (min(time.Since(g.began), time.Second) - g.trip) / 4
+	g.trip += (min(time.Since(g.began), maxPatience) - g.trip) / 4
 }
 
 // Open lets every transaction run alone, until conflicts close the gate again.

@@ -40,6 +40,7 @@ type batch struct {
 	now           time.Time // the strand's time for all of them
 	commits       uint64
 	rosterChanged bool
+	roundEnded    bool
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
@@ -83,7 +84,7 @@ func (b *batch) keepResults(position uint64, results []byte) bool {
 
 // full reports that nothing more may join. A change of roster ends its batch, so that a removal has an exact place.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterChanged || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
+	return b.rosterChanged || b.roundEnded || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
 }
 
 // untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.

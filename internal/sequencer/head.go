@@ -48,6 +48,7 @@ type head struct {
 	memory   *memory
 	seeds    *mathrand.ChaCha8
 
+	round   round
 	open    *batch
 	lastCut time.Time
 	cuts    chan *batch
@@ -102,6 +103,9 @@ func (h *head) runNext() (bool, error) {
 	if h.open == nil {
 		h.open = newBatch(began, h.memory.advanceClock(h.Now()))
 	}
+	if j.chain != nil {
+		return true, h.judgeInRound(j)
+	}
 	err := h.judge(j)
 	h.mu.Lock()
 	h.working = time.Time{}
@@ -154,7 +158,11 @@ func (h *head) judge(j *job) error {
 func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if err == nil {
 		verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
-		h.open.add(j.from, verdict)
+		if j.chain != nil {
+			j.chain.verdicts = append(j.chain.verdicts, verdict)
+		} else {
+			h.open.add(j.from, verdict)
+		}
 	}
 	return err
 }
@@ -268,6 +276,7 @@ type trial struct {
 func (h *head) startTrial(j *job, env engine.Env) {
 	s := h.Sequencer
 	s.mu.Lock()
+	s.leaveRound(j)
 	s.queue.hold(j)
 	s.mu.Unlock()
 	s.workers.Go(func() {

@@ -28,6 +28,8 @@ type job struct {
 	line   *line
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
 	tried *trial
+	// chain is set while the job belongs to a round.
+	chain *chain
 }
 
 func (j *job) size() int { return len(j.tx.GetProgram()) + len(j.tx.GetOp()) + len(j.tx.GetKey()) }
@@ -49,16 +51,14 @@ type queue struct {
 	bytes   int
 	// clock is what the member last served had spent. Nobody saves up credit by staying away.
 	clock time.Duration
+	// only, if set, is the one line that is served.
+	only *line
 }
 
 func newQueue() queue { return queue{lines: map[string]*line{}} }
 
 func (q *queue) add(member string, j *job) error {
-	l := q.lines[member]
-	if l == nil {
-		l = new(line)
-		q.lines[member] = l
-	}
+	l := q.lineOf(member)
 	limit := maxQueuedJobs
 	if member == outsiders {
 		limit = maxOutsiders
@@ -67,10 +67,21 @@ func (q *queue) add(member string, j *job) error {
 	if len(l.jobs) >= limit || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
 		return failure.New(failure.Overloaded, "the leader has too many of this member's transactions waiting; send fewer at once")
 	}
+	q.push(l, j)
+	return nil
+}
+
+func (q *queue) lineOf(member string) *line {
+	if q.lines[member] == nil {
+		q.lines[member] = new(line)
+	}
+	return q.lines[member]
+}
+
+func (q *queue) push(l *line, j *job) {
 	j.line = l
 	q.enter(j)
 	l.jobs = append(l.jobs, j)
-	return nil
 }
 
 func (q *queue) enter(j *job) {
@@ -94,7 +105,7 @@ func (q *queue) hold(j *job) {
 func (q *queue) next() *job {
 	best := -1
 	for i, l := range q.waiting {
-		if !l.paused && (best < 0 || l.spent < q.waiting[best].spent) {
+		if !l.paused && (q.only == nil || l == q.only) && (best < 0 || l.spent < q.waiting[best].spent) {
 			best = i
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -64,6 +65,7 @@ type Sequencer struct {
 
 	mu      sync.Mutex
 	queue   queue
+	rounds  contention.Rounds[*chain]
 	running bool
 	working time.Time // when the present job began
 }
@@ -93,6 +95,10 @@ func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 	s.mu.Lock()
 	if err == nil && s.ctx.Err() != nil {
 		err = ErrNotLeading
+	}
+	if err == nil && s.holdChain(member, from, m) {
+		s.mu.Unlock()
+		return
 	}
 	for _, tx := range m.GetTransactions() {
 		if err == nil {
@@ -178,6 +184,9 @@ func (s *Sequencer) serve() {
 	s.Abandon()
 	s.mu.Lock()
 	waiting := s.queue.drain()
+	for _, c := range s.rounds.Start() {
+		waiting = append(waiting, c.jobs...)
+	}
 	s.mu.Unlock()
 	for _, j := range waiting {
 		s.refuse(j, ErrNotLeading)
@@ -193,6 +202,7 @@ func (s *Sequencer) runHead() error {
 	timer := time.NewTimer(idleAfter)
 	defer timer.Stop()
 	for s.ctx.Err() == nil {
+		untilRound := h.schedule()
 		ran, err := h.runNext()
 		if err != nil {
 			return err
@@ -206,7 +216,7 @@ func (s *Sequencer) runHead() error {
 		if ran || due && wait <= 0 {
 			continue
 		}
-		timer.Reset(wait)
+		timer.Reset(min(wait, untilRound))
 		select {
 		case <-s.wake:
 		case <-s.ctx.Done():
@@ -223,6 +233,6 @@ func (s *Sequencer) runHead() error {
 func (s *Sequencer) retire() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running = !s.queue.empty() || s.flights.count() > 0
+	s.running = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
 	return !s.running
 }
