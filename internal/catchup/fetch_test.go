@@ -81,12 +81,12 @@ func TestResumesAfterPowerCutWithAnotherDonor(t *testing.T) {
 		_, err := phone.pages.Checkpoint()
 		ok(t, err)
 		a.uplink.rate = 500_000
-		var crashed *vfs.MemFS
-		time.AfterFunc(9*time.Second, func() { crashed = phone.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) })
+		crashed, disk := make(chan vfs.FS, 1), phone.fs.(*vfs.MemFS)
+		time.AfterFunc(9*time.Second, func() { crashed <- disk.CrashClone(vfs.CrashCloneCfg{}) })
 		if _, err := phone.fetch(9*time.Second+time.Millisecond, Options{Trusted: list(a)}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatal(err)
 		}
-		phone.fs = crashed
+		phone.fs = <-crashed
 		if phone.cutPower(); phone.mark().Index != 1 {
 			t.Fatal("the old state didn't stay")
 		}

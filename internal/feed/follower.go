@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -50,8 +51,9 @@ type Follower struct {
 	mu       sync.Mutex
 	inbox    []*wire.Feed
 	source   ids.Device
-	wanted   uint64    // an index known to be committed
-	wantedAt time.Time // since when the replica has been behind it without progress
+	former   [3]ids.Device // the sources before it, whose entries may still be on their way
+	wanted   uint64        // an index known to be committed
+	wantedAt time.Time     // since when the replica has been behind it without progress
 	heard    time.Time
 	asked    time.Time // zero unless an answer is awaited
 	used     time.Time
@@ -106,6 +108,7 @@ func (f *Follower) Pause(paused bool) {
 	f.mu.Lock()
 	source := f.source
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
+	clear(f.former[:])
 	f.mu.Unlock()
 	if paused && !source.IsZero() { // or else the source would search every relay for this device
 		f.Send(source, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Stop: true}}})
@@ -113,11 +116,18 @@ func (f *Follower) Pause(paused bool) {
 	f.worker.Kick()
 }
 
-// Feed takes a message, and reports whether it came from the present source.
+// Feed takes a message, and reports whether it came from the present source or a recent one.
 func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if from != f.source || len(f.inbox) >= maxInbox {
+	if from != f.source {
+		// On a slow link a source is given up while its entries are in flight. Dropping them would fill the link with repeats.
+		if len(m.GetEntries()) == 0 || !slices.Contains(f.former[:], from) {
+			return false
+		}
+		m = &wire.Feed{Entries: m.GetEntries()}
+	}
+	if len(f.inbox) >= maxInbox {
 		return false
 	}
 	f.inbox = append(f.inbox, m)
@@ -150,8 +160,8 @@ func (f *Follower) work() {
 
 // report sums up a run of messages.
 type report struct {
-	heard, advanced, gap, acknowledge, declined, tooFar bool
-	sourceApplied                                       uint64
+	heard, repeated, advanced, gap, acknowledge, declined, tooFar bool
+	sourceApplied                                                 uint64
 }
 
 func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
@@ -161,6 +171,7 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 		r.heard, r.acknowledge, r.declined = true, r.acknowledge || m.GetAcknowledge(), r.declined || m.GetDeclined()
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
 		for _, e := range m.GetEntries() {
+			r.repeated = r.repeated || e.GetIndex() < next
 			if r.gap = e.GetIndex() > next; e.GetIndex() == next {
 				entries = append(entries, raftEntry(e))
 				next++
@@ -193,7 +204,11 @@ func (f *Follower) plan(r report) step {
 			f.asked, f.failures = time.Time{}, 0
 		}
 	}
-	if r.advanced || f.wanted <= applied {
+	// Repeats show that the link is busy rather than dead, and asking again would only add to them.
+	if r.repeated && !f.asked.IsZero() {
+		f.asked = now
+	}
+	if r.advanced || r.repeated || f.wanted <= applied {
 		f.wantedAt = now
 	}
 	f.wanted = max(f.wanted, r.sourceApplied)
@@ -240,6 +255,10 @@ func (f *Follower) choose(failed bool) ids.Device {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	previous := f.source
+	if !previous.IsZero() {
+		copy(f.former[1:], f.former[:])
+		f.former[0] = previous
+	}
 	f.source = ids.Device{}
 	for i := range sources {
 		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {

@@ -16,27 +16,11 @@ const (
 	// pace is the least time between two messages to a subscriber. It bounds a busy strand's cost at the relays.
 	pace         = 10 * time.Millisecond
 	messageBytes = 128 << 10
-	// window bounds what a subscriber has been sent and has not acknowledged.
-	window = 1 << 20
-	// An acknowledgement is asked for after a quarter of the window or after ackEvery, and must come within dropAfter.
-	ackEvery  = 3 * time.Second
-	dropAfter = 20 * time.Second
-	// The feed is for entries that are between livePeriod and twice that old, or newer. A subscriber that needs more than
-	// one message of older ones is sent to package catchup, which takes turns and yields to live traffic.
+	// The feed is for entries that are between livePeriod and twice that old, or newer, and that fit in a message.
+	// A subscriber that needs a larger one, or more than a message of older ones, is sent to package catchup,
+	// which takes turns, yields to live traffic and resumes in the middle of an entry.
 	livePeriod = 5 * time.Second
 )
-
-type subscriber struct {
-	sent     uint64 // index
-	inFlight int    // bytes
-	// The outstanding request for an acknowledgement: when it was sent, and what it covers.
-	asked      time.Time
-	askedIndex uint64
-	askedBytes int
-	acked      time.Time
-	// owed is set when the subscriber should hear something even if there is nothing new.
-	owed bool
-}
 
 // Source feeds one strand's subscribers from the local replica. It is safe for concurrent use.
 type Source struct {
@@ -94,12 +78,10 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	defer s.mu.Unlock()
 	sub := s.subscribers[from]
 	if sub == nil || m.GetRestart() {
-		sub = &subscriber{sent: m.GetApplied(), owed: true}
+		sub = &subscriber{window: firstWindow, owed: true}
 		s.subscribers[from] = sub
 	}
-	if sub.acked = time.Now(); !sub.asked.IsZero() && m.GetApplied() >= sub.askedIndex {
-		sub.asked, sub.inFlight = time.Time{}, sub.inFlight-sub.askedBytes
-	}
+	sub.heard(m.GetApplied(), time.Now())
 	s.pump.Kick()
 }
 
@@ -126,17 +108,18 @@ func (s *Source) push() (sent bool) {
 	chunks := map[uint64]chunk{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.horizon.observe(state.Index, time.Now())
+	now := time.Now()
+	s.horizon.observe(state.Index, now)
 	for device, sub := range s.subscribers {
 		if !state.Admits(device) || !state.Usable() || !s.current() {
 			s.drop(device, &wire.Feed{Declined: true})
 			continue
 		}
-		if !sub.asked.IsZero() && time.Since(sub.asked) > dropAfter+time.Duration(sub.inFlight)*time.Second/(64<<10) {
+		if sub.vanished(now) {
 			delete(s.subscribers, device)
 			continue
 		}
-		if !sub.owed && (sub.sent >= state.Index || sub.inFlight >= window) {
+		if !sub.owed && (sub.sent >= state.Index || sub.inFlight >= sub.window) {
 			continue
 		}
 		c, ok := chunks[sub.sent]
@@ -144,11 +127,11 @@ func (s *Source) push() (sent bool) {
 			c = s.read(sub.sent, state.Index)
 			chunks[sub.sent] = c
 		}
-		if old := s.horizon.index; c.gone || sub.sent+uint64(len(c.entries)) < old || sub.sent < old && c.bytes > messageBytes {
+		if c.unfit || sub.sent+uint64(len(c.entries)) < s.horizon.index {
 			s.drop(device, &wire.Feed{TooFarBehind: true, Applied: state.Index})
 			continue
 		}
-		s.feed(device, sub, c, state.Index)
+		s.feed(device, sub, c, state.Index, now)
 		sent = sent || len(c.entries) > 0
 	}
 	return sent
@@ -159,33 +142,26 @@ func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 	s.send(device, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})
 }
 
-func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64) {
-	m := &wire.Feed{Entries: c.entries, Applied: applied}
-	sub.sent, sub.inFlight, sub.owed = sub.sent+uint64(len(c.entries)), sub.inFlight+c.bytes, false
-	due := sub.inFlight >= window/4 || len(c.entries) > 0 && time.Since(sub.acked) > ackEvery
-	if due && sub.asked.IsZero() {
-		m.Acknowledge, sub.asked, sub.askedIndex, sub.askedBytes = true, time.Now(), sub.sent, sub.inFlight
-	}
+func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64, now time.Time) {
+	m := sub.take(c.entries, now)
+	m.Applied = applied
 	s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	if sub.sent < applied {
 		s.pump.Kick()
 	}
 }
 
+// chunk is up to a message of entries.
 type chunk struct {
 	entries []*wire.Entry
-	bytes   int
-	gone    bool
+	// unfit says that the first entry is gone from the log, or too large for a message.
+	unfit bool
 }
 
-func (s *Source) read(after, upTo uint64) (c chunk) {
+func (s *Source) read(after, upTo uint64) chunk {
 	if after >= upTo {
-		return c
+		return chunk{}
 	}
 	entries, err := readEntries(s.replica, after, upTo, messageBytes)
-	c.entries, c.gone = entries, err != nil
-	for _, e := range entries {
-		c.bytes += len(e.GetData()) + 16
-	}
-	return c
+	return chunk{entries, err != nil || len(entries[0].GetData()) > messageBytes}
 }

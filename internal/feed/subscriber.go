@@ -1,0 +1,73 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// The window bounds what a subscriber has been sent and has not acknowledged. It starts small, because a subscriber
+	// that asks again gets it all again, and answers to its payments wait behind it.
+	firstWindow, maxWindow = 64 << 10, 1 << 20
+	// A full window doubles if an acknowledgement takes less than growWithin longer than the quickest did.
+	// Any window halves if it takes over shrinkAfter longer.
+	growWithin, shrinkAfter = 150 * time.Millisecond, 400 * time.Millisecond
+	// An acknowledgement is asked for after a quarter of the window or after ackEvery. It must come within dropAfter,
+	// plus the time that a link of slowestRate bytes a second needs for what it covers.
+	ackEvery, dropAfter = 3 * time.Second, 6 * time.Second
+	slowestRate         = 64 << 10
+	entryOverhead       = 16
+)
+
+// subscriber is a source's flow control for one device.
+type subscriber struct {
+	sent             uint64 // index
+	inFlight, window int    // bytes
+	// The outstanding request for an acknowledgement: when it was sent, and what it covers.
+	asked      time.Time
+	askedIndex uint64
+	askedBytes int
+	acked      time.Time
+	quickest   time.Duration
+	// owed is set when the subscriber should hear something even if there is nothing new.
+	owed bool
+}
+
+// take returns the next message: at least one of the entries, and as many more as the window has room for.
+func (sub *subscriber) take(entries []*wire.Entry, now time.Time) *wire.Feed {
+	n := 0
+	for ; n < len(entries) && (n == 0 || sub.inFlight < sub.window); n++ {
+		sub.inFlight += len(entries[n].GetData()) + entryOverhead
+	}
+	sub.sent, sub.owed = sub.sent+uint64(n), false
+	m := &wire.Feed{Entries: entries[:n]}
+	due := sub.inFlight >= sub.window/4 || n > 0 && now.Sub(sub.acked) > ackEvery
+	if due && sub.asked.IsZero() {
+		m.Acknowledge, sub.asked, sub.askedIndex, sub.askedBytes = true, now, sub.sent, sub.inFlight
+	}
+	return m
+}
+
+// heard notes how far the subscriber has got, which may be further than this source has brought it.
+func (sub *subscriber) heard(applied uint64, now time.Time) {
+	sub.acked, sub.sent = now, max(sub.sent, applied)
+	if sub.asked.IsZero() || applied < sub.askedIndex {
+		return
+	}
+	took := now.Sub(sub.asked)
+	if sub.quickest == 0 || took < sub.quickest {
+		sub.quickest = took
+	}
+	switch queued := took - sub.quickest; {
+	case queued > shrinkAfter:
+		sub.window = max(sub.window/2, firstWindow)
+	case queued < growWithin && sub.inFlight >= sub.window*3/4:
+		sub.window = min(sub.window*2, maxWindow)
+	}
+	sub.asked, sub.inFlight = time.Time{}, sub.inFlight-sub.askedBytes
+}
+
+func (sub *subscriber) vanished(now time.Time) bool {
+	return !sub.asked.IsZero() && now.Sub(sub.asked) > dropAfter+time.Duration(sub.askedBytes)*time.Second/slowestRate
+}
