@@ -24,7 +24,7 @@ type population struct {
 
 // plan deals devices to members, and members and servers to strands. The largest strands come first.
 func (p population) plan(random *rand.Rand) crowd.Plan {
-	plan := crowd.Plan{Servers: p.servers, Devices: p.devices}
+	plan := crowd.Plan{Servers: p.servers, Devices: p.devices, Settled: true}
 	devicesOf := make([][]int, p.members)
 	for device := range p.devices {
 		member := device

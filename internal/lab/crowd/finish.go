@@ -160,8 +160,7 @@ func (p *Part) compareReplicas(ctx context.Context, result *audited) error {
 		return err
 	}
 	others := slices.DeleteFunc(slices.Clone(p.Seats), func(s *Seat) bool { return s.founder() || s.Unaudited })
-	slices.SortStableFunc(others, func(a, b *Seat) int { return a.Node.Number - b.Node.Number }) // so that each device wakes once
-	return p.readLedgers(ctx, others, result, func(s *Seat, ledger load.Ledger) (v rig.Verdict) {
+	return p.readLedgers(ctx, byNode(others), result, func(s *Seat, ledger load.Ledger) (v rig.Verdict) {
 		if founder := p.Layout.PartOf(Storage, p.Plan.Strands[s.Index].Servers[0]); ledger.Digest() != reports[founder.Index][s.Index] {
 			v.Violate("%s %d differs from the founder", p.ID.Role, s.Node.Number)
 		}

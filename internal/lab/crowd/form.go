@@ -16,7 +16,7 @@ import (
 
 const (
 	// Strands are formed in rounds, so that only so many invitations are open at once.
-	seatsPerRound = 20000
+	seatsPerRound = 60000
 	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
 	stepTime  = time.Minute
 	stepTries = 3
@@ -111,7 +111,27 @@ func (p *Part) form(ctx context.Context) error {
 		}
 	}
 	slices.SortFunc(p.Seats, func(a, b *Seat) int { return cmp.Or(a.Index-b.Index, a.Node.Number-b.Node.Number) })
-	return nil
+	if !p.Plan.Settled {
+		return nil
+	}
+	return p.level(ctx)
+}
+
+// level brings every replica up to date.
+func (p *Part) level(ctx context.Context) error {
+	return Each(ctx, byNode(p.Seats), func(ctx context.Context, s *Seat) error {
+		release, _ := s.Node.Hold()
+		defer release()
+		return Step(ctx, "read "+strandName(s.Index), func(ctx context.Context) error {
+			_, err := s.Strand.Query(ctx, strandline.SQL("SELECT 1"))
+			return err
+		})
+	})
+}
+
+// byNode orders seats so that each device wakes only once when they are visited.
+func byNode(seats []*Seat) []*Seat {
+	return slices.SortedStableFunc(slices.Values(seats), func(a, b *Seat) int { return a.Node.Number - b.Node.Number })
 }
 
 func waveTopic(round int, w wave) string { return fmt.Sprint("links/", round, "/", w) }
@@ -130,6 +150,7 @@ func (c *Conductor) form(ctx context.Context) (err error) {
 		log.Printf("%d strands formed after %.0f s", formed, time.Since(start).Seconds())
 	}
 	c.Ready, err = c.Meet(ctx, "ready")
+	log.Printf("ready after %.0f s", time.Since(start).Seconds())
 	return err
 }
 

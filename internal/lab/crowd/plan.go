@@ -12,6 +12,9 @@ type Plan struct {
 	// Servers and Devices count the nodes, which are numbered from 0.
 	Servers, Devices int
 	Strands          []Strand
+	// Settled starts every replica up to date. Otherwise a device wakes to the joins of all who came after it,
+	// which in a real network are spread over years.
+	Settled bool
 	// Weigh, if set, gives a relay's weight in the strands that a server founds.
 	Weigh func(server, relay int) int
 }
