@@ -11,7 +11,6 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -210,20 +209,15 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 		return rejection(failure.TooLarge, "the transaction's changes take over 64 MiB even when compressed; split it"), nil
 	}
 	h.open.lastRun = j.tx
-	budget := firstBudget
 	if j.tried != nil {
-		if j.tried.runaway != nil {
-			return &wire.Verdict{Failure: wire.FailureOf(j.tried.runaway)}, nil
-		}
-		budget = min(MaxTime, 4*(j.tried.took+firstBudget))
+		return h.runTried(j, env)
 	}
-	outcome := h.writer.Run(env, j.tx.GetProgram(), Budget(budget))
-	if outcome.OutOfTime && budget < MaxTime {
-		if j.tried == nil {
-			h.startTrial(j, env)
-			return nil, errOnTrial
-		}
-		outcome = h.writer.Run(env, j.tx.GetProgram(), Budget(MaxTime)) // it is slower here than on the committed state
+	budget := Budget(firstBudget)
+	budget.SchemaTime = firstBudget
+	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
+	if outcome.OutOfTime {
+		h.startTrial(j, env)
+		return nil, errOnTrial
 	}
 	return h.conclude(outcome)
 }
@@ -264,33 +258,4 @@ func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
 		}
 	}
 	return &wire.Verdict{Position: h.position, Results: o.Results}, nil
-}
-
-// trial is the result of running a slow program beside the sequencer.
-type trial struct {
-	took    time.Duration
-	runaway error
-}
-
-// startTrial runs a slow program on the committed state, while other members go on. Only its own member waits.
-func (h *head) startTrial(j *job, env engine.Env) {
-	s := h.Sequencer
-	s.mu.Lock()
-	s.leaveRound(j)
-	s.queue.hold(j)
-	s.mu.Unlock()
-	s.workers.Go(func() {
-		result, began := new(trial), time.Now()
-		if committed, err := s.Replica.Head(); err == nil {
-			if outcome := s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, Budget(MaxTime)); outcome.OutOfTime {
-				result.runaway = outcome.Err
-			}
-			committed.Release()
-		}
-		result.took = time.Since(began)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		j.tried, j.line.paused = result, false
-		task.Notify(s.wake)
-	})
 }
