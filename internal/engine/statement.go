@@ -1,7 +1,8 @@
 package engine
 
 import (
-	"math"
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -56,15 +57,16 @@ func (s *statementCache) add(p *prepared) {
 		return
 	}
 	if len(s.bySQL) >= maxCached {
-		oldest := &prepared{lastUsed: math.MaxUint64}
-		for _, other := range s.bySQL {
-			if other.lastUsed < oldest.lastUsed {
-				oldest = other
-			}
-		}
-		s.remove(oldest)
+		s.removeOldest(maxCached / 4) // a script with its values in its text misses every time, so make room for many
 	}
 	s.bySQL[p.sql], p.cached = s.touch(p), true
+}
+
+func (s *statementCache) removeOldest(n int) {
+	byAge := slices.SortedFunc(maps.Values(s.bySQL), func(a, b *prepared) int { return cmp.Compare(a.lastUsed, b.lastUsed) })
+	for _, p := range byAge[:n] {
+		s.remove(p)
+	}
 }
 
 func (s *statementCache) remove(p *prepared) {
