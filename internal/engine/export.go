@@ -39,6 +39,9 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 	return nil
 }
 
+// syncEvery keeps the pages that wait for the disk few. The syncs of commits on that disk queue behind them.
+const syncEvery = 8 << 20 / pages.Size
+
 func copyPages(ctx context.Context, src pages.Source, file *os.File) error {
 	out := bufio.NewWriterSize(file, 1<<20)
 	var page pages.Page
@@ -51,6 +54,11 @@ func copyPages(ctx context.Context, src pages.Source, file *os.File) error {
 		}
 		if _, err := out.Write(page[:]); err != nil {
 			return err
+		}
+		if (n+1)%syncEvery == 0 {
+			if err := file.Sync(); err != nil {
+				return err
+			}
 		}
 	}
 	return errors.Join(out.Flush(), file.Sync())
