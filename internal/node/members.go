@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
@@ -20,8 +21,13 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
+var nameCharacters = regexp.MustCompile(`^[\pL\pN][\pL\pN_.-]*$`)
+
 // validName keeps a strand's name fit for a URL, a file name and a command line.
-var validName = regexp.MustCompile(`^[\pL\pN][\pL\pN_.-]{0,63}$`)
+// A count in the pattern would add milliseconds to the start of every command.
+func validName(name string) bool {
+	return nameCharacters.MatchString(name) && utf8.RuneCountInString(name) <= 64
+}
 
 // CreateOptions describe a new strand.
 type CreateOptions struct {
@@ -33,7 +39,7 @@ type CreateOptions struct {
 
 // Create starts a strand with this device as its admin and only voter.
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*strand.Strand, error) {
-	if !validName.MatchString(name) {
+	if !validName(name) {
 		return nil, failure.New(failure.Invalid, "%q can't name a strand: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
 	}
 	taken := failure.New(failure.Invalid, "this device is already in a strand called %q", name)
@@ -69,7 +75,7 @@ func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
 
 // freeName returns a valid name that is as close as it can be to one that came from another device.
 func (n *Node) freeName(wanted string) string {
-	if !validName.MatchString(wanted) {
+	if !validName(wanted) {
 		wanted = "strand"
 	}
 	n.mu.RLock()
