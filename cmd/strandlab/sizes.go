@@ -15,7 +15,7 @@ func sizesCommand() *cobra.Command {
 	cmd := scenario("sizes", "Times joining, reads, blobs and migrations on small and large strands",
 		func(ctx context.Context, env rig.Env) (sizes.Result, error) { return s.Run(ctx, env) })
 	flags := cmd.Flags()
-	flags.IntSliceVar(&s.Megabytes, "megabytes", []int{20, 2000}, "the strands' sizes; each needs seven times as much disk")
+	flags.IntSliceVar(&s.Megabytes, "megabytes", []int{20, 2000}, "the strands' sizes; each needs eight times as much disk")
 	flags.Float64Var(&s.Rate, "rate", wholeTallyfield.busiest, "payments a second beside each chore")
 	flags.DurationVar(&s.Watch, "watch", 10*time.Second, "the least time for which they are offered")
 	flags.IntVar(&s.Rounds, "rounds", 3, "turns that each interface has at each read")

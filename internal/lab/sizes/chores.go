@@ -23,7 +23,10 @@ import (
 )
 
 // Chores lists what can be done among payments. Another member than the payer does each, except own-blobs.
-var Chores = []string{"none", "blobs", "own-blobs", "bulk", "script", "runaway", "runaway-read", "export", "add-column", "create-index", "drop-table"}
+var Chores = []string{
+	"none", "blobs", "own-blobs", "bulk", "script", "runaway", "runaway-read", "export", "join",
+	"add-column", "create-index", "drop-table", "drop-in-steps",
+}
 
 const (
 	blobCount, blobBytes = 5, 4 << 20
@@ -88,6 +91,10 @@ func (r *run) task(name string) task {
 		}, r.unfinished}
 	case "export":
 		return r.export()
+	case "join":
+		return r.join()
+	case "drop-in-steps":
+		return task{r.dropInSteps, r.expect(0, "SELECT count(*) FROM sqlite_schema WHERE tbl_name = 'message'")}
 	case "add-column":
 		return task{r.exec("ALTER TABLE message ADD COLUMN seen INTEGER DEFAULT 1"), r.expect(1, "SELECT seen FROM message WHERE id = 0")}
 	case "create-index":
@@ -154,6 +161,34 @@ func (r *run) bulk(kind string) task {
 		_, err := r.command(ctx, client.Fresh, script.String())
 		return err
 	}, r.expect(bulkRows*(bulkRows-1)/2+bulkRows*50, "SELECT sum(n + length(body)) FROM scrap WHERE kind = ?", kind)}
+}
+
+// join has one more device copy the strand, onto the disk that the voters use.
+func (r *run) join() task {
+	var p *devnet.Process
+	return task{func(ctx context.Context) (err error) {
+		if p, err = r.bed.Add(ctx, devnet.Device); err != nil {
+			return err
+		}
+		return r.bed.Join(ctx, p)
+	}, func(ctx context.Context) error { return r.readFresh(ctx, p) }}
+}
+
+// dropInSteps drops the messages as the manual advises for a table that is too large for one transaction.
+func (r *run) dropInSteps(ctx context.Context) error {
+	const step = 2000
+	if err := r.exec("CREATE TABLE IF NOT EXISTS message(id INTEGER PRIMARY KEY)")(ctx); err != nil {
+		return err
+	}
+	for {
+		reply, err := r.db().Exec(ctx, "DELETE FROM message WHERE id IN (SELECT id FROM message ORDER BY id LIMIT ?)", step)
+		if err != nil {
+			return err
+		}
+		if reply.Results[0].RowsAffected < step {
+			return r.exec("DROP TABLE message")(ctx)
+		}
+	}
 }
 
 // export has the leader write a file, which must hold the old data and balance.
