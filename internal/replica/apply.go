@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -56,8 +57,10 @@ func (r *Replica) Apply(entries []*raftpb.Entry) error {
 func (r *Replica) applyAll(entries []*raftpb.Entry) error {
 	r.touch()
 	defer r.advanced.Broadcast()
+	// One sync serves the whole run, which may hold hundreds of joins.
+	secure := sync.OnceValue(func() error { return r.sync(entries[len(entries)-1].GetIndex()) })
 	for _, e := range entries {
-		if err := r.apply(e); err != nil {
+		if err := r.apply(e, secure); err != nil {
 			return fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
 		}
 	}
@@ -67,7 +70,7 @@ func (r *Replica) applyAll(entries []*raftpb.Entry) error {
 	return nil
 }
 
-func (r *Replica) apply(e *raftpb.Entry) error {
+func (r *Replica) apply(e *raftpb.Entry, secure func() error) error {
 	prev, head := r.State(), r.pages.Head()
 	defer head.Release()
 	if e.GetIndex() != prev.Index+1 {
@@ -90,7 +93,7 @@ func (r *Replica) apply(e *raftpb.Entry) error {
 	reshaped := next.Roster != prev.Roster || next.Config != prev.Config
 	if reshaped {
 		// A restart must not forget a removal that this device has acted on.
-		if err := r.sync(next.Index); err != nil {
+		if err := secure(); err != nil {
 			return err
 		}
 	}
