@@ -235,8 +235,7 @@ func (g *natGrid) runCrowd(ctx context.Context, env rig.Env) (natResult, error) 
 	return crowd.Run(ctx, env, layout.Fit(plan), plan, crowd.Script[natResult]{
 		Device: func(ctx context.Context, p *crowd.Part) error {
 			for _, node := range p.Nodes {
-				release, _ := node.Hold()
-				defer release()
+				node.Hold() // for good
 			}
 			p.Offer(ctx, env.Random(0), crowd.Traffic{
 				Window: load.Window{To: p.Ready}.After(g.watch), Rate: func(*crowd.Seat) float64 { return 1 / natCrowdPace.Seconds() },
