@@ -10,8 +10,8 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -74,7 +74,7 @@ func Run[R any](ctx context.Context, env rig.Env, layout Layout, plan Plan, scri
 	m.stop()
 	if err != nil {
 		c.board.fail(err)
-		return result, errors.Join(context.Cause(ctx), ignoreCancel(err))
+		return result, cmp.Or(context.Cause(ctx), err)
 	}
 	return result, nil
 }
@@ -104,11 +104,4 @@ func conclude[R any](ctx context.Context, c Crowd, script Script[R]) (result R, 
 		}
 	}
 	return result, nil
-}
-
-func ignoreCancel(err error) error {
-	if errors.Is(err, context.Canceled) {
-		return nil
-	}
-	return err
 }
