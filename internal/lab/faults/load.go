@@ -30,6 +30,7 @@ type user struct {
 	node   *node
 	random *rand.Rand
 	zipf   *rand.Zipf
+	online bool // it may make requests that wait for a majority
 }
 
 type action func(*user) check.Op
@@ -57,9 +58,9 @@ func (s *session) load(n *node, rate float64) {
 	var users sync.WaitGroup
 	period := between(s.random(), 5*time.Second, 40*time.Second)
 	for i := range usersPerNode {
-		u, actions := s.newUser(n), onlineActions
-		if i == 0 {
-			actions = offlineActions
+		u, actions := s.newUser(n), offlineActions
+		if i > 0 {
+			u.online, actions = true, onlineActions
 		}
 		users.Go(func() { u.work(ctx, actions, rate/usersPerNode, period) })
 	}
@@ -78,12 +79,18 @@ func (u *user) work(ctx context.Context, actions []action, rate float64, period 
 	for ctx.Err() == nil {
 		now := rate * (1 + swing*math.Sin(2*math.Pi*float64(u.now())/float64(period)))
 		next := u.now() + time.Duration(u.random.ExpFloat64()/now*float64(time.Second))
-		if op := oneOf(u.random, actions...)(u); !served(op) {
+		act := oneOf(u.random, actions...)
+		if u.stampeding() && u.online && u.random.IntN(4) > 0 {
+			act = (*user).raw
+		}
+		if op := act(u); !served(op) {
 			next = max(next, u.now()+pollInterval/2)
 		}
 		sleep(ctx, max(next, time.Duration(u.quietUntil.Load()))-u.now())
 	}
 }
+
+func (s *session) stampeding() bool { return s.now() < time.Duration(s.stampedeUntil.Load()) }
 
 // served reports whether the strand did its job for a request, which includes saying no.
 func served(op check.Op) bool {
@@ -186,6 +193,9 @@ func (u *user) raw() check.Op {
 // interact runs a transaction in two requests: it asks, and commits whatever decide makes of the answers.
 func (u *user) interact(t check.Transfer, ask []client.Stmt, decide func([]int64) ([]check.Balance, []check.Statement)) check.Op {
 	begin := oneOf(u.random, (*client.DB).Begin, (*client.DB).BeginImmediate)
+	if u.stampeding() {
+		begin = (*client.DB).BeginImmediate
+	}
 	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
 		tx := begin(u.db(client.Fresh))
 		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't

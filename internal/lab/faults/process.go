@@ -75,6 +75,15 @@ func (f *fault) lull() error {
 	return nil
 }
 
+// stampede makes most transactions conflict while other faults go on, so that devices send them in chains.
+func (f *fault) stampede() error {
+	length := between(f.random, longestFault, 3*longestFault)
+	f.note("%v", length)
+	f.stampedeUntil.Store(int64(f.now() + length))
+	sleep(f.ctx, length)
+	return nil
+}
+
 // blackout cuts the power to every node at once.
 func (f *fault) blackout() error {
 	nodes := f.lasting(devnet.Storage, devnet.Device)

@@ -26,7 +26,7 @@ const (
 	clockLane // no more than one clock is ever wrong
 	diskLane  // no more than one voter is ever without its disk or being replaced
 	guestLane
-	lullLane
+	loadLane
 	// aloneLane stops the other lanes, because its faults rely on knowing the whole cluster's state.
 	aloneLane
 )
@@ -38,7 +38,7 @@ var lanes = []struct {
 }{
 	{processLane, 12 * time.Second}, {processLane, 16 * time.Second}, {networkLane, 8 * time.Second},
 	{clockLane, 20 * time.Second}, {diskLane, 10 * time.Second}, {guestLane, 12 * time.Second},
-	{lullLane, time.Minute}, {aloneLane, 90 * time.Second},
+	{loadLane, 40 * time.Second}, {aloneLane, 90 * time.Second},
 }
 
 // kind is a fault that the schedule can draw. inject returns once it has undone it, with an error only if the rig failed.
@@ -73,7 +73,8 @@ var kinds = []kind{
 	{"guest", guestLane, false, (*fault).hostGuest},
 	{"expired-invitation", guestLane, false, (*fault).joinLate},
 	{"revoked-invitation", guestLane, false, (*fault).revokeDuringJoin},
-	{"lull", lullLane, false, (*fault).lull},
+	{"lull", loadLane, false, (*fault).lull},
+	{"stampede", loadLane, false, (*fault).stampede},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
 	{"rollback", aloneLane, true, (*fault).rollBack},
 	{"blackout", aloneLane, true, (*fault).blackout},

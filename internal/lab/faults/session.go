@@ -35,8 +35,8 @@ type session struct {
 	transfers atomic.Int64
 	streams   atomic.Uint64
 	breached  atomic.Bool
-	// quietUntil is a time before which users start nothing.
-	quietUntil atomic.Int64
+	// Until these times users start nothing, or mostly fight over the same few balances.
+	quietUntil, stampedeUntil atomic.Int64
 
 	mu      sync.Mutex
 	members []*node
