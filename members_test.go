@@ -80,6 +80,21 @@ func TestTheFounderLeaves(t *testing.T) {
 	n.awaitVoters(ada, 1)
 }
 
+func TestAFullHostForgetsAStrandThatDismissedIt(t *testing.T) {
+	n := newNetwork(t)
+	host := n.open(strandline.Config{Host: true, HostQuota: strandline.HostQuota{Strands: 1}, Relays: []string{n.relay.Address()}}).node
+	n.is(n.root.AddHost(n.ctx, host.HostAddress()), nil)
+	n.awaitVoters(n.root, 2)
+	second := must(n.root.node.Create(n.ctx, "second", strandline.CreateOptions{}))
+	n.is(second.AddHost(n.ctx, host.HostAddress()), strandline.ErrOverloaded)
+
+	must(n.root.RemoveHost(n.ctx, host.HostAddress()))
+	n.eventually("the host has room", func() bool { return second.AddHost(n.ctx, host.HostAddress()) == nil })
+	if held := host.Strands(); len(held) != 1 || held[0].ID() != second.ID() {
+		t.Errorf("the host holds %d strands", len(held))
+	}
+}
+
 func TestHostsKeepAStrandWhileItsFounderIsAway(t *testing.T) {
 	n := newNetwork(t)
 	var hosts []string

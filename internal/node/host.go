@@ -107,17 +107,32 @@ func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
 	if err != nil {
 		return err
 	}
-	if n.device.Disk.Full() {
-		return quota.ErrFull
-	}
-	if n.config.Host.MaxBytes > 0 {
-		n.Strands() // a strand's size is known once it is open
-	}
-	if err := n.device.Quota.Reserve(l.Strand, max(request.GetBytes(), 0)); err != nil {
+	if err := n.makeRoom(l.Strand, max(request.GetBytes(), 0)); err != nil {
 		return err
 	}
 	if _, err = n.Join(ctx, l, ""); err != nil && n.slotOf(l.Strand) == nil {
 		n.device.Quota.Release(l.Strand)
 	}
 	return err
+}
+
+// makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
+func (n *Node) makeRoom(id ids.Strand, bytes int64) error {
+	if n.config.Host.MaxBytes > 0 {
+		n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
+	}
+	if !n.device.Disk.Full() && n.device.Quota.Reserve(id, bytes) == nil {
+		return nil
+	}
+	for _, s := range n.Strands() {
+		if r, err := s.Roster(); err == nil && s.Removed() && r.Devices[n.device.Self].Host {
+			if err := n.Forget(s); err != nil {
+				return err
+			}
+		}
+	}
+	if n.device.Disk.Full() {
+		return quota.ErrFull
+	}
+	return n.device.Quota.Reserve(id, bytes)
 }

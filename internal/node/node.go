@@ -63,6 +63,8 @@ type Node struct {
 	ready  chan struct{}
 	busy   sync.WaitGroup
 	calls  calls
+	// counted is done once the quota knows the size of every strand.
+	counted sync.Once
 	// changing is held while a strand is added or dropped, which keeps names unique.
 	changing sync.Mutex
 
