@@ -98,6 +98,12 @@ func (n *Node) Close() error {
 	return n.node.Close()
 }
 
+// Damaged is closed if the node finds its own records on disk damaged. Close the node and open it again: it keeps
+// its key, memberships and copies, and whatever queued writes it can still read, and gets the rest from its peers.
+func (n *Node) Damaged() <-chan struct{} {
+	return n.node.Damaged()
+}
+
 // Device is this device's id.
 func (n *Node) Device() string {
 	return n.node.Device().String()

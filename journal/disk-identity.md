@@ -28,11 +28,13 @@ needs to be told not to. A rollback of the whole block device is invisible here,
 ## What the tests found
 
 Twelve ways of restarting, moving and restoring run on a real file system. Another test cuts the power before every write of a random history, keeps a random part of
-what was unsynced, and demands the same id. It has passed 300 seeds of about 350 cuts each. A third flips a bit in each of Pebble's files. Two findings were about Pebble:
+what was unsynced, and demands the same id. It has passed 300 seeds of about 350 cuts each. A third flips a bit in each of Pebble's files. Three findings were about Pebble:
 
 - It creates a manifest and then the marker that names it, without syncing the directory in between. A power cut that kept only the marker looked like damage. The store adds the sync.
 - It takes a rotted last record of its manifest for a torn one. It then opens without complaint, lacks a table whose log it has already deleted, and deletes that table too.
   Half the keys vanished. The count of commits didn't show it, because the newest log survived. The pulse now also holds a hash of the manifest, and everything is checked read-only first.
+- When a block fails its checksum, it sums the block 320,000 times more to see whether one bit flipped. With log entries of 1 MB, a damaged voter didn't start within 90 s.
+  This one was found with real processes. Splitting large values would have needed a tombstone for every write, so the store checks large blocks itself, underneath Pebble.
 
 ## Salvage
 

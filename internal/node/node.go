@@ -248,6 +248,9 @@ func (n *Node) Close() error {
 // Device returns the node's identity.
 func (n *Node) Device() ids.Device { return n.device.Self }
 
+// Damaged is closed when the node must be closed and opened again to mend its disk.
+func (n *Node) Damaged() <-chan struct{} { return n.device.Disk.Damaged() }
+
 // Network returns the node's network.
 func (n *Node) Network() link.Network { return n.device.Network }
 

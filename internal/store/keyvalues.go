@@ -18,7 +18,8 @@ type keyValues struct {
 	fs      *patientFS
 	seal    seal
 	syncs   syncGroup
-	damaged atomic.Bool // found while running
+	flagged atomic.Bool // damaged is closed, or about to be
+	damaged chan struct{}
 	rebuilt bool
 
 	mu       sync.Mutex
@@ -30,7 +31,7 @@ type keyValues struct {
 }
 
 func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
-	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}}
+	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}, damaged: make(chan struct{})}
 	kv.fs = &patientFS{FS: f.fs, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
 	if err := checkFormat(f); err != nil {

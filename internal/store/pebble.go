@@ -23,7 +23,7 @@ const (
 
 func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 	o := &pebble.Options{
-		FS:                 kv.fs,
+		FS:                 checkedFS{kv.fs},
 		ReadOnly:           readOnly,
 		Logger:             pebbleLogger{kv.log},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -36,7 +36,9 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { kv.flagDamage(info.Details) },
 			BackgroundError: func(err error) {
-				kv.log.Warn("a flush or compaction failed and will be repeated", "error", kv.note(err))
+				if err = kv.note(err); !pebble.IsCorruptionError(err) {
+					kv.log.Warn("a flush or compaction failed and will be repeated", "error", err)
+				}
 			},
 		},
 	}
@@ -86,18 +88,22 @@ func verify(db *pebble.DB) error {
 }
 
 func (kv *keyValues) flagDamage(cause error) {
-	if kv.damaged.CompareAndSwap(false, true) {
-		kv.log.Error("the key-value space is damaged; restart the node and it will recover from its peers",
+	if kv.flagged.CompareAndSwap(false, true) {
+		kv.log.Error("the key-value space is damaged; once reopened, the node will recover from its peers",
 			"error", errors.Join(cause, kv.folder.write(damageFlag, nil)))
+		close(kv.damaged)
 	}
 }
+
+// Damaged is closed when the key-value space is found damaged while open. Closing and opening the store rebuilds it.
+func (kv *keyValues) Damaged() <-chan struct{} { return kv.damaged }
 
 // rebuild replaces a damaged key-value space. The flag makes the next start finish the job after a crash.
 func (kv *keyValues) rebuild(keep func(key []byte) bool) error {
 	if err := kv.setAside(); err != nil {
 		return err
 	}
-	saved, err := salvageKeys(kv.folder.sub(damagedFolder), keep)
+	saved, err := salvageKeys(folder{checkedFS{kv.folder.fs}, kv.folder.path(damagedFolder)}, keep)
 	if err != nil {
 		return err
 	}
@@ -116,8 +122,8 @@ func (kv *keyValues) rebuild(keep func(key []byte) bool) error {
 	if err := kv.folder.rename(rebuiltFolder, pebbleFolder); err != nil {
 		return err
 	}
-	kv.rebuilt = true
-	kv.damaged.Store(false)
+	kv.rebuilt, kv.damaged = true, make(chan struct{})
+	kv.flagged.Store(false)
 	return kv.folder.remove(damageFlag)
 }
 

@@ -307,17 +307,40 @@ func TestDamageFoundWhileRunningIsRepairedByARestart(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, "data", Options{FS: fs})
 	ok(t, errors.Join(put(s, "key", strings.Repeat("value", 1000)), s.db.Flush()))
-	names, _ := fs.List("data/kv")
-	for _, name := range names {
-		if data, _ := fs.UnsafeGetFileDataBuffer("data/kv/" + name); strings.HasSuffix(name, ".sst") {
-			data[20] ^= 1
-		}
-	}
+	damageTables(fs, 20)
 	if _, err := s.Get([]byte("key")); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("Get: %v", err)
 	}
+	<-s.Damaged()
 	ok(t, s.Close())
 	if again := open(t, "data", Options{FS: fs}); !again.Rebuilt() || again.DiskID() == s.DiskID() {
 		t.Error("the damage was forgotten")
+	}
+}
+
+func damageTables(fs *vfs.MemFS, at int) {
+	names, _ := fs.List("data/kv")
+	for _, name := range names {
+		if data, _ := fs.UnsafeGetFileDataBuffer("data/kv/" + name); isTable(name) && at < len(data) {
+			data[at] ^= 1
+		}
+	}
+}
+
+// Pebble alone would take minutes to report this damage.
+func TestLargeValuesAreCheckedQuickly(t *testing.T) {
+	fs, value := vfs.NewMem(), make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	s := open(t, "data", Options{FS: fs})
+	ok(t, errors.Join(put(s, "large", string(value)), put(s, "small", "kept"), s.db.Flush(), put(s, "m", ""),
+		s.db.Compact(t.Context(), []byte("!"), []byte("z"), false)))
+	expect(t, s, "large", string(value))
+	ok(t, s.Close())
+
+	damageTables(fs, 4<<20)
+	began := time.Now()
+	s = open(t, "data", Options{FS: fs, Salvage: func([]byte) bool { return true }})
+	if expect(t, s, "small", "kept"); !s.Rebuilt() || time.Since(began) > 20*time.Second {
+		t.Errorf("rebuilt: %t, after %v", s.Rebuilt(), time.Since(began))
 	}
 }
