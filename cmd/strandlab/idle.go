@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,13 +10,11 @@ import (
 
 	"github.com/strandline/strandline/internal/lab/idle"
 	"github.com/strandline/strandline/internal/lab/netlab"
-	"github.com/strandline/strandline/internal/lab/rig"
 )
 
 func idleCommand() *cobra.Command {
 	s := idle.Scenario{Profile: netlab.Loopback}
-	cmd := scenario("idle", "Measures servers that store many idle strands, at rest and through restarts",
-		func(ctx context.Context, env rig.Env) (idle.Result, error) { return s.Run(ctx, env) })
+	cmd := scenario("idle", "Measures servers that store many idle strands, at rest and through restarts", s.Run)
 	flags := cmd.Flags()
 	flags.IntVar(&s.Strands, "strands", 10_000, "idle strands, each stored by all three servers")
 	flags.Var(&s.Profile, "profile", "the links' delay and loss; only loopback runs without root, and it can't count packets")

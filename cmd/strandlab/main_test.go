@@ -43,6 +43,8 @@ func TestWrongUsageIsExplained(t *testing.T) {
 		"peak --clients 40,0":                     "--clients must be above zero",
 		"peak --rqlite 127.0.0.1:1 --shape payer": "only oneshot",
 		"nat --kinds cone,leaky":                  "--kinds takes",
+		"idle --events eclipse":                   "--events takes",
+		"sizes --megabytes 20,0":                  "--megabytes must be above zero",
 		"tallyfield --phases dusk":                "no phase",
 		"up":                                      `"dir" not set`,
 	} {

@@ -1,19 +1,16 @@
 package main
 
 import (
-	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/lab/sizes"
 )
 
 func sizesCommand() *cobra.Command {
 	var s sizes.Scenario
-	cmd := scenario("sizes", "Times joining, reads, blobs and migrations on small and large strands",
-		func(ctx context.Context, env rig.Env) (sizes.Result, error) { return s.Run(ctx, env) })
+	cmd := scenario("sizes", "Times joining, reads, blobs and migrations on small and large strands", s.Run)
 	flags := cmd.Flags()
 	flags.IntSliceVar(&s.Megabytes, "megabytes", []int{20, 2000}, "the strands' sizes; each needs eight times as much disk")
 	flags.Float64Var(&s.Rate, "rate", wholeTallyfield.busiest, "payments a second beside each chore")

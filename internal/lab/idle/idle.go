@@ -66,7 +66,7 @@ type run struct {
 }
 
 // Run runs the scenario.
-func (s Scenario) Run(ctx context.Context, env rig.Env) (_ Result, err error) {
+func (s *Scenario) Run(ctx context.Context, env rig.Env) (_ Result, err error) {
 	o := testbed.Options{Seed: env.Seed, Profile: s.Profile, Bare: s.Profile == netlab.Loopback}
 	o.Options = devnet.Options{Dir: cmp.Or(s.Data, env.Dir), Program: env.Program, Relays: 1, Storage: 3, Devices: 1}
 	bed, err := testbed.Start(ctx, o)
@@ -75,7 +75,7 @@ func (s Scenario) Run(ctx context.Context, env rig.Env) (_ Result, err error) {
 	}
 	defer func() { err = errors.Join(err, bed.Close()) }()
 	r := &run{
-		Scenario: s, env: env, bed: bed, servers: bed.Processes(devnet.Storage),
+		Scenario: *s, env: env, bed: bed, servers: bed.Processes(devnet.Storage),
 		busy: &load.Bystanders{
 			Economy: load.Economy{Accounts: 60, Members: 40}, Rate: s.Rate, Random: env.Random(1), Devices: bed.DBs(bed.Processes(devnet.Device)...),
 		},

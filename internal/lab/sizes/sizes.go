@@ -76,9 +76,9 @@ type run struct {
 }
 
 // Run runs the scenario.
-func (s Scenario) Run(ctx context.Context, env rig.Env) (result Result, err error) {
+func (s *Scenario) Run(ctx context.Context, env rig.Env) (result Result, err error) {
 	for i, megabytes := range s.Megabytes {
-		r := &run{Scenario: s, env: env, verdict: &result.Verdict}
+		r := &run{Scenario: *s, env: env, verdict: &result.Verdict}
 		r.env.Dir = filepath.Join(env.Dir, fmt.Sprintf("%d-%d-mb", i+1, megabytes))
 		r.Strand = Strand{Ms: map[string]int64{}, ReadUs: map[string]map[string]float64{}, Chores: map[string]Chore{}}
 		if err := r.measure(ctx, int64(megabytes)*1e6); err != nil {
