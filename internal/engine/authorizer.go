@@ -141,6 +141,7 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, inner
 	case sqlite3.AUTH_READ:
 		p.reads = addName(p.reads, caps.Fold(name))
 	case sqlite3.AUTH_FUNCTION:
+		p.asksChanges = p.asksChanges || detail == "changes"
 		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
 		name = caps.Fold(name)

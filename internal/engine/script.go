@@ -26,6 +26,9 @@ const (
 // IsBegin reports whether k starts a transaction.
 func (k Kind) IsBegin() bool { return BeginDeferred <= k && k <= BeginReadOnly }
 
+// SetsForeignKeys reports whether k switches foreign keys on or off.
+func (k Kind) SetsForeignKeys() bool { return k == ForeignKeysOff || k == ForeignKeysOn }
+
 // Classify tells a statement's kind from its text alone. Whatever is malformed, or several statements, is Other.
 func Classify(sql string) Kind {
 	l := lexer{text: sql}

@@ -25,6 +25,7 @@ type prepared struct {
 	reads, writes []string // tables and views, through triggers too
 	sawTarget     bool     // the authorizer agrees with shape
 	setsRowID     bool     // an UPDATE of the hidden row id
+	asksChanges   bool     // it calls changes(), perhaps in a trigger
 	inexact       bool     // it calls a function whose last bit depends on the processor
 	target        *table   // of an INSERT, once it has been looked up
 	scanned       []string // see tablesScanned

@@ -3,6 +3,8 @@ package engine
 import (
 	"errors"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -71,7 +73,7 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	if err := allow(c, &p.shape); err != nil {
 		return nil, err
 	}
-	if p.kind == ForeignKeysOff || p.kind == ForeignKeysOn {
+	if p.kind.SetsForeignKeys() {
 		p.header, p.readOnly = appendColumns(nil, nil), true
 		return p, nil
 	}
@@ -148,6 +150,11 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	if err := c.watchRows(p); err != nil {
 		return e, err
 	}
+	if p.asksChanges && p.class == classChange {
+		if err := c.forgetChanges(); err != nil {
+			return e, err
+		}
+	}
 	c.world.writing = p.class != classQuery
 	c.noteWrites(p)
 	if p.class == classSchema {
@@ -166,4 +173,19 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 		e.declaredID = t.rowIDColumn != ""
 	}
 	return e, err
+}
+
+// forgetChanges zeroes a count that an earlier transaction left in SQLite. The changes function hides it only until
+// this one has changed a row, and a trigger can ask after that. Nothing but a change of no rows resets it.
+func (c *conn) forgetChanges() error {
+	if c.db.Changes() == 0 || c.db.TotalChanges() != c.world.changesWas {
+		return nil
+	}
+	// A system table has no triggers.
+	tables, err := c.query(`SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0
+		ORDER BY name LIKE 'strand\_%' ESCAPE '\' DESC LIMIT 1`)
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	return c.exec("DELETE FROM main." + sqlite3.QuoteIdentifier(text(tables[0][0])) + " WHERE 0")
 }

@@ -117,6 +117,14 @@ func TestNothingSurvivesACommit(t *testing.T) {
 		FROM pragma_foreign_keys, pragma_defer_foreign_keys, pragma_legacy_alter_table`)
 }
 
+func TestNoRowCountSurvivesIntoATrigger(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v); CREATE TABLE seen(n); CREATE VIEW v AS SELECT 0;
+		CREATE TRIGGER v INSTEAD OF INSERT ON v BEGIN INSERT INTO seen VALUES(changes()); END`)
+	s.exec(`INSERT INTO t VALUES(1), (2), (3)`)
+	s.exec(`INSERT INTO v VALUES(1), (2)`)
+	s.want(`SELECT * FROM seen`, "0 0")
+}
+
 func TestArgumentsDoNotSurviveInCachedStatements(t *testing.T) {
 	s := newStrand(t, "")
 	must(t, s.submit(admin, oneShot(t, stmt(`SELECT :a, :b`, "mine", "secret"))).Err)
