@@ -13,13 +13,10 @@ import (
 )
 
 // Export writes src as an ordinary SQLite file that only its owner can read, without the system's private tables.
-// It replaces any file at path, and only once the new one is whole.
+// It replaces any database at path, and only once the new one is whole.
 func Export(ctx context.Context, src pages.Source, path string) error {
-	for _, suffix := range []string{"-wal", "-journal"} {
-		if _, err := os.Stat(path + suffix); err == nil {
-			// SQLite would apply that log to the new file.
-			return failure.New(failure.Invalid, "export: %s exists, so a database there is in use: choose another name", path+suffix)
-		}
+	if err := checkReplaceable(path); err != nil {
+		return err
 	}
 	partial, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
@@ -41,6 +38,30 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 
 // syncEvery keeps the pages that wait for the disk few. The syncs of commits on that disk queue behind them.
 const syncEvery = 8 << 20 / pages.Size
+
+// checkReplaceable keeps a mistyped path from destroying another kind of file, such as the device's key.
+func checkReplaceable(path string) error {
+	for _, suffix := range []string{"-wal", "-journal"} {
+		if _, err := os.Stat(path + suffix); err == nil {
+			// SQLite would apply that log to the new file.
+			return failure.New(failure.Invalid, "export: %s exists, so a database there is in use: choose another name", path+suffix)
+		}
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() && (info.Size() == 0 || isDatabase(path)) {
+		return nil //nolint:nilerr // creating the file reports what is wrong with the path
+	}
+	return failure.New(failure.Invalid, "export: %s exists and is not a SQLite database: choose another name", path)
+}
+
+func isDatabase(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	magic, _ := bufio.NewReader(file).Peek(len(sqliteMagic))
+	return string(magic) == sqliteMagic
+}
 
 func copyPages(ctx context.Context, src pages.Source, file *os.File) error {
 	out := bufio.NewWriterSize(file, 1<<20)

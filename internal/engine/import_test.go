@@ -103,7 +103,8 @@ func TestExport(t *testing.T) {
 	s := newWallet(t)
 	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_private_marks SET seq = 'top secret'`) }))
 	s.cut()
-	path := writeFile(t, "an earlier export")
+	wantFailure(t, Export(background, s.head, writeFile(t, "a private key")), failure.Invalid, "not a SQLite database")
+	path := writeFile(t, sqliteMagic+"an earlier export")
 	cancelled, cancel := context.WithCancel(background)
 	cancel()
 	if err := Export(cancelled, s.head, path); !errors.Is(err, context.Canceled) {
