@@ -20,7 +20,7 @@ import (
 
 var (
 	// ErrLocked means that another node has the data folder open.
-	ErrLocked = errors.New("another node is using the data folder")
+	ErrLocked error = failure.New(failure.Invalid, "another node is using the data folder; stop it, or choose another folder")
 	// ErrClosed means that the store was closed, or that the strand's pages were dropped.
 	ErrClosed = errors.New("the store is closed")
 	// ErrDamaged means that the disk didn't return what was written to it.
@@ -85,7 +85,7 @@ func (s *Store) open(o Options) (err error) {
 		if _, unopened := errors.AsType[*fs.PathError](err); unopened {
 			return err
 		}
-		return fmt.Errorf("%w (%w); stop it, or choose another folder", ErrLocked, err)
+		return fmt.Errorf("%w (%w)", ErrLocked, err)
 	}
 	if s.key, err = loadKey(s.folder); err != nil {
 		return err
