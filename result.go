@@ -113,15 +113,19 @@ func (r Row) Scan(dest ...any) error {
 	return r.result.Scan(dest...)
 }
 
-// Reply is what a whole transaction produced.
+// Reply is what a whole transaction produced. If a statement failed, the Stamp names the state on which it did.
 type Reply struct {
 	Stamp
 	// Results has one entry for each statement.
 	Results []*Result `json:"results"`
 }
 
-func newReply(results []byte, stamp Stamp) (Reply, error) {
-	raw, err := engine.DecodeResults(results)
+func newReply(receipt strand.Receipt, err error) (Reply, error) {
+	if err != nil {
+		return Reply{Stamp: Stamp{Position: receipt.FailedAt}}, err
+	}
+	stamp := Stamp{Position: receipt.Position}
+	raw, err := engine.DecodeResults(receipt.Results)
 	return Reply{stamp, convert(raw, func(r engine.Result) *Result { return newResult(r, stamp) })}, err
 }
 

@@ -92,11 +92,7 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 	if err != nil {
 		return Reply{}, err
 	}
-	receipt, err := s.strand.Submit(ctx, strand.Request{Program: program, Key: o.key})
-	if err != nil {
-		return Reply{}, err
-	}
-	return newReply(receipt.Results, Stamp{Position: receipt.Position})
+	return newReply(s.strand.Submit(ctx, strand.Request{Program: program, Key: o.key}))
 }
 
 // Query runs one read-only statement. It is fresh unless given [Stale] or [Remote].
@@ -126,7 +122,7 @@ func (s *Strand) read(ctx context.Context, statements []Statement, o options) (R
 	reply := Reply{Stamp: tx.Stamp(), Results: make([]*Result, len(statements))}
 	for i, statement := range statements {
 		if reply.Results[i], err = tx.Run(ctx, statement); err != nil {
-			return Reply{}, err
+			return Reply{Stamp: reply.Stamp}, err
 		}
 	}
 	return reply, nil
@@ -137,11 +133,7 @@ func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Repl
 	if err != nil {
 		return Reply{}, err
 	}
-	receipt, err := s.strand.Remote(ctx, program)
-	if err != nil {
-		return Reply{}, err
-	}
-	return newReply(receipt.Results, Stamp{Position: receipt.Position})
+	return newReply(s.strand.Remote(ctx, program))
 }
 
 // Describe prepares a statement against the local replica's schema.
@@ -195,7 +187,7 @@ func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 	return s.begin(ctx, gather(opts))
 }
 
-// Export writes a snapshot to an ordinary SQLite file, replacing any at path. It is fresh unless given [Stale].
+// Export writes a snapshot to an ordinary SQLite file, replacing any database at path. It is fresh unless given [Stale].
 func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp, error) {
 	reading, err := s.strand.Read(ctx, gather(opts).level())
 	if err != nil {

@@ -21,6 +21,9 @@ func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 		return nil, err
 	}
 	reply, err := c.strand.Run(ctx, statements, opts...)
+	if err == nil || reply.Position != 0 {
+		setStamp(c.w.Header(), reply.Stamp)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +34,6 @@ func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 	if t.Statements != nil {
 		result.Results = each(reply.Results, presentTable)
 	}
-	setStamp(c.w.Header(), reply.Stamp)
 	return result, nil
 }
 

@@ -94,7 +94,7 @@ func (n *Node) limited(peer ids.Device, work func()) bool {
 func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
 	respond := func(reply *wire.Reply, err error) {
 		if err != nil {
-			reply = &wire.Reply{Failure: wire.FailureOf(err)}
+			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}
 		}
 		reply.Id = call.GetId()
 		n.send(from, lane, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})

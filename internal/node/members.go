@@ -90,13 +90,13 @@ func (n *Node) freeName(wanted string) string {
 // Join redeems an invitation, and returns once the device is a member. The copy follows in the background.
 // After unknown_outcome the node keeps trying by itself, also across a restart.
 func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
-	// A device that was removed while it was away must find that out first, so that it starts afresh.
+	memberName = strings.TrimSpace(memberName)
 	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if err := held.AskIfRemoved(ctx); err != nil {
+		if err := held.ReturnIfRemoved(ctx, l, memberName); err != nil {
 			return nil, err
 		}
 	}
-	s, isNew, err := n.invited(l, strings.TrimSpace(memberName))
+	s, isNew, err := n.invited(l, memberName)
 	if err != nil {
 		return nil, err
 	}

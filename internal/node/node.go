@@ -269,14 +269,12 @@ func (n *Node) Strands() (strands []*strand.Strand) {
 
 // Strand finds a strand by its name on this device, or by its id.
 func (n *Node) Strand(name string) (*strand.Strand, error) {
+	id, _ := ids.ParseStrand(name) // the zero id names no strand
 	n.mu.RLock()
-	slot := n.names[name]
+	slot := cmp.Or(n.slots[id], n.names[name]) // an inviter chooses the name, which could be another strand's id
 	n.mu.RUnlock()
 	if slot == nil {
-		id, _ := ids.ParseStrand(name) // the zero id names no strand
-		if slot = n.slotOf(id); slot == nil {
-			return nil, failure.New(failure.NotFound, "this device is in no strand called %q", name)
-		}
+		return nil, failure.New(failure.NotFound, "this device is in no strand called %q", name)
 	}
 	return n.open(slot)
 }

@@ -194,7 +194,7 @@ func idOf(w *wire.QueuedWrite) ID { return ID{w.GetIncarnation(), w.GetTransacti
 func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, error) {
 	tx := &wire.Transaction{Program: program, Key: wire.Text(key)}
 	if !expires.IsZero() {
-		tx.ExpiresMs = expires.UnixMilli()
+		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
 	id, err := o.enqueue(tx)
 	if err != nil {
@@ -286,7 +286,7 @@ func describe(w *wire.QueuedWrite) Write {
 		write.Expires = time.UnixMilli(tx.GetExpiresMs())
 	}
 	if write.Reason != nil {
-		write.State = Rejected
+		write.State, write.Position = Rejected, 0
 	} else if verdict != nil {
 		write.State = Committed
 	}

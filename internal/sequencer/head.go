@@ -194,7 +194,9 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 	case tx.GetOp() != nil:
 		verdict, err = h.runOp(j)
 	default:
-		verdict, err = h.runProgram(j, env)
+		if verdict, err = h.runProgram(j, env); verdict.GetFailure() != nil {
+			verdict.Position = h.position
+		}
 	}
 	if err == nil && keyed && !verdict.GetFailure().Is(failure.Conflict) {
 		err = h.memory.recordKey(env.Member, tx, verdict)

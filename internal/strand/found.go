@@ -88,16 +88,32 @@ func (s *Strand) Joined() bool { return s.membership.Load().GetJoinedAt() != 0 }
 // errJoining holds back a device's writes until it knows when it joined. The leader would take them for a removed device's.
 var errJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
 
-// AskIfRemoved has a quorum say whether the device is still a member. [Strand.Removed] then gives the answer.
-func (s *Strand) AskIfRemoved(ctx context.Context) error {
-	if s.Removed() || !s.Joined() {
+// ReturnIfRemoved asks a quorum whether the device was removed, and if so redeems the link. The caller then starts
+// afresh, which deletes the old replica: a link that doesn't work must not cost the device its last copy.
+func (s *Strand) ReturnIfRemoved(ctx context.Context, l invite.Link, memberName string) error {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if !s.Joined() {
 		return nil
 	}
-	_, err := s.courier.ReadIndex(ctx)
-	if errors.Is(err, failure.Removed) || s.Removed() {
+	if !s.Removed() {
+		if _, err := s.courier.ReadIndex(ctx); !errors.Is(err, failure.Removed) && !s.Removed() {
+			return err
+		}
 		s.noteRemoval()
-		return nil
 	}
+	invited, err := Invited(l, s.Name(), memberName)
+	if err != nil {
+		return err
+	}
+	errand := ids.NewStrand()
+	s.device.Network.SetCircle(errand, CircleOf(invited, s.device.Self))
+	defer s.device.Network.DropCircle(errand)
+	s.courier.Adopt(invited.GetCouncil())
+	_, err = s.deliver(ctx, &wire.Transaction{Op: roster.Redeem(l, s.device.Key, memberName)}, false)
 	return err
 }
 

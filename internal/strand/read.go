@@ -122,7 +122,7 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 	s.need(0)
 	if level == Optimistic && !s.Removed() {
 		s.courier.Warm()
-	} else if own := s.acknowledged.Load(); s.replica.State().Index < own {
+	} else if own := s.acknowledged.Load(); s.replica.State().Index < own && !s.Removed() {
 		s.waitBriefly(ctx, ownWritesWait, own)
 	}
 	return nil
@@ -234,7 +234,7 @@ func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
 	})
 	defer watch.Stop()
 	reply, err := s.askStorage(ctx, &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}})
-	return Receipt{reply.GetPosition(), reply.GetIndex(), reply.GetBody()}, err
+	return receiptOf(reply.GetPosition(), reply.GetIndex(), reply.GetBody(), err)
 }
 
 // askStorage calls the leader, and the other voters in turn if it fails or is slow, until one gives a real answer.

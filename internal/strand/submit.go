@@ -26,7 +26,8 @@ type Request struct {
 
 // Receipt says where a verdict stands in the order.
 type Receipt struct {
-	Position uint64
+	// Position is that of a commit, and FailedAt that of the state on which a program failed.
+	Position, FailedAt uint64
 	// Index is set for a rejection or a conflict too. A retry should wait for it with [Strand.WaitApplied].
 	Index   uint64
 	Results []byte
@@ -65,6 +66,10 @@ func (s *Strand) submit(ctx context.Context, tx *wire.Transaction, settle bool) 
 	if s.Removed() {
 		return Receipt{}, errRemoved
 	}
+	return s.deliver(ctx, tx, settle)
+}
+
+func (s *Strand) deliver(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
 	if ctx.Err() != nil {
 		return Receipt{}, context.Cause(ctx)
 	}
@@ -90,7 +95,14 @@ func (s *Strand) conclude(id outbox.ID, answer courier.Answer, undelivered error
 	if verdict == nil {
 		return Receipt{}, undelivered
 	}
-	return Receipt{verdict.GetPosition(), answer.Index, verdict.GetResults()}, verdict.GetFailure().Err()
+	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), verdict.GetFailure().Err())
+}
+
+func receiptOf(position, index uint64, results []byte, err error) (Receipt, error) {
+	if err != nil {
+		return Receipt{FailedAt: position, Index: index}, err
+	}
+	return Receipt{Position: position, Index: index, Results: results}, nil
 }
 
 func (s *Strand) doubt(id outbox.ID, cause error, settle bool) error {

@@ -1000,7 +1000,7 @@ type Verdict struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Sequence    uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// 0 if the commit is too old for its position to be remembered.
+	// Of the commit, or of the state on which a program failed. 0 if it is too old to be remembered.
 	Position uint64   `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Results  []byte   `protobuf:"bytes,4,opt,name=results,proto3" json:"results,omitempty"`
 	Failure  *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
