@@ -11,6 +11,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -74,6 +75,15 @@ type conn struct {
 	strand *Strand
 	opts   []Option
 	tx     *Tx
+	// foreignKeysOff is set by the pragma outside a transaction, and lasts as it does on a SQLite connection.
+	foreignKeysOff bool
+}
+
+func (c *conn) options() []Option {
+	if c.foreignKeysOff {
+		return append(c.opts, ForeignKeysOff())
+	}
+	return c.opts
 }
 
 func (c *conn) Close() error {
@@ -92,7 +102,7 @@ func (c *conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(
 
 // BeginTx ignores the isolation level, as serializable satisfies them all.
 func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (_ driver.Tx, err error) {
-	opts := c.opts
+	opts := c.options()
 	if o.ReadOnly {
 		opts = append(opts, ReadOnly())
 	}
@@ -120,10 +130,18 @@ func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (
 			return &Result{}, err
 		}
 	}
-	if c.tx == nil {
-		return lastResult(c.strand.Run(ctx, statements, c.opts...))
+	if kind := engine.Classify(text); kind.SetsForeignKeys() && c.tx == nil {
+		c.foreignKeysOff = kind == engine.ForeignKeysOff
+		return &Result{}, nil
 	}
+	if c.tx == nil {
+		return lastResult(c.strand.Run(ctx, statements, c.options()...))
+	}
+	last = &Result{}
 	for _, s := range statements {
+		if c.foreignKeysOff && engine.Classify(s.SQL).SetsForeignKeys() {
+			continue
+		}
 		if last, err = c.tx.Run(ctx, s); err != nil {
 			return nil, err
 		}

@@ -55,16 +55,23 @@ func (s Statement) bind() (bound engine.Statement, err error) {
 	return bound, nil
 }
 
+// timeFormat has a fixed width, so that times sort as text. time.RFC3339Nano puts 00:00:01Z after 00:00:01.5Z.
+const timeFormat = "2006-01-02T15:04:05.000000000Z"
+
 func sqlValue(arg any) (any, error) {
 	value, err := driver.DefaultParameterConverter.ConvertValue(arg)
 	if t, ok := value.(time.Time); ok {
-		return t.UTC().Format(time.RFC3339Nano), nil
+		return t.UTC().Format(timeFormat), nil
 	}
 	return value, err
 }
 
 // oneShot encodes statements for the leader to run.
 func oneShot(statements []Statement, o options) (program []byte, err error) {
+	if len(statements) == 1 && engine.Classify(statements[0].SQL) == engine.ForeignKeysOff {
+		// Succeeding would let the caller believe that its next DROP TABLE runs no cascades.
+		return nil, failure.New(ErrSQL, "foreign keys can be off for one transaction only: send the pragma together with the migration")
+	}
 	bound := make([]engine.Statement, len(statements))
 	for i, s := range statements {
 		if bound[i], err = s.bind(); err != nil {

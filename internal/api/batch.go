@@ -62,9 +62,9 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 		case kind == engine.Commit: // remote reads take one round trip together, and one each apart
 			c.commit = i
 			return c, s.level == jsonapi.Remote && mode != engine.BeginImmediate && len(c.statements) > 0
-		case kind == engine.Other || kind == engine.Savepoint: // the other kinds do nothing inside a transaction
+		case s.runsInside(kind):
 			c.statements, c.steps = append(c.statements, statement), append(c.steps, i)
-			c.writes = c.writes || kind == engine.Other && engine.Writes(statement.SQL)
+			c.writes = c.writes || engine.Writes(statement.SQL)
 		}
 	}
 	return c, false

@@ -3,6 +3,7 @@ package api_test
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -300,4 +301,38 @@ func TestAReplyIsBounded(t *testing.T) {
 	const big = "SELECT zeroblob(15e6)"
 	got, _ := runBatch(t, startBank(t).DB("bank", client.Stale), "", loose(append(slices.Repeat([]string{big}, 9), debit)...))
 	equal(t, got, strings.Repeat("ok ", 9)+"too_large")
+}
+
+func TestForeignKeysGoOffInsideATransaction(t *testing.T) {
+	t.Parallel()
+	d, ctx := startBank(t), t.Context()
+	db := d.DB("bank", client.Fresh)
+	must(db.Batch(ctx, "", client.SQL("CREATE TABLE cards(account REFERENCES accounts ON DELETE CASCADE)"), client.SQL("INSERT INTO cards VALUES (1)")))
+	for _, steps := range []func(...string) []hrana.Step{chain, loose} {
+		got, _ := runBatch(t, db, "", steps("BEGIN", "PRAGMA foreign_keys = OFF", "CREATE TABLE new(id INTEGER PRIMARY KEY, balance)",
+			"INSERT INTO new SELECT * FROM accounts", "DROP TABLE accounts", "ALTER TABLE new RENAME TO accounts", "COMMIT"))
+		equal(t, got, "ok ok ok ok ok ok ok")
+		equal(t, must(db.Exec(ctx, "SELECT count(*) FROM cards")).Rows(), [][]any{{int64(1)}})
+	}
+	d.raw(t, "POST", "/v1/strands/bank/sql", `{"sql":"PRAGMA foreign_keys = OFF"}`).want(t, 400, "one transaction only")
+}
+
+func TestRefusalsAreStamped(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	position := strconv.FormatUint(must(d.Strand("bank").Status(t.Context())).Position, 10)
+	for _, c := range []struct{ level, sql, stale string }{
+		{"strands", overdraft, "false"},
+		{"strands", "SELECT require(0, 'no')", "false"},
+		{"remote", "SELECT require(0, 'no')", "false"},
+		{"stale", "SELECT require(0, 'no')", "true"},
+	} {
+		piped := d.raw(t, "POST", "/"+c.level+"/bank/v2/pipeline", `{"requests":[{"type":"execute","stmt":{"sql":"`+c.sql+`"}}]}`)
+		piped.want(t, 200, "SQLITE_CONSTRAINT")
+		plain := d.raw(t, "POST", "/v1/strands/bank/sql", `{"sql":"`+c.sql+`","read":"`+strings.Replace(c.level, "strands", "fresh", 1)+`"}`)
+		plain.want(t, 422)
+		for _, r := range []reply{piped, plain} {
+			equal(t, []string{r.header.Get("Strandline-Position"), r.header.Get("Strandline-Stale")}, []string{position, c.stale})
+		}
+	}
 }

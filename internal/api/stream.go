@@ -145,7 +145,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	if err != nil {
 		return nil, err
 	}
-	if kind := engine.Classify(statement.SQL); kind != engine.Other && (kind != engine.Savepoint || s.autocommit()) {
+	if kind := engine.Classify(statement.SQL); kind != engine.Other && (s.autocommit() || !s.runsInside(kind)) {
 		if err := s.control(ctx, kind); err != nil {
 			return nil, err
 		}
@@ -191,7 +191,7 @@ func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement
 	} else {
 		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)
 	}
-	if err == nil {
+	if err == nil || reply.Position != 0 {
 		s.note(reply.Stamp)
 	}
 	return reply, err

@@ -8,6 +8,12 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 )
 
+// runsInside reports whether a transaction passes a statement on to the database. Foreign keys that were switched
+// off before it began stay off throughout, as in SQLite: migration tools rely on that.
+func (s *stream) runsInside(kind engine.Kind) bool {
+	return kind == engine.Other || kind == engine.Savepoint || kind.SetsForeignKeys() && !s.foreignKeysOff
+}
+
 // control carries out a statement that acts on the connection and not on the database.
 func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 	switch {
@@ -21,7 +27,7 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 		s.rollback()
 	case kind == engine.Savepoint:
 		return failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
-	case (kind == engine.ForeignKeysOff || kind == engine.ForeignKeysOn) && s.autocommit(): // as in SQLite
+	case kind.SetsForeignKeys() && s.autocommit():
 		s.foreignKeysOff = kind == engine.ForeignKeysOff
 	}
 	return nil

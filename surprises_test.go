@@ -1,0 +1,71 @@
+package strandline_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+)
+
+func TestADeadLinkLeavesARemovedDeviceItsCopy(t *testing.T) {
+	n := newNetwork(t)
+	early := must(n.root.Invite(n.ctx, strandline.InviteOptions{}))
+	ada := n.join("ada", "")
+	must(n.root.Remove(n.ctx, "ada"))
+	n.is(errOf(ada.node.Join(n.ctx, early.Link, strandline.JoinOptions{})), strandline.ErrRemoved)
+	ada.restart()
+	n.shows(ada, "SELECT count(*) FROM accounts", "[[3]]", strandline.Stale())
+
+	late := must(n.root.Invite(n.ctx, strandline.InviteOptions{}))
+	ada.Strand = must(ada.node.Join(n.ctx, late.Link, strandline.JoinOptions{As: "ada again"}))
+	n.shows(ada, "SELECT name FROM strand_members WHERE id = strand_member()", "[[ada again]]")
+}
+
+func TestANameCannotHideAnId(t *testing.T) {
+	n := newNetwork(t)
+	must(n.root.node.Create(n.ctx, n.root.ID(), strandline.CreateOptions{}))
+	if found := must(n.root.node.Strand(n.root.ID())); found.Name() != "market" {
+		t.Fatalf("the id of market finds %s", found.Name())
+	}
+}
+
+func TestTimesSortInOrder(t *testing.T) {
+	n := newNetwork(t)
+	start := time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+	for i, after := range []time.Duration{0, 500 * time.Millisecond, 550 * time.Millisecond, time.Second} {
+		must(n.root.Exec(n.ctx, "INSERT INTO notes(id, at) VALUES (?, ?)", i, start.Add(after)))
+	}
+	n.shows(n.root, "SELECT id, strftime('%f', at) FROM notes ORDER BY at", "[[0 05.000] [1 05.500] [2 05.550] [3 06.000]]")
+}
+
+func TestAWriteThatExpiredAtTimeZeroIsRejected(t *testing.T) {
+	n := newNetwork(t)
+	id := must(n.root.Queue(n.ctx, statements("DELETE FROM accounts"), strandline.Expires(time.Unix(0, 0))))
+	if w := must(n.root.Await(n.ctx, id)); w.State != strandline.Rejected {
+		t.Fatalf("the write is %s", w.State)
+	}
+}
+
+func TestTheDriverKeepsForeignKeysOff(t *testing.T) {
+	n := newNetwork(t)
+	must(n.root.Batch(n.ctx, statements("CREATE TABLE cards(account REFERENCES accounts ON DELETE CASCADE)", "INSERT INTO cards VALUES (1)")))
+	db := n.root.DB()
+	defer db.Close()
+	conn := must(db.Conn(n.ctx))
+	defer conn.Close()
+	must(conn.ExecContext(n.ctx, "PRAGMA foreign_keys = off"))
+	tx := must(conn.BeginTx(n.ctx, nil))
+	must(tx.ExecContext(n.ctx, `PRAGMA foreign_keys = on; CREATE TABLE new(id INTEGER PRIMARY KEY, balance); INSERT INTO new SELECT * FROM accounts;
+		DROP TABLE accounts; ALTER TABLE new RENAME TO accounts`))
+	n.is(tx.Commit(), nil)
+	n.shows(n.root, "SELECT count(*) FROM cards", "[[1]]")
+
+	must(conn.ExecContext(n.ctx, "PRAGMA foreign_keys = on"))
+	must(conn.ExecContext(n.ctx, "DELETE FROM accounts"))
+	n.shows(n.root, "SELECT count(*) FROM cards", "[[0]]")
+}
+
+func TestASecondNodeOnOneFolderIsRefused(t *testing.T) {
+	n := newNetwork(t)
+	n.is(errOf(strandline.Open(n.root.config)), strandline.ErrInvalid)
+}
