@@ -4,6 +4,7 @@ package courier
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -277,14 +278,7 @@ func (c *Courier) elect() {
 		return
 	}
 	c.searching = time.Time{}
-	var best route
-	var claim answer
-	for device, a := range c.answers {
-		term, leading := a.standing.GetTerm(), a.standing.GetLeading()
-		if time.Since(a.at) < answerLife && (term > best.term || term == best.term && leading) {
-			best, claim = route{device, term}, a
-		}
-	}
+	best, claim := c.bestClaim()
 	if !claim.standing.GetLeading() {
 		if best.term > c.route.term || c.answers[c.route.leader].at.After(c.heard) {
 			c.setRoute(route{})
@@ -299,6 +293,33 @@ func (c *Courier) elect() {
 		c.hear(claim.at, claim.standing.GetTimeMs())
 	}
 	c.setRoute(best)
+}
+
+// bestClaim returns the answer with the highest term, unless a majority has not gone past a leader's. A voter that is
+// deaf or has a stuck disk can stay alone in a later term for as long as that lasts.
+func (c *Courier) bestClaim() (best route, claim answer) {
+	var terms []uint64
+	var leader route
+	for device, a := range c.answers {
+		if time.Since(a.at) >= answerLife {
+			continue
+		}
+		term := a.standing.GetTerm()
+		if a.standing.GetVoting() {
+			terms = append(terms, term)
+		}
+		if term > best.term {
+			best = route{device, term}
+		}
+		if a.standing.GetLeading() && term > leader.term {
+			leader = route{device, term}
+		}
+	}
+	notPast := len(slices.DeleteFunc(terms, func(term uint64) bool { return term > leader.term }))
+	if leader.term == best.term || notPast >= council.Majority(c.Council) {
+		best = leader
+	}
+	return best, c.answers[best.leader]
 }
 
 func (c *Courier) hear(at time.Time, leaderTimeMs int64) {

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -146,7 +147,9 @@ func (c *Courier) Verdicts(from ids.Device, m *wire.Verdicts) {
 	if _, voter := c.answers[from]; !voter && from != c.route.leader {
 		return
 	}
-	if from == c.route.leader && m.GetIndex() != 0 {
+	// Verdicts that nobody awaits may be very late, and don't show that the leader is still there.
+	awaited := func(v *wire.Verdict) bool { return c.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}] != nil }
+	if from == c.route.leader && m.GetIndex() != 0 && slices.ContainsFunc(m.GetVerdicts(), awaited) {
 		c.hear(time.Now(), m.GetTimeMs())
 	}
 	for _, v := range m.GetVerdicts() {

@@ -1,0 +1,41 @@
+package courier
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+func TestLeaderIsBelievedWhileAMajorityHasNotGonePastItsTerm(t *testing.T) {
+	voters := []ids.Device{{1}, {2}, {3}}
+	cases := map[string]struct {
+		terms    []uint64 // the first voter claims to lead
+		believed bool
+	}{
+		"one voter is stuck in a later term": {[]uint64{5, 5, 6}, true},
+		"a majority has gone on":             {[]uint64{5, 6, 6}, false},
+		"one has gone on and one is silent":  {[]uint64{5, 6}, false},
+		"one lags and one is silent":         {[]uint64{5, 4}, true},
+		"the leader is alone":                {[]uint64{5}, false},
+	}
+	for name, want := range cases {
+		c := New(Options{Council: council.New(0, 0, voters...), Heard: func(ids.Device, *wire.Standing) {}})
+		for i, term := range want.terms {
+			c.Standing(voters[i], &wire.Standing{Term: term, Voting: true, Leading: i == 0, ProbeSent: c.probe(true).GetProbe().GetSent()})
+		}
+		if believed := c.Leader() == voters[0]; believed != want.believed {
+			t.Errorf("%s: believed is %v", name, believed)
+		}
+	}
+}
+
+func TestVerdictThatNobodyAwaitsIsNoSignOfLife(t *testing.T) {
+	c := New(Options{})
+	c.route = route{leader: ids.Device{1}, term: 1}
+	c.Verdicts(c.route.leader, &wire.Verdicts{Index: 9, Verdicts: []*wire.Verdict{{Sequence: 1}}})
+	if !c.heard.IsZero() {
+		t.Fatal("the leader counts as heard")
+	}
+}
