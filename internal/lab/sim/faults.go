@@ -180,8 +180,8 @@ func (w *world) isolate() {
 		defer l.role.release()
 		alone := []*machine{l.machine}
 		defer w.network.raise(&barrier{from: alone, lossOdds: 1}, &barrier{to: alone, lossOdds: 1})()
-		// A backlog from an earlier fault must have passed.
-		if w.wait(time.Second, 2*time.Second) && l.member.Load() {
+		// A node that still hears from its leader can't know that a write is hopeless.
+		if w.network.drain(l.machine); w.wait(0, time.Second) && l.member.Load() {
 			defer w.suffer(l.machine, check.NoMajority)()
 			w.wait(longestFault, 2*longestFault)
 		}

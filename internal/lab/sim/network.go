@@ -33,14 +33,17 @@ type network struct {
 	world   *world
 	latency time.Duration
 
-	mu                  sync.Mutex
-	machines            map[ids.Device]*machine
-	barriers            []*barrier
+	mu       sync.Mutex
+	machines map[ids.Device]*machine
+	barriers []*barrier
+	// lastDue is when the last message on its way to a device will have arrived.
+	lastDue             map[ids.Device]time.Time
+	delay               time.Duration // of the message being sent
 	lossOdds, strayOdds int
 }
 
 func newNetwork(w *world) *network {
-	n := &network{world: w, machines: map[ids.Device]*machine{}}
+	n := &network{world: w, machines: map[ids.Device]*machine{}, lastDue: map[ids.Device]time.Time{}}
 	n.latency = oneOf(w.dice, 200*time.Microsecond, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond)
 	n.Net = simnet.New(n.fate)
 	n.SetStray(n.stray)
@@ -86,6 +89,7 @@ func (n *network) fate(sender, receiver ids.Device, _ link.Lane, message []byte)
 			delay, lost = max(delay, time.Until(b.holdUntil)), lost || n.world.oneIn(b.lossOdds)
 		}
 	}
+	n.delay = delay
 	what := "to "
 	if lost {
 		what = "lost to "
@@ -94,11 +98,22 @@ func (n *network) fate(sender, receiver ids.Device, _ link.Lane, message []byte)
 	return delay, lost
 }
 
-func (n *network) stray(link.Lane) (time.Duration, bool) {
+func (n *network) stray(to ids.Device) (late time.Duration, strays bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.world.oneIn(n.strayOdds) {
-		return 0, false
+	if strays = n.world.oneIn(n.strayOdds); strays {
+		late = n.world.between(0, oneOf(n.world.dice, 4*n.latency, time.Second, longestStray))
+		n.world.note("", "stray", late)
 	}
-	return n.world.between(0, oneOf(n.world.dice, 4*n.latency, time.Second, longestStray)), true
+	if due := time.Now().Add(n.delay + late); due.After(n.lastDue[to]) {
+		n.lastDue[to] = due
+	}
+	return late, strays
+}
+
+// drain waits for the messages that are on their way to a machine.
+func (n *network) drain(m *machine) {
+	var due time.Time
+	n.change(func() { due = n.lastDue[m.id] })
+	time.Sleep(time.Until(due))
 }

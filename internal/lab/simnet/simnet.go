@@ -18,7 +18,7 @@ type Fate func(from, to ids.Device, lane link.Lane, message []byte) (delay time.
 
 // Stray decides whether a message that is not lost takes an old path, where later ones overtake it.
 // On the Early lane the stray is a replay, and the message also arrives in its turn.
-type Stray func(lane link.Lane) (delay time.Duration, strays bool)
+type Stray func(to ids.Device) (delay time.Duration, strays bool)
 
 // Net joins the devices that connect to it. It is safe for concurrent use.
 type Net struct {
@@ -108,7 +108,7 @@ func (p *port) Send(to ids.Device, lane link.Lane, message []byte) {
 	}
 	name := pipeName{to, lane}
 	if p.net.stray != nil {
-		if late, strays := p.net.stray(lane); strays {
+		if late, strays := p.net.stray(to); strays {
 			time.AfterFunc(delay+late, func() { p.deliver(name, message) })
 			if lane != link.Early {
 				return
