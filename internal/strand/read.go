@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -274,13 +275,29 @@ func passing(err error) bool {
 		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal)
 }
 
-func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte) (*wire.Reply, error) {
+// NewRemoteReads bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
+func NewRemoteReads() *task.Turns[ids.Device] {
+	const inAll, perDevice = 8, 2
+	return task.NewTurns[ids.Device](inAll, perDevice)
+}
+
+func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte) (reply *wire.Reply, err error) {
 	if s.voter.Load() == nil {
 		return nil, replica.ErrCopying
 	}
 	if _, err := s.catchUp(ctx); err != nil {
 		return nil, failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, remoteTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+	defer cancel()
+	err = s.device.RemoteReads.Do(ctx, from, func() (err error) {
+		reply, err = s.runRemote(ctx, from, program)
+		return err
+	})
+	return reply, err
+}
+
+func (s *Strand) runRemote(ctx context.Context, from ids.Device, program []byte) (*wire.Reply, error) {
 	snapshot, err := s.show(ctx, Fresh)
 	if err != nil {
 		return nil, err

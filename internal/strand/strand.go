@@ -49,6 +49,8 @@ type Device struct {
 	Now     func() time.Time
 	Logger  *slog.Logger
 	Metrics *Metrics
+	// RemoteReads comes from [NewRemoteReads].
+	RemoteReads *task.Turns[ids.Device]
 	// Call sends one request and waits for its reply.
 	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call) (*wire.Reply, error)
 

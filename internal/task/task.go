@@ -1,4 +1,4 @@
-// Package task has the two concurrency tools that let thousands of idle strands cost no goroutine and no timer.
+// Package task has the concurrency tools that let thousands of idle strands cost no goroutine and no timer.
 package task
 
 import (
