@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -50,14 +52,15 @@ type Config struct {
 type HostQuota struct {
 	// Strands is 10,000 if zero.
 	Strands int `json:"strands"`
-	// Bytes, if set, bounds the strands' sizes together. One that outgrows it carries on without this host.
+	// Bytes bounds the strands' sizes together, at half the disk if zero. One that outgrows it carries on without this host.
 	Bytes int64 `json:"bytes"`
 }
 
 // Node is one device: a key pair, a data folder, and a replica of each strand that it has joined.
 type Node struct {
 	node *node.Node
-	dir  string
+	// imports is the folder for the temporary copies that Create makes.
+	imports string
 
 	mu        sync.Mutex
 	suspended bool // as the application wishes
@@ -90,7 +93,9 @@ func Open(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{node: n, dir: c.Dir}, nil
+	imports := filepath.Join(c.Dir, "imports.tmp")
+	_ = os.RemoveAll(imports) // what a crash left there only takes up space
+	return &Node{node: n, imports: imports}, nil
 }
 
 // Close hands over any leadership, stops the node and releases its data folder.
@@ -157,7 +162,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	options := node.CreateOptions{DefaultCaps: defaults, MemberName: o.As}
 	if o.From != "" {
 		var cleanUp func() error
-		if options.From, cleanUp, err = engine.Import(ctx, o.From, n.dir); err != nil {
+		if options.From, cleanUp, err = engine.Import(ctx, o.From, n.imports); err != nil {
 			return nil, err
 		}
 		defer cleanUp() //nolint:errcheck // it only deletes a temporary copy

@@ -106,7 +106,10 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: fmt.Sprintf(
-		"Any commit after position %d is lost, even if it was acknowledged, and that includes removals and redeemed invitations: check the members. "+
-			"A queued write among them may commit again. This device is now the only storage device: add more.", r.Adopted)}, nil
+	warning := fmt.Sprintf("Any commit after position %d is lost, even if it was acknowledged, and that includes removals and redeemed invitations: check the members. "+
+		"A queued write among them may commit again. This device is now the only storage device: add more.", r.Adopted)
+	if r.Unvouched != "" {
+		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
+	}
+	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: warning}, nil
 }

@@ -1,6 +1,9 @@
 package strandline_test
 
 import (
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -68,4 +71,12 @@ func TestTheDriverKeepsForeignKeysOff(t *testing.T) {
 func TestASecondNodeOnOneFolderIsRefused(t *testing.T) {
 	n := newNetwork(t)
 	n.is(errOf(strandline.Open(n.root.config)), strandline.ErrInvalid)
+}
+
+func TestAnImportThatCrashedIsClearedAway(t *testing.T) {
+	n := newNetwork(t)
+	left := filepath.Join(n.root.config.Dir, "imports.tmp", "import-1")
+	n.is(os.MkdirAll(left, 0o700), nil)
+	n.root.restart()
+	n.is(errOf(os.Stat(left)), fs.ErrNotExist)
 }

@@ -49,7 +49,7 @@ Strands created here start with the relays given. Joining needs none: an invitat
 	flags.BoolVar(&o.config.RelayedOnly, "relayed-only", false, "make no direct connections, so that peers never learn this address")
 	flags.BoolVar(&o.config.Host, "host", false, "store strands for whoever has the address that this prints")
 	flags.IntVar(&o.config.HostQuota.Strands, "host-strands", 0, "as a host, accept at most `N` strands")
-	flags.Var((*byteCount)(&o.config.HostQuota.Bytes), "host-bytes", "as a host, store at most this much of strands")
+	flags.Var((*byteCount)(&o.config.HostQuota.Bytes), "host-bytes", "as a host, store at most this much of strands (default half the disk)")
 	flags.StringVar(&o.clockFile, "clock-offset-file", "", "for tests: shift the wall clock by the duration in `FILE`")
 	must(flags.MarkHidden("clock-offset-file"))
 	o.log.register(cmd)

@@ -22,6 +22,7 @@ const sqliteMagic = "SQLite format 3\x00"
 // Import turns a SQLite database, in any journal mode and with any page size, or a SQL script, into the pages of a new
 // strand. Whatever is named strand_* is dropped. The pages live in a folder under tmpDir until cleanUp is called.
 func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp func() error, err error) {
+	_ = os.Mkdir(tmpDir, 0o700) // it may exist, and any other failure shows below
 	dir, err := os.MkdirTemp(tmpDir, "import-")
 	if err != nil {
 		return nil, nil, fmt.Errorf("import %s: %w", path, err)

@@ -49,6 +49,8 @@ type device struct {
 	node  *node.Node
 	id    ids.Device
 	quota *node.HostQuota
+	// size, if set, is what the disk says that it holds.
+	size uint64
 }
 
 func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, false }
@@ -146,7 +148,11 @@ func (d *device) start() {
 	d.Helper()
 	logger := slog.New(slog.NewTextHandler(d.Output(), nil)).With("device", d.name)
 	var err error
-	d.node, err = node.Open(node.Config{Dir: "/data", FS: d.fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
+	var fs vfs.FS = d.fs
+	if d.size != 0 {
+		fs = sizedDisk{fs, d.size}
+	}
+	d.node, err = node.Open(node.Config{Dir: "/data", FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
 	d.must(err)
 	d.id = d.node.Device()
 }

@@ -27,15 +27,15 @@ const (
 type HostQuota struct {
 	// MaxStrands is 10,000 if zero.
 	MaxStrands int
-	// MaxBytes, if set, bounds the strands' sizes together.
+	// MaxBytes bounds the strands' sizes together. If zero it is half the disk, so that no guest can fill that.
 	MaxBytes int64
 }
 
-func (h *HostQuota) start() *quota.Quota {
+func (h *HostQuota) start(diskSize int64) *quota.Quota {
 	if h == nil {
 		return nil
 	}
-	return quota.New(cmp.Or(h.MaxStrands, 10_000), h.MaxBytes)
+	return quota.New(cmp.Or(h.MaxStrands, 10_000), cmp.Or(h.MaxBytes, diskSize/2))
 }
 
 // hostToken is the secret part of the host address. It follows from the key, so the address never changes.

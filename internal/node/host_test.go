@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/quota"
@@ -106,5 +108,28 @@ func TestAStrandThatOutgrowsItsHostLosesItAndSparesTheOthers(t *testing.T) {
 		host.start()
 		want := greedy.mustExec(increment).Position
 		c.eventually("the host catches up", func() bool { return host.strand().Status().Position == want })
+	})
+}
+
+// sizedDisk is a file system that says it has a size, all of it free.
+type sizedDisk struct {
+	vfs.FS
+	size uint64
+}
+
+func (d sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: d.size, AvailBytes: d.size}, nil
+}
+
+func TestAHostOffersHalfItsDiskUnlessTold(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		host := c.newDevice()
+		host.stop()
+		host.quota, host.size = &node.HostQuota{}, 100e6
+		host.start()
+		if err := c.devices[0].enlist(host, 60e6); !errors.Is(err, failure.Overloaded) {
+			c.Fatal("a strand of more than half the disk gave", err)
+		}
+		c.must(c.devices[0].enlist(host, 40e6))
 	})
 }

@@ -104,7 +104,7 @@ func Open(c Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.device = &strand.Device{
 		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(), Donor: catchup.NewDonor(),
-		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, Quota: c.Host.start(),
+		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
 	}
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {

@@ -264,6 +264,9 @@ func TestRecoverAdoptsTheBestReplicaAndBringsOthersAlong(t *testing.T) {
 		if err != nil || recovery.Adopted != last.Position || recovery.Position <= last.Position {
 			c.Fatalf("recovered as %+v, %v; the last commit was at %d", recovery, err, last.Position)
 		}
+		if recovery.Unvouched == "" {
+			c.Fatal("the recovery doesn't say that it took the word of a member without storage")
+		}
 		phone.mustExec(increment)
 		c.converge(2, admin, phone)
 	})

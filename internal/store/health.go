@@ -61,6 +61,12 @@ func (h *health) lowOnSpace() bool {
 	return h.low
 }
 
+// Size returns the size of the file system in bytes, or 0 if it won't say.
+func (h *health) Size() int64 {
+	usage, _ := h.folder.fs.GetDiskUsage(h.folder.dir)
+	return int64(usage.TotalBytes)
+}
+
 // Stalled returns how long the oldest unfinished commit or sync has been waiting.
 func (h *health) Stalled() (longest time.Duration) {
 	h.mu.Lock()

@@ -23,6 +23,9 @@ import (
 type Recovery struct {
 	// Adopted is the last position that was kept, and Position the first of the new epoch.
 	Adopted, Position uint64
+	// Unvouched names the other member whose replica was adopted, unless that was a storage device's.
+	// Nothing is left to check its pages against, so the name is from the roster as it was before.
+	Unvouched string
 }
 
 // surveyTime is how long a recovery waits for other replicas to say how far they have got.
@@ -48,7 +51,11 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	if err := s.replica.AdoptLog(); err != nil {
 		return Recovery{}, err
 	}
+	var unvouched string
 	if best, index := s.survey(ctx); index > s.replica.State().Index {
+		if r := s.replica.State().Roster; !r.Devices[best].Storage && r.Devices[best].Member != s.Member() {
+			unvouched = r.Members[r.Devices[best].Member].Name
+		}
 		defer s.copying.Store(nil)
 		if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best} }, AtLeast: index}); err != nil {
 			return Recovery{}, err
@@ -57,7 +64,9 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 			return Recovery{}, err
 		}
 	}
-	return s.refound(ctx)
+	recovery, err := s.refound(ctx)
+	recovery.Unvouched = unvouched
+	return recovery, err
 }
 
 func (s *Strand) checkRecoverable(ctx context.Context) error {
@@ -78,12 +87,12 @@ func (s *Strand) checkRecoverable(ctx context.Context) error {
 	}
 }
 
-// survey finds the device whose replica is furthest along.
+// survey finds the device whose replica is furthest along, and among equals a storage device.
 func (s *Strand) survey(ctx context.Context) (best ids.Device, index uint64) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	type progress struct {
-		device ids.Device
+		device roster.Device
 		index  uint64
 	}
 	others := s.replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.device.Self })
@@ -91,12 +100,12 @@ func (s *Strand) survey(ctx context.Context) (best ids.Device, index uint64) {
 	for _, d := range others {
 		go func() {
 			reply, _ := s.device.Call(ctx, d.ID, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}) // silence counts as 0
-			answers <- progress{d.ID, reply.GetIndex()}
+			answers <- progress{d, reply.GetIndex()}
 		}()
 	}
 	for range others {
-		if a := <-answers; a.index > index {
-			best, index = a.device, a.index
+		if a := <-answers; a.index > index || a.index == index && a.device.Storage {
+			best, index = a.device.ID, a.index
 		}
 	}
 	return best, index
