@@ -1,0 +1,79 @@
+# Testing the promises under faults
+
+## Checking a million requests
+
+A search for a linearization, as Porcupine does it, is exponential in the number of requests that overlap, and every write with an
+unknown outcome overlaps all that follow. Transfers between accounts can't be split by key either. So each write appends a row to a
+ledger, which makes the final ledger a *witness* of the order. The checker replays it and only has to verify each reply against it.
+Each row folds all earlier ids into a chain, so one read vouches for the whole prefix that it saw. A false witness can't pass: any
+order that explains every reply is a valid one. A million requests take 4 s.
+
+Rejections leave no row. Each takes the earliest state, in its window of real time, that justifies it, which leaves most room for what follows.
+To test that greedy step, 3,000 small histories with shifted times are judged by both this checker and Porcupine, which must agree.
+Porcupine itself checks invitations, where there is no witness and each history is a handful of requests.
+
+The ledger has no unique key on purpose. With one, a payment that committed twice would be hidden as a rejection.
+
+## Power cuts on one machine
+
+A kill keeps the page cache, so it says little of `fsync`. Each node therefore has an ext4 image on a loop device. `EXT4_IOC_SHUTDOWN` without a log flush drops
+what wasn't synced, `FIFREEZE` hangs the disk, `fallocate` fills it, and swapping the image is a rollback that keeps every inode. The product needs no hook for any of it.
+Its one hook is the clock offset.
+
+## Planted bugs
+
+Each was built into a copy of the product, and run for 30 s with seed 7 and the faults named. Counts are violations of the check that it aimed at; most broke others too.
+
+| Planted bug | Faults | Caught by |
+|---|---|---|
+| The log is never synced | `blackout`, `power-cut` | `durable` 5 |
+| Verdicts are sent on proposal, before a quorum | `isolate`, `one-way`, `kill` | `durable` 10 |
+| A write in doubt is reported as refused | `no-majority`, `partition`, `one-way` | `refusal_final` 13 |
+| A resent transaction runs again | `kill`, `pause`, `one-way` | `at_most_once` 20 |
+| Idempotency keys are ignored | `kill` | `at_most_once` 867 |
+| Replay doesn't compare digests | `kill` | `serializable` 2,352, `no_overspend` 2,449 |
+| The outbox says "committed" before sending | `kill`, `isolate` | `real_time` 1,639 |
+| The leader gives a read index without a quorum | `wake-offline` | `fresh_read` 32 |
+| A fresh read doesn't wait for its index | `kill` | `fresh_read` 386 |
+| A snapshot reads the moving head's pages | `kill` | `snapshot` 300 |
+| A read is stamped with the replica's newest position | `kill` | `stamp` 2,663 |
+| A position is shown before it is synced | `boot-offline`, 90 s | `monotonic` 35 |
+| A stale read neither waits for own commits nor says so | `kill` | `own_writes` 528 |
+| Queueing returns before its sync | `power-cut`, `kill`, `no-majority` | `settled` 36 |
+| After a restart, new queued writes go first | `kill`, `no-majority`, `isolate` | `outbox_order` 2 |
+| Removal is ignored everywhere | `guest` | `removed_writes` 40, `removed_reads` 69 |
+| The feed goes on to a removed device, whose reads are still refused | `guest` | `removed_reads` 1, by random bytes found on its disk |
+| Redeeming leaves the invitation open | `guest` | `single_use` 3 |
+| Invitations never expire | `expired-invitation` | `single_use` 2 |
+| A device looks for a quorum for 6 s | `no-majority` | `no_quorum` 59 |
+| Stale reads ask for a quorum | `no-majority` | `stale_works` 71 |
+| A leader panics on stepping down | `isolate` | `answered` 2 |
+| A restored voter never takes a new seat | `restored-disk`, `emptied-disk` | `converges` 1 |
+| The disk's identity and its witnesses are ignored | The scripted scenarios | `durable`, in 4 of 6. A deleted log or emptied folder has no seat to keep |
+
+Four got through at first, and three of those were the rig's fault:
+
+- **The read index without a quorum** survived pauses and partitions. Users are closed-loop, so those of a cut-off leader were all stuck on writes during the
+  moment in which it still believed that it led. `wake-offline` now wakes a paused voter with reads waiting and no network.
+- **The unsynced position** survived power cuts, because the node had caught up before its first read. `boot-offline` starts it with no network. Even so it escaped
+  four cuts and was caught in sixteen: queued writes sync the same log many times a second.
+- **No expiry** survived because a coin chose revocation three times running. They are now two faults, and faults are dealt from a shuffled deck.
+- **Removal ignored** let no write through, since the sequencer has a second check, meant for devices that rejoined. Both had to go.
+
+## Real bugs
+
+| Bug | Found by |
+|---|---|
+| A node crashed on restart, when its steward ran before its replica was open | The first `kill` |
+| A remote read took 9 s to say `no_quorum` | Reading, then `no-majority` |
+| With a clone running, a payment could wait five minutes: its verdicts went to the other copy, while probes were answered | `clone` |
+| A feed that took longer to arrive than its follower waited was asked for again from the next voter, for ever. One device's payments took 6 s against its peers' 180 ms, long after the fault. In the test made from it, 3 MB on a 2 Mbit/s link never arrived, and 21 MB were sent | `full-disk` on the mobile profile. Loopback and broadband never showed it |
+| A probe's answer that had sat in that queue counted as fresh, so a write 3 s into an outage got `unknown_outcome` | `no-majority`, in the same run |
+| A voter with flipped bits in large log entries didn't start for minutes, since Pebble tries every bit of a bad block. Damage found while running needed a restart | A scenario written for the second, which hit the first |
+| Any member could show a forged recovery to a device that had no roster yet | Reading |
+| A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
+| Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
+
+Random faults found no wrong answer in the real code, only hangs and late refusals. The one breach of safety came from reading, and needs a device that lies, which no fault here imitates.
+
+The checker was wrong once: it took an unknown outcome that settled as `conflict` for an unexplained error. It now accepts that only from a transaction that read something.
