@@ -88,21 +88,33 @@ type Gate struct {
 type Endpoint struct {
 	identity   *Identity
 	gate       Gate
-	socket     *net.UDPConn
+	socket     net.PacketConn
+	simulated  bool
 	quic       *quic.Transport
 	tcp        net.Listener
 	handshakes atomic.Int32
 	headStart  atomic.Int64
 }
 
-// Listen opens address for QUIC, and for TCP too if asked.
-func Listen(identity *Identity, address string, withTCP bool, gate Gate) (*Endpoint, error) {
-	e := &Endpoint{identity: identity, gate: gate}
-	err := e.bind(address, withTCP)
+// Sockets stands in for the system's UDP in a simulation, which then has no TCP.
+type Sockets func(address string) (net.PacketConn, error)
+
+// Port says where to listen.
+type Port struct {
+	Address string
+	// TCP takes calls by TCP as well as by QUIC.
+	TCP     bool
+	Sockets Sockets
+}
+
+// Listen opens a port.
+func Listen(identity *Identity, p Port, gate Gate) (*Endpoint, error) {
+	e := &Endpoint{identity: identity, gate: gate, simulated: p.Sockets != nil}
+	err := e.bind(p)
 	// The port that the system picks for UDP may be taken for TCP.
-	if _, port, _ := net.SplitHostPort(address); port == "0" {
+	if _, port, _ := net.SplitHostPort(p.Address); port == "0" {
 		for try := 0; err != nil && try < 16; try++ {
-			err = e.bind(address, withTCP)
+			err = e.bind(p)
 		}
 	}
 	if err != nil {
@@ -112,18 +124,22 @@ func Listen(identity *Identity, address string, withTCP bool, gate Gate) (*Endpo
 		e.Close()
 		return nil, err
 	}
-	if withTCP {
+	if e.tcp != nil {
 		go e.serveTCP()
 	}
 	return e, nil
 }
 
-func (e *Endpoint) bind(address string, withTCP bool) error {
-	local, err := net.ResolveUDPAddr("udp", address)
-	if err != nil {
-		return fmt.Errorf("listen on %q: %w", address, err)
+func (e *Endpoint) bind(p Port) (err error) {
+	if e.simulated {
+		e.socket, err = p.Sockets(p.Address)
+		return err
 	}
-	if e.socket, err = net.ListenUDP("udp", local); err != nil || !withTCP {
+	local, err := net.ResolveUDPAddr("udp", p.Address)
+	if err != nil {
+		return fmt.Errorf("listen on %q: %w", p.Address, err)
+	}
+	if e.socket, err = net.ListenUDP("udp", local); err != nil || !p.TCP {
 		return err
 	}
 	local.Port = int(e.Local().Port())
@@ -181,6 +197,9 @@ type dialed struct {
 func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	if e.simulated {
+		return e.dialQUIC(ctx, to)
+	}
 	results, quicFailed := make(chan dialed, 2), make(chan struct{})
 	go func() {
 		conn, err := e.dialQUIC(ctx, to)

@@ -41,6 +41,8 @@ type Conn interface {
 	// OverUDP reports whether this is QUIC, whose addresses are worth punching.
 	OverUDP() bool
 	RoundTrip() time.Duration
+	// Loss is the share of the packets sent that were lost, or 0 if that isn't known.
+	Loss() float64
 	// Received grows whenever anything arrives.
 	Received() uint64
 	// Open costs no round trip.

@@ -23,7 +23,7 @@ func must[T any](value T, err error) T {
 
 func listen(t *testing.T, seed byte, gate Gate) (*Endpoint, Target) {
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
-	e := must(Listen(must(NewIdentity(key)), "127.0.0.1:0", true, gate))
+	e := must(Listen(must(NewIdentity(key)), Port{Address: "127.0.0.1:0", TCP: true}, gate))
 	t.Cleanup(e.Close)
 	return e, Target{HostPort: e.Local().String(), Key: ids.DeviceOf(key)}
 }

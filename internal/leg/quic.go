@@ -166,6 +166,11 @@ func (c *quicConn) RoundTrip() time.Duration { return c.conn.ConnectionStats().S
 func (c *quicConn) Received() uint64         { return c.conn.ConnectionStats().PacketsReceived }
 func (c *quicConn) Close(code Code)          { _ = c.conn.CloseWithError(quic.ApplicationErrorCode(code), "") }
 
+func (c *quicConn) Loss() float64 {
+	stats := c.conn.ConnectionStats()
+	return float64(stats.PacketsLost) / float64(stats.PacketsSent+1)
+}
+
 func (c *quicConn) Open() (Stream, error) {
 	s, err := c.conn.OpenStream()
 	return quicStream{s}, err

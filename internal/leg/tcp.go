@@ -130,6 +130,7 @@ func (c *tcpConn) Peer() ids.Device         { return c.peer }
 func (c *tcpConn) Remote() netip.AddrPort   { return addrPort(c.raw.RemoteAddr()) }
 func (c *tcpConn) OverUDP() bool            { return false }
 func (c *tcpConn) RoundTrip() time.Duration { return c.session.RTT() }
+func (c *tcpConn) Loss() float64            { return 0 }
 func (c *tcpConn) Received() uint64         { return c.raw.received.Load() }
 
 func (c *tcpConn) Close(code Code) {

@@ -12,7 +12,8 @@ import (
 // MaxMessage is the size of the largest message in bytes.
 const MaxMessage = 72 << 20
 
-// Lane says how a message travels. Messages of one lane keep their order unless the path changes.
+// Lane says how a message travels. Messages of one lane keep their order unless the path changes,
+// or a lossy link has small Early and Urgent ones sent by two paths.
 type Lane uint8
 
 const (
@@ -32,7 +33,7 @@ type Circle struct {
 	Relays []string
 	// Peers may learn this device's addresses and send it large messages.
 	Peers []ids.Device
-	// Storage asks for a standby reservation, and for dead paths to be noticed sooner.
+	// Storage asks for a standby reservation, and for idle paths to other storage to be kept open.
 	Storage bool
 }
 

@@ -131,7 +131,7 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	relays, pools := p.up.directory.whereabouts(p.id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if direct := p.directPath(); c != live && direct != nil {
+	if direct := p.directPath(); (c == bulk || c == steady) && direct != nil {
 		routes = append(routes, candidate{route: route{direct: direct}})
 		if p.current[c] != nil {
 			return routes, 1
@@ -145,6 +145,10 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 		if p.current[c] == nil || !r.isLeaving() {
 			routes = append(routes, candidate{r, r.station.isTroubled(), stalled})
 		}
+	}
+	// A mirror is best kept apart from what it mirrors, and storage has a standby.
+	if s := p.current[live]; c == mirror && s != nil && s.storage && len(routes) > 1 && routes[0].route == s.route {
+		routes[0], routes[1] = routes[1], routes[0]
 	}
 	state := &p.calls[c]
 	if time.Since(state.searched) < searchGap {

@@ -47,6 +47,7 @@ type directory struct {
 	pools   map[string]*pool
 	circles map[ids.Strand]circle
 	ties    map[ids.Device][]tie
+	storing int
 }
 
 func newDirectory(self ids.Device, standing []string) *directory {
@@ -111,6 +112,7 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 		storing = change
 	}
 	before := p.reservations()
+	d.storing += storing
 	p.circles, p.storing = p.circles+change, p.storing+storing
 	if d.pools[p.key] = p; p.circles == 0 {
 		delete(d.pools, p.key)
@@ -157,6 +159,12 @@ func (d *directory) knows(device ids.Device) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return len(d.ties[device]) > 0
+}
+
+func (d *directory) storesAny() bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.storing > 0
 }
 
 // storesFor reports whether this device stores a strand that the other is in.

@@ -30,51 +30,55 @@ func (d *device) isAt(address string) bool {
 }
 
 func TestIdleDeviceOutlivesEveryRelayRestartingInTurn(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 3)
-	a, b := pair(t, addresses, relayedOnly)
-	for range 2 {
-		for i, r := range relays {
-			r.Close()
-			relays[i] = startRelay(t, r.config)
-			a.reach(t, b.id, 5*time.Second)
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 3)
+		a, b := pair(t, addresses, relayedOnly)
+		for range 2 {
+			for i, r := range relays {
+				r.Close()
+				relays[i] = startRelay(t, r.config)
+				a.reach(t, b.id, 5*time.Second)
+			}
 		}
-	}
-	b.Suspend()
-	b.Resume()
-	a.reach(t, b.id, 2*time.Second)
+		b.Suspend()
+		b.Resume()
+		a.reach(t, b.id, 2*time.Second)
+	})
 }
 
 func TestOnlyRelayComesBack(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 1)
-	a, b := pair(t, addresses, relayedOnly)
-	relays[0].Close()
-	time.Sleep(3 * time.Second)
-	if state := b.Relays(testStrand)[0]; state.Reserved || state.Problem == "" {
-		t.Errorf("with the relay down: %+v", state)
-	}
-	startRelay(t, relays[0].config)
-	a.reach(t, b.id, 6*time.Second)
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		relays[0].Close()
+		time.Sleep(3 * time.Second)
+		if state := b.Relays(testStrand)[0]; state.Reserved || state.Problem == "" {
+			t.Errorf("with the relay down: %+v", state)
+		}
+		startRelay(t, relays[0].config)
+		a.reach(t, b.id, 6*time.Second)
+	})
 }
 
 func TestRestartsUseUpNoAllowance(t *testing.T) {
-	t.Parallel()
-	r := startRelay(t, relay.Config{MaxReservations: 1})
-	for range 100 {
-		startDevice(t, "a", relayedOnly).join([]string{r.Address()}, false).awaitHomes(t, 1).Close()
-	}
-	eventually(t, 5*time.Second, "nothing is left at the relay", func() bool { return r.Load() == relay.Load{} })
+	simulate(t, func(t *testing.T) {
+		r := startRelay(t, relay.Config{MaxReservations: 1})
+		for range 100 {
+			startDevice(t, "a", relayedOnly).join([]string{r.Address()}, false).awaitHomes(t, 1).Close()
+		}
+		eventually(t, 5*time.Second, "nothing is left at the relay", func() bool { return r.Load() == relay.Load{} })
+	})
 }
 
 func TestManyDevicesShareOneAddress(t *testing.T) {
-	t.Parallel()
-	const devices = 500
-	r := startRelay(t, relay.Config{})
-	for i := range devices {
-		startDevice(t, fmt.Sprint(i), relayedOnly).join([]string{r.Address()}, false)
-	}
-	eventually(t, 20*time.Second, "all have reservations", func() bool { return r.Load().Reservations == devices })
+	simulate(t, func(t *testing.T) {
+		const devices = 500
+		r := startRelay(t, relay.Config{})
+		for i := range devices {
+			startDevice(t, fmt.Sprint(i), relayedOnly).join([]string{r.Address()}, false)
+		}
+		eventually(t, 20*time.Second, "all have reservations", func() bool { return r.Load().Reservations == devices })
+	})
 }
 
 // crash ends a device without a word to anyone.
@@ -84,26 +88,28 @@ func (d *device) crash() {
 }
 
 func TestRestartedPeerIsReachableAtOnce(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 2)
-	a, b := pair(t, addresses, relayedOnly)
-	for range 5 {
-		a.reach(t, b.id, time.Second)
-		b.crash()
-		b = startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	}
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 2)
+		a, b := pair(t, addresses, relayedOnly)
+		for range 5 {
+			a.reach(t, b.id, time.Second)
+			b.crash()
+			b = startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+		}
+	})
 }
 
 func TestBusyPathLeavesASilentRelay(t *testing.T) {
-	t.Parallel()
-	wires, addresses := startWires(t, 3)
-	a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
-	b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 2)
-	a.reach(t, b.id, time.Second)
-	wires[place("b", addresses, 0)].silence(true)
-	t.Log("resumed after", a.reach(t, b.id, 2*time.Second))
-	eventually(t, heartbeat+6*time.Second, "storage has a new standby", func() bool {
-		return b.isAt(addresses[place("b", addresses, 2)])
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 3)
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
+		b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 2)
+		a.reach(t, b.id, time.Second)
+		wires[place("b", addresses, 0)].silence(true)
+		t.Log("resumed after", a.reach(t, b.id, 2*time.Second))
+		eventually(t, heartbeat+6*time.Second, "storage has a new standby", func() bool {
+			return b.isAt(addresses[place("b", addresses, 2)])
+		})
 	})
 }
 
@@ -113,7 +119,7 @@ func startStaller(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	endpoint, err := leg.Listen(identity, "127.0.0.1:0", true, leg.Gate{Accept: func(leg.Conn) {}})
+	endpoint, err := leg.Listen(identity, leg.Port{Address: "127.0.0.1:0", TCP: true, Sockets: socketsOf(t)}, leg.Gate{Accept: func(leg.Conn) {}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -122,78 +128,83 @@ func startStaller(t *testing.T) string {
 }
 
 func TestIdleDeviceGetsPastASilentRelayAndAStallingOne(t *testing.T) {
-	t.Parallel()
-	wires, addresses := startWires(t, 2)
-	addresses = append(addresses, startStaller(t))
-	name := "b"
-	for place(name, addresses, 1) != 2 {
-		name += "b"
-	}
-	a := startDevice(t, "a", relayedOnly).join(addresses, false, name)
-	b := startDevice(t, name, relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	wires[place(name, addresses, 0)].silence(true)
-	t.Log("reached after", a.reach(t, b.id, heartbeat+7*time.Second))
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 2)
+		addresses = append(addresses, startStaller(t))
+		name := "b"
+		for place(name, addresses, 1) != 2 {
+			name += "b"
+		}
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, name)
+		b := startDevice(t, name, relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+		wires[place(name, addresses, 0)].silence(true)
+		t.Log("reached after", a.reach(t, b.id, heartbeat+7*time.Second))
+	})
 }
 
 func TestDeadHintIsSkippedQuickly(t *testing.T) {
-	t.Parallel()
-	wires, addresses := startWires(t, 3)
-	wires[place("b", addresses, 0)].silence(true)
-	b := startDevice(t, "b", relayedOnly).join(addresses, true).awaitHomes(t, 1)
-	startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, 4*hedge)
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 3)
+		wires[place("b", addresses, 0)].silence(true)
+		b := startDevice(t, "b", relayedOnly).join(addresses, true).awaitHomes(t, 1)
+		startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, 4*hedge)
+	})
 }
 
 func TestFullRelaysPassDevicesOn(t *testing.T) {
-	t.Parallel()
-	var addresses []string
-	for range 6 {
-		addresses = append(addresses, startRelay(t, relay.Config{MaxReservations: 1}).Address())
-	}
-	for n := range 5 {
-		startDevice(t, fmt.Sprint(n), relayedOnly).join(addresses[place("b", addresses, n):][:1], false).awaitHomes(t, 1)
-	}
-	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	if first := b.Relays(testStrand)[0]; first.Problem != errFull.Error() {
-		t.Errorf("first choice: %+v", first)
-	}
-	// This caller has no reservation anywhere, and needs none.
-	startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, time.Second)
-	if dials := b.metrics.relayDials.Load(); dials != 6 {
-		t.Errorf("%d dials to 6 relays", dials)
-	}
+	simulate(t, func(t *testing.T) {
+		var addresses []string
+		for range 6 {
+			addresses = append(addresses, startRelay(t, relay.Config{MaxReservations: 1}).Address())
+		}
+		for n := range 5 {
+			startDevice(t, fmt.Sprint(n), relayedOnly).join(addresses[place("b", addresses, n):][:1], false).awaitHomes(t, 1)
+		}
+		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+		if first := b.Relays(testStrand)[0]; first.Problem != errFull.Error() {
+			t.Errorf("first choice: %+v", first)
+		}
+		// This caller has no reservation anywhere, and needs none.
+		startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, time.Second)
+		if dials := b.metrics.relayDials.Load(); dials != 6 {
+			t.Errorf("%d dials to 6 relays", dials)
+		}
+	})
 }
 
 func TestClonesDoNotEvictEachOtherInALoop(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	first := startDevice(t, "twin", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	second := startDevice(t, "twin", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	a := startDevice(t, "a", relayedOnly).join(addresses, false, "twin").awaitHomes(t, 1)
-	for range 20 {
-		first.reach(t, a.id, 2*time.Second)
-		second.reach(t, a.id, 2*time.Second)
-		time.Sleep(100 * time.Millisecond)
-	}
-	if dials := first.metrics.relayDials.Load() + second.metrics.relayDials.Load(); dials > 3 {
-		t.Errorf("%d dials", dials)
-	}
-	if state := first.Relays(testStrand)[0]; state.Problem != relay.ErrReplaced.Error() {
-		t.Errorf("the clash is not reported: %+v", state)
-	}
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		first := startDevice(t, "twin", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+		second := startDevice(t, "twin", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "twin").awaitHomes(t, 1)
+		for range 20 {
+			first.reach(t, a.id, 2*time.Second)
+			second.reach(t, a.id, 2*time.Second)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if dials := first.metrics.relayDials.Load() + second.metrics.relayDials.Load(); dials > 3 {
+			t.Errorf("%d dials", dials)
+		}
+		if state := first.Relays(testStrand)[0]; state.Problem != relay.ErrReplaced.Error() {
+			t.Errorf("the clash is not reported: %+v", state)
+		}
+	})
 }
 
 func TestExpiredMappings(t *testing.T) {
-	t.Parallel()
-	wires, addresses := startWires(t, 1)
-	a, b := pair(t, addresses, relayedOnly)
-	a.reach(t, b.id, time.Second)
-	time.Sleep(2 * ackDelay)
-	wires[0].forgetMappings()
-	b.Changed()
-	t.Log("told of the change:", a.reach(t, b.id, 3*time.Second))
-	time.Sleep(2 * ackDelay)
-	wires[0].forgetMappings()
-	t.Log("not told:", a.reach(t, b.id, heartbeat+5*time.Second))
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		time.Sleep(2 * ackDelay)
+		wires[0].forgetMappings()
+		b.Changed()
+		t.Log("told of the change:", a.reach(t, b.id, 3*time.Second))
+		time.Sleep(2 * ackDelay)
+		wires[0].forgetMappings()
+		t.Log("not told:", a.reach(t, b.id, heartbeat+5*time.Second))
+	})
 }
 
 func TestWakingIsNoticedByTheWallClock(t *testing.T) {
@@ -205,111 +216,154 @@ func TestWakingIsNoticedByTheWallClock(t *testing.T) {
 }
 
 func TestIdlePhoneCostsTheSameInManyStrands(t *testing.T) {
-	t.Parallel()
-	wires, addresses := startWires(t, 3)
-	phone := startDevice(t, "phone", Options{}).join(addresses, false)
-	for i := range 50 {
-		phone.SetCircle(ids.Strand{2, byte(i)}, link.Circle{Relays: addresses, Peers: []ids.Device{{byte(i)}}})
+	for _, strands := range []int{1, 10, 50} {
+		t.Run(fmt.Sprint(strands), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				wires, addresses := startWires(t, 3)
+				phone := startDevice(t, "phone", Options{})
+				for i := range strands {
+					// The strands have three lists of relays between them.
+					phone.SetCircle(ids.Strand{2, byte(i)}, link.Circle{Relays: addresses[i%3:], Peers: []ids.Device{{byte(i)}}})
+				}
+				time.Sleep(2 * time.Second) // for the handshake's last acknowledgements
+				for _, w := range wires {
+					w.set(func(w *wire) { w.packets, w.bytes = nil, 0 })
+				}
+				time.Sleep(time.Hour)
+				var packets []time.Time
+				bytes := 0
+				for _, w := range wires {
+					w.set(func(w *wire) { packets, bytes = append(packets, w.packets...), bytes+w.bytes })
+				}
+				slices.SortFunc(packets, time.Time.Compare)
+				bursts := len(slices.CompactFunc(packets, func(a, b time.Time) bool { return a.Sub(b).Abs() < time.Second }))
+				if bursts == 0 || bursts > int(time.Hour/heartbeat)+1 || bytes*24 > 5e6 {
+					t.Errorf("%d bursts an hour, and %d bytes a day", bursts, bytes*24)
+				}
+			})
+		})
 	}
-	phone.awaitHomes(t, 1)
-	time.Sleep(2 * time.Second) // for the handshake's last acknowledgements
-	for _, w := range wires {
-		w.set(func(w *wire) { w.packets, w.bytes = nil, 0 })
-	}
-	time.Sleep(heartbeat + time.Second)
-	var packets []time.Time
-	bytes := 0
-	for _, w := range wires {
-		w.set(func(w *wire) { packets, bytes = append(packets, w.packets...), bytes+w.bytes })
-	}
-	slices.SortFunc(packets, time.Time.Compare)
-	bursts := len(slices.CompactFunc(packets, func(a, b time.Time) bool { return a.Sub(b).Abs() < time.Second }))
-	if bursts == 0 || bursts > 2 {
-		t.Fatalf("%d bursts in a little over one heartbeat", bursts)
-	}
-	perDay := bytes / bursts * int(24*time.Hour/heartbeat)
-	if t.Log(perDay, "bytes a day"); perDay > 5e6 {
-		t.Errorf("%d bytes a day", perDay)
-	}
+}
+
+func TestSilentRelaysIdleDevicesRehomeWithoutAStampede(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const devices = 300
+		wires, addresses := startWires(t, 4)
+		addresses[0] += "/1000"
+		var displaced []*device
+		for i := range devices {
+			if place(fmt.Sprint(i), addresses, 0) == 0 {
+				displaced = append(displaced, startDevice(t, fmt.Sprint(i), relayedOnly).join(addresses, false).awaitHomes(t, 1))
+			}
+		}
+		wires[0].silence(true)
+		for second := 0; len(displaced) > 0; second++ {
+			time.Sleep(time.Second)
+			before := len(displaced)
+			displaced = slices.DeleteFunc(displaced, func(d *device) bool { return !d.isAt(addresses[0]) && len(d.homes()) == 1 })
+			if moved := before - len(displaced); moved > devices/5 || second > 20 {
+				t.Fatalf("in second %d, %d devices moved and %d were left", second, moved, len(displaced))
+			}
+		}
+	})
+}
+
+func TestDeviceReturnsToItsRelayAfterALongOutage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 2)
+		a, b := pair(t, addresses, relayedOnly)
+		home := place("b", addresses, 0)
+		wires[home].silence(true)
+		time.Sleep(3 * time.Hour)
+		a.reach(t, b.id, time.Second)
+		if dials := b.metrics.relayDials.Load(); dials > 50 {
+			t.Errorf("%d dials in three hours", dials)
+		}
+		wires[home].silence(false)
+		eventually(t, 16*time.Minute, "it is at its first choice alone", func() bool { return b.isAt(addresses[home]) && len(b.homes()) == 1 })
+	})
 }
 
 func TestDrainMovesDevicesWithoutLosingAMessage(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 2)
-	a, b := pair(t, addresses, relayedOnly)
-	a.reach(t, b.id, time.Second)
-	home := relays[place("b", addresses, 0)]
-	drained := make(chan relay.Load)
-	go func() {
-		_ = home.Drain(t.Context())
-		load := home.Load()
-		home.Close()
-		drained <- load
-	}()
-	sent := 0
-	for after := -1; after != 0; after-- {
-		a.Send(b.id, link.Urgent, []byte{1})
-		sent++
-		select {
-		case load := <-drained:
-			if after = 50; load.Reservations+load.Circuits > 0 {
-				t.Errorf("left after the drain: %+v", load)
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 2)
+		a, b := pair(t, addresses, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		home := relays[place("b", addresses, 0)]
+		drained := make(chan relay.Load)
+		go func() {
+			_ = home.Drain(t.Context())
+			load := home.Load()
+			home.Close()
+			drained <- load
+		}()
+		sent := 0
+		for after := -1; after != 0; after-- {
+			a.Send(b.id, link.Urgent, []byte{1})
+			sent++
+			select {
+			case load := <-drained:
+				if after = 50; load.Reservations+load.Circuits > 0 {
+					t.Errorf("left after the drain: %+v", load)
+				}
+			case <-time.After(2 * time.Millisecond):
 			}
-		case <-time.After(2 * time.Millisecond):
 		}
-	}
-	for range sent {
-		b.next(t)
-	}
+		for range sent {
+			b.next(t)
+		}
+	})
 }
 
 func TestNewRelayTakesItsShareCalmly(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 2)
-	var devices []*device
-	movers := 0
-	for i := range 60 {
-		devices = append(devices, startDevice(t, fmt.Sprint(i), relayedOnly).join(addresses[:1], false).awaitHomes(t, 1))
-		movers += place(fmt.Sprint(i), addresses, 0)
-	}
-	began := time.Now()
-	for _, d := range devices {
-		d.join(addresses, false)
-	}
-	eventually(t, calmSpread+5*time.Second, "the new relay has its share", func() bool { return relays[1].Load().Reservations == movers })
-	if took := time.Since(began); took < calmSpread/3 {
-		t.Errorf("%d devices moved within %v", movers, took)
-	}
-	eventually(t, overlap+5*time.Second, "the old one is rid of them", func() bool { return relays[0].Load().Reservations == len(devices)-movers })
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 2)
+		var devices []*device
+		movers := 0
+		for i := range 60 {
+			devices = append(devices, startDevice(t, fmt.Sprint(i), relayedOnly).join(addresses[:1], false).awaitHomes(t, 1))
+			movers += place(fmt.Sprint(i), addresses, 0)
+		}
+		began := time.Now()
+		for _, d := range devices {
+			d.join(addresses, false)
+		}
+		eventually(t, calmSpread+5*time.Second, "the new relay has its share", func() bool { return relays[1].Load().Reservations == movers })
+		if took := time.Since(began); took < calmSpread/3 {
+			t.Errorf("%d devices moved within %v", movers, took)
+		}
+		eventually(t, overlap+5*time.Second, "the old one is rid of them", func() bool { return relays[0].Load().Reservations == len(devices)-movers })
+	})
 }
 
 func TestSlowStorageDoesNotSendCallersToEveryRelay(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 12)
-	var slow []string
-	var wires []*wire
-	for _, r := range relays {
-		w := startWire(t, r)
-		wires, slow = append(wires, w), append(slow, w.address)
-	}
-	storage := startDevice(t, "storage", relayedOnly).join(slow, true, "phone").awaitHomes(t, 2)
-	phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
-	secret := [32]byte{1}
-	storage.Publish(secret, slow[place("storage", slow, 0):][:1], []byte("here"))
-	eventually(t, 5*time.Second, "the record is filed", func() bool { return storage.publisher.Due(time.Now()) == nil })
-	phone.reach(t, storage.id, time.Second)
-	for _, w := range wires {
-		w.silence(true)
-	}
-	for range 50 {
-		phone.Send(storage.id, link.Early, []byte("?"))
-		time.Sleep(100 * time.Millisecond)
-	}
-	if len(phone.lookup(t, secret, addresses)) != 1 {
-		t.Error("the record was not found")
-	}
-	// Its home, three for the search, and for the lookup one at random and one if the answer is slow.
-	if dials := phone.metrics.relayDials.Load(); dials > 1+searchDepth+2 {
-		t.Errorf("%d dials", dials)
-	}
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 12)
+		var slow []string
+		var wires []*wire
+		for _, r := range relays {
+			w := startWire(t, r)
+			wires, slow = append(wires, w), append(slow, w.address)
+		}
+		storage := startDevice(t, "storage", relayedOnly).join(slow, true, "phone").awaitHomes(t, 2)
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
+		secret := [32]byte{1}
+		storage.Publish(secret, slow[place("storage", slow, 0):][:1], []byte("here"))
+		eventually(t, 5*time.Second, "the record is filed", func() bool { return storage.publisher.Due(time.Now()) == nil })
+		phone.reach(t, storage.id, time.Second)
+		for _, w := range wires {
+			w.silence(true)
+		}
+		for range 50 {
+			phone.Send(storage.id, link.Early, []byte("?"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		if len(phone.lookup(t, secret, addresses)) != 1 {
+			t.Error("the record was not found")
+		}
+		// Its home, three for the search, and for the lookup one at random and one if the answer is slow.
+		if dials := phone.metrics.relayDials.Load(); dials > 1+searchDepth+2 {
+			t.Errorf("%d dials", dials)
+		}
+	})
 }

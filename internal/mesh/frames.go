@@ -13,15 +13,17 @@ import (
 //	frameStart|lane  the message's size, this piece's size, the piece
 //	frameMore|lane   this piece's size, the piece
 //	framePing        nothing
+//	frameTwin|lane   a number, the message's size, the whole message
 //
 // Sizes are varints. Starting a message abandons any that was unfinished in its lane.
 const (
 	frameStart = 0x10
 	frameMore  = 0x20
 	framePing  = 0x30
+	frameTwin  = 0x40
 	laneMask   = 0x0f
 
-	maxFrameHeader = 1 + 2*binary.MaxVarintLen32
+	maxFrameHeader = 1 + binary.MaxVarintLen64 + binary.MaxVarintLen32
 )
 
 const (
@@ -109,53 +111,97 @@ func (q *queue) appendFrames(record []byte, s *session, lane link.Lane, limit in
 	return record
 }
 
-// assembler rebuilds one session's messages from frames.
-type assembler [lanes]struct {
-	message []byte // nil while skipping one that is over the limit
-	missing int
+func appendTwin(record []byte, lane link.Lane, number uint64, message []byte) []byte {
+	record = binary.AppendUvarint(append(record, frameTwin|byte(lane)), number)
+	return append(binary.AppendUvarint(record, uint64(len(message))), message...)
 }
 
-// feed calls deliver with each message that record completes. Messages over limit are skipped, and counted.
-func (a *assembler) feed(record []byte, limit int, deliver func(link.Lane, []byte)) (skipped int, err error) {
-	for len(record) > 0 {
-		kind, lane := record[0]&^laneMask, int(record[0]&laneMask)
-		record = record[1:]
-		if kind == framePing {
-			continue
+// arrival is a whole message.
+type arrival struct {
+	lane    link.Lane
+	message []byte
+	twin    uint64 // its number, if it was sent twice
+}
+
+// assembler rebuilds one session's messages from frames.
+type assembler struct {
+	parts [lanes]struct {
+		message []byte // nil while skipping one that is over the limit
+		missing int
+	}
+	// The caller takes these: the messages completed, and how many were over the limit.
+	arrived []arrival
+	skipped int
+}
+
+func (a *assembler) feed(record []byte, limit int) error {
+	for ok := true; len(record) > 0; {
+		kind, lane, rest := record[0]&^laneMask, link.Lane(record[0]&laneMask), record[1:]
+		switch {
+		case lane > control:
+			ok = false
+		case kind == framePing:
+			record = rest
+		case kind == frameTwin:
+			record, ok = a.takeTwin(lane, rest)
+		case kind == frameStart:
+			record, ok = a.takeStart(lane, rest, limit)
+		case kind == frameMore && a.parts[lane].missing > 0:
+			record, ok = a.takePiece(lane, rest)
+		default:
+			ok = false
 		}
-		if lane >= lanes || (kind != frameStart && (kind != frameMore || a[lane].missing == 0)) {
-			return skipped, errBadFrame
-		}
-		part := &a[lane]
-		var ok bool
-		if kind == frameStart {
-			if part.missing, record, ok = takeSize(record, link.MaxMessage); !ok {
-				return skipped, errBadFrame
-			}
-			if part.message = nil; part.missing > limit {
-				skipped++
-			} else {
-				// Beyond this, memory is taken only as the bytes arrive.
-				part.message = make([]byte, 0, min(part.missing, limit/64))
-			}
-		}
-		var n int
-		if n, record, ok = takeSize(record, part.missing); !ok || n > len(record) {
-			return skipped, errBadFrame
-		}
-		if part.message != nil {
-			if cap(part.message)-len(part.message) < n {
-				part.message = slices.Grow(part.message, min(part.missing, 3*len(part.message)+n))
-			}
-			part.message = append(part.message, record[:n]...)
-		}
-		record, part.missing = record[n:], part.missing-n
-		if part.missing == 0 && part.message != nil {
-			deliver(link.Lane(lane), part.message)
-			part.message = nil
+		if !ok {
+			return errBadFrame
 		}
 	}
-	return skipped, nil
+	return nil
+}
+
+func (a *assembler) takeTwin(lane link.Lane, b []byte) (rest []byte, ok bool) {
+	number, n := binary.Uvarint(b)
+	if n <= 0 {
+		return nil, false
+	}
+	size, b, ok := takeSize(b[n:], maxTwin)
+	if !ok || size > len(b) {
+		return nil, false
+	}
+	a.arrived = append(a.arrived, arrival{lane, slices.Clone(b[:size]), number})
+	return b[size:], true
+}
+
+func (a *assembler) takeStart(lane link.Lane, b []byte, limit int) (rest []byte, ok bool) {
+	part := &a.parts[lane]
+	if part.missing, b, ok = takeSize(b, link.MaxMessage); !ok {
+		return nil, false
+	}
+	if part.message = nil; part.missing > limit {
+		a.skipped++
+	} else {
+		// Beyond this, memory is taken only as the bytes arrive.
+		part.message = make([]byte, 0, min(part.missing, limit/64))
+	}
+	return a.takePiece(lane, b)
+}
+
+func (a *assembler) takePiece(lane link.Lane, b []byte) (rest []byte, ok bool) {
+	part := &a.parts[lane]
+	n, b, ok := takeSize(b, part.missing)
+	if !ok || n > len(b) {
+		return nil, false
+	}
+	if part.message != nil {
+		if cap(part.message)-len(part.message) < n {
+			part.message = slices.Grow(part.message, min(part.missing, 3*len(part.message)+n))
+		}
+		part.message = append(part.message, b[:n]...)
+	}
+	if part.missing -= n; part.missing == 0 && part.message != nil {
+		a.arrived = append(a.arrived, arrival{lane: lane, message: part.message})
+		part.message = nil
+	}
+	return b[n:], true
 }
 
 func takeSize(b []byte, limit int) (size int, rest []byte, ok bool) {

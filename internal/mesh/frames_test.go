@@ -26,12 +26,14 @@ func TestFramesSurviveAnyCutsAndSessionChanges(t *testing.T) {
 			"write": func(t *rapid.T) {
 				limit := rapid.IntRange(maxFrameHeader+1, 100).Draw(t, "limit")
 				record := q.appendFrames(nil, s, link.Steady, limit)
-				_, err := a.feed(record, link.MaxMessage, func(_ link.Lane, got []byte) {
-					if !bytes.Equal(got, want[0]) {
-						t.Fatalf("got %x, want %x", got, want[0])
+				err := a.feed(record, link.MaxMessage)
+				for _, got := range a.arrived {
+					if !bytes.Equal(got.message, want[0]) {
+						t.Fatalf("got %x, want %x", got.message, want[0])
 					}
 					want = want[1:]
-				})
+				}
+				a.arrived = nil
 				if err != nil || len(record) > limit || len(want) != len(q.waiting()) {
 					t.Fatalf("a record of %d bytes: %v; %d undelivered, %d queued", len(record), err, len(want), len(q.waiting()))
 				}
@@ -44,17 +46,31 @@ func TestFramesSurviveAnyCutsAndSessionChanges(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte{frameStart | 1, 2, 1, 'a', framePing}, []byte{frameMore | 1, 1, 'b'})
+	f.Add(appendTwin(nil, link.Urgent, 7, []byte("twin")), []byte{})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var a assembler
+		if a.feed(first, maxTwin) == nil {
+			_ = a.feed(second, maxTwin)
+		}
 		delivered := 0
-		for _, record := range [][]byte{first, second} {
-			if _, err := a.feed(record, 100, func(lane link.Lane, m []byte) {
-				if delivered += len(m); len(m) > 100 || lane > control || delivered > len(first)+len(second) {
-					t.Fatalf("delivered %d bytes in lane %d", len(m), lane)
-				}
-			}); err != nil {
-				return
+		for _, got := range a.arrived {
+			if delivered += len(got.message); len(got.message) > maxTwin || got.lane > control || delivered > len(first)+len(second) {
+				t.Fatalf("delivered %d bytes in lane %d", len(got.message), got.lane)
 			}
+		}
+	})
+}
+
+func TestTwinFilterNeverPassesANumberTwice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var f twinFilter
+		passed, highest := map[uint64]bool{}, uint64(0)
+		for _, number := range rapid.SliceOfN(rapid.Uint64Range(1, 4*twinMemory), 8*twinMemory, -1).Draw(t, "numbers") {
+			first := f.isFirst(number)
+			if (first && passed[number]) || (!first && !passed[number] && number+twinMemory > highest) {
+				t.Fatalf("number %d: first = %v", number, first)
+			}
+			passed[number], highest = passed[number] || first, max(highest, number)
 		}
 	})
 }

@@ -116,7 +116,11 @@ func (up *uplink) answer(from ids.Device, stream leg.Stream, r route) {
 		up.accept(from, stream, r, true)
 		return
 	}
-	if up.strangerSessions.Load() >= maxStrangerSessions || !up.strangerCalls.Allow() {
+	limit := int32(strangersElsewhere)
+	if up.directory.storesAny() {
+		limit = strangersAtStorage
+	}
+	if up.strangerSessions.Load() >= limit || !up.strangerCalls.Allow() {
 		up.metrics.refused.Add(1)
 		stream.Reset()
 		return

@@ -38,6 +38,8 @@ type Options struct {
 	RelayedOnly bool
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
+	// Sockets is for simulations.
+	Sockets leg.Sockets
 }
 
 // Mesh is a [link.Network].
@@ -191,7 +193,7 @@ func (m *Mesh) wake(listen string) error {
 	if err != nil {
 		return fmt.Errorf("can't listen on %q: it should be HOST:PORT", listen)
 	}
-	up, err := newUplink(m, listen, port != "0" && !m.options.RelayedOnly)
+	up, err := newUplink(m, leg.Port{Address: listen, TCP: port != "0" && !m.options.RelayedOnly, Sockets: m.options.Sockets})
 	if err != nil {
 		return err
 	}

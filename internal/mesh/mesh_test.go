@@ -23,58 +23,60 @@ import (
 )
 
 func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
-	t.Parallel()
-	_, relays := startRelays(t, 2)
-	a, b := pair(t, relays, relayedOnly)
-	random := rand.NewChaCha8([32]byte{1})
-	sizes := []int{0, 1, 100, 1 << 10, liveRecord, largeRecord, 200_000}
-	var sent [link.Bulk + 1][][]byte
-	count := 0
-	for range 2 {
-		for lane := link.Urgent; lane <= link.Bulk; lane++ {
-			for _, size := range sizes {
-				message := make([]byte, size)
-				_, _ = random.Read(message[min(size, 1):])
-				sent[lane] = append(sent[lane], message)
-				a.Send(b.id, lane, message)
-				count++
+	simulate(t, func(t *testing.T) {
+		_, relays := startRelays(t, 2)
+		a, b := pair(t, relays, relayedOnly)
+		random := rand.NewChaCha8([32]byte{1})
+		sizes := []int{0, 1, 100, 1 << 10, liveRecord, largeRecord, 200_000}
+		var sent [link.Bulk + 1][][]byte
+		count := 0
+		for range 2 {
+			for lane := link.Urgent; lane <= link.Bulk; lane++ {
+				for _, size := range sizes {
+					message := make([]byte, size)
+					_, _ = random.Read(message[min(size, 1):])
+					sent[lane] = append(sent[lane], message)
+					a.Send(b.id, lane, message)
+					count++
+				}
 			}
 		}
-	}
-	for range count {
-		got := b.next(t)
-		if got.from != a.id || !bytes.Equal(got.message, sent[got.lane][0]) {
-			t.Fatalf("lane %d: got %d bytes, want %d", got.lane, len(got.message), len(sent[got.lane][0]))
+		for range count {
+			got := b.next(t)
+			if got.from != a.id || !bytes.Equal(got.message, sent[got.lane][0]) {
+				t.Fatalf("lane %d: got %d bytes, want %d", got.lane, len(got.message), len(sent[got.lane][0]))
+			}
+			sent[got.lane] = sent[got.lane][1:]
 		}
-		sent[got.lane] = sent[got.lane][1:]
-	}
-	if path := a.Path(b.id); path.Kind != "relayed" || path.RoundTrip == 0 {
-		t.Errorf("path = %+v", path)
-	}
+		if path := a.Path(b.id); path.Kind != "relayed" || path.RoundTrip == 0 {
+			t.Errorf("path = %+v", path)
+		}
+	})
 }
 
 func TestGoingDirectLosesNothing(t *testing.T) {
-	t.Parallel()
-	_, relays := startRelays(t, 1)
-	a, b := pair(t, relays, Options{})
-	sent, began := uint32(0), time.Now()
-	for after := 0; after < 100; sent++ {
-		a.Send(b.id, link.Urgent+link.Lane(sent%3), binary.BigEndian.AppendUint32(nil, sent))
-		time.Sleep(time.Millisecond)
-		if a.Path(b.id).Kind == "direct" && b.Path(a.id).Kind == "direct" {
-			after++
-		} else if time.Since(began) > 2*time.Second {
-			t.Fatalf("still %+v", a.Path(b.id))
+	simulate(t, func(t *testing.T) {
+		_, relays := startRelays(t, 1)
+		a, b := pair(t, relays, Options{})
+		sent, began := uint32(0), time.Now()
+		for after := 0; after < 100; sent++ {
+			a.Send(b.id, link.Urgent+link.Lane(sent%3), binary.BigEndian.AppendUint32(nil, sent))
+			time.Sleep(time.Millisecond)
+			if a.Path(b.id).Kind == "direct" && b.Path(a.id).Kind == "direct" {
+				after++
+			} else if time.Since(began) > 2*time.Second {
+				t.Fatalf("still %+v", a.Path(b.id))
+			}
 		}
-	}
-	seen := map[uint32]bool{}
-	for range sent {
-		seen[binary.BigEndian.Uint32(b.next(t).message)] = true
-	}
-	if len(seen) != int(sent) {
-		t.Errorf("%d distinct messages of %d", len(seen), sent)
-	}
-	eventually(t, 2*time.Second, "bulk goes direct too", func() bool { return a.metrics.direct.Load() == 2 })
+		seen := map[uint32]bool{}
+		for range sent {
+			seen[binary.BigEndian.Uint32(b.next(t).message)] = true
+		}
+		if len(seen) != int(sent) {
+			t.Errorf("%d distinct messages of %d", len(seen), sent)
+		}
+		eventually(t, 2*time.Second, "bulk goes direct too", func() bool { return a.metrics.direct.Load() == 2 })
+	})
 }
 
 func goDirect(t *testing.T, a, b *device) {
@@ -86,74 +88,78 @@ func goDirect(t *testing.T, a, b *device) {
 }
 
 func TestDirectPathOutlivesTheRelay(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 1)
-	a, b := pair(t, addresses, Options{})
-	goDirect(t, a, b)
-	relays[0].Close()
-	a.reach(t, b.id, time.Second)
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, Options{})
+		goDirect(t, a, b)
+		relays[0].Close()
+		a.reach(t, b.id, time.Second)
+	})
 }
 
 func TestSilentDirectPathFallsBack(t *testing.T) {
-	t.Parallel()
-	// Behind the wire no punch works, so the direct path is made by hand, through a second wire.
-	wires, addresses := startWires(t, 1)
-	a, b := pair(t, addresses, Options{})
-	a.reach(t, b.id, time.Second)
-	side := startWire(t, &testRelay{address: relay.Address{HostPort: b.awake.Load().endpoint.Local().String()}})
-	name, forget := b.awake.Load().expect(make([]byte, tokenBytes))
-	defer forget()
-	if !a.awake.Load().findPeer(b.id).dialDirect(name, []netip.AddrPort{netip.MustParseAddrPort(side.front.LocalAddr().String())}) {
-		t.Fatal("no direct path")
-	}
-	wires[0].silence(true)
-	a.reach(t, b.id, time.Second)
-	wires[0].silence(false)
-	side.silence(true)
-	t.Log("fell back after", a.reach(t, b.id, 1500*time.Millisecond))
-	if kind := b.Path(a.id).Kind; kind != "relayed" {
-		t.Errorf("the path is %s", kind)
-	}
+	simulate(t, func(t *testing.T) {
+		// Behind the wire no punch works, so the direct path is made by hand, through a second wire.
+		wires, addresses := startWires(t, 1)
+		a, b := pair(t, addresses, Options{})
+		a.reach(t, b.id, time.Second)
+		side := startWire(t, &testRelay{address: relay.Address{HostPort: b.awake.Load().endpoint.Local().String()}})
+		name, forget := b.awake.Load().expect(make([]byte, tokenBytes))
+		defer forget()
+		if !a.awake.Load().findPeer(b.id).dialDirect(name, []netip.AddrPort{netip.MustParseAddrPort(side.front.LocalAddr().String())}) {
+			t.Fatal("no direct path")
+		}
+		wires[0].silence(true)
+		a.reach(t, b.id, time.Second)
+		wires[0].silence(false)
+		side.silence(true)
+		t.Log("fell back after", a.reach(t, b.id, 1500*time.Millisecond))
+		if kind := b.Path(a.id).Kind; kind != "relayed" {
+			t.Errorf("the path is %s", kind)
+		}
+	})
 }
 
 func TestRelayedOnlyOnEitherSideKeepsThePathRelayed(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	a := startDevice(t, "a", Options{}).join(addresses, false, "b")
-	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	for range 10 {
-		a.reach(t, b.id, time.Second)
-		time.Sleep(ackDelay)
-	}
-	if kind := a.Path(b.id).Kind; kind != "relayed" {
-		t.Errorf("the path is %s", kind)
-	}
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		a := startDevice(t, "a", Options{}).join(addresses, false, "b")
+		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+		for range 10 {
+			a.reach(t, b.id, time.Second)
+			time.Sleep(ackDelay)
+		}
+		if kind := a.Path(b.id).Kind; kind != "relayed" {
+			t.Errorf("the path is %s", kind)
+		}
+	})
 }
 
 // The question must arrive though the caller has had nothing but the leg's handshake,
 // and the answer though the caller can then send nothing more.
 func TestColdCallTakesTwoRoundTrips(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 1)
-	w := startWire(t, relays[0]).set(func(w *wire) { w.gated = true })
-	b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 1)
-	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b")
-	a.Send(b.id, link.Early, []byte("question"))
-	b.next(t)
-	b.Send(a.id, link.Urgent, []byte("answer"))
-	w.set(func(w *wire) {
-		w.gated, w.mute = false, true
-		for _, pass := range w.held {
-			pass()
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		w := startWire(t, relays[0]).set(func(w *wire) { w.gated = true })
+		b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 1)
+		a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b")
+		a.Send(b.id, link.Early, []byte("question"))
+		b.next(t)
+		b.Send(a.id, link.Urgent, []byte("answer"))
+		w.set(func(w *wire) {
+			w.gated, w.mute = false, true
+			for _, pass := range w.held {
+				pass()
+			}
+		})
+		if got := a.next(t); string(got.message) != "answer" {
+			t.Errorf("got %q", got.message)
 		}
 	})
-	if got := a.next(t); string(got.message) != "answer" {
-		t.Errorf("got %q", got.message)
-	}
 }
 
+// It runs on real sockets and in real time, and so not beside the others.
 func TestFirewallThatPassesOnlyTCP(t *testing.T) {
-	t.Parallel()
 	relays, addresses := startRelays(t, 1)
 	a := startDevice(t, "a", relayedOnly).join([]string{startWire(t, relays[0]).passOnlyTCP(t).address}, false, "b").awaitHomes(t, 1)
 	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
@@ -168,113 +174,119 @@ func TestFirewallThatPassesOnlyTCP(t *testing.T) {
 }
 
 func TestUrgentOvertakesAtACappedRelay(t *testing.T) {
-	t.Parallel()
-	const bandwidth = 2 << 20
-	a, b := pair(t, []string{startRelay(t, relay.Config{Bandwidth: bandwidth}).Address()}, relayedOnly)
-	began := time.Now()
-	a.Send(b.id, link.Bulk, make([]byte, 3*bandwidth))
-	time.Sleep(300 * time.Millisecond)
-	for range 20 {
-		a.reach(t, b.id, 500*time.Millisecond)
-	}
-	b.next(t)
-	if took := time.Since(began); took < 2900*time.Millisecond || a.metrics.stalls.Load() > 0 {
-		t.Errorf("three seconds' worth took %v, with %d stalls", took, a.metrics.stalls.Load())
-	}
+	simulate(t, func(t *testing.T) {
+		const bandwidth = 2 << 20
+		a, b := pair(t, []string{startRelay(t, relay.Config{Bandwidth: bandwidth}).Address()}, relayedOnly)
+		began := time.Now()
+		a.Send(b.id, link.Bulk, make([]byte, 3*bandwidth))
+		time.Sleep(300 * time.Millisecond)
+		for range 20 {
+			a.reach(t, b.id, 500*time.Millisecond)
+		}
+		b.next(t)
+		if took := time.Since(began); took < 2900*time.Millisecond || a.metrics.stalls.Load() > 0 {
+			t.Errorf("three seconds' worth took %v, with %d stalls", took, a.metrics.stalls.Load())
+		}
+	})
 }
 
 func TestLargestMessage(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	a, b := pair(t, addresses, relayedOnly)
-	a.Send(b.id, link.Steady, make([]byte, link.MaxMessage+1))
-	a.Send(b.id, link.Steady, make([]byte, link.MaxMessage))
-	select {
-	case got := <-b.inbox:
-		if len(got.message) != link.MaxMessage {
-			t.Errorf("got %d bytes", len(got.message))
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		a.Send(b.id, link.Steady, make([]byte, link.MaxMessage+1))
+		a.Send(b.id, link.Steady, make([]byte, link.MaxMessage))
+		select {
+		case got := <-b.inbox:
+			if len(got.message) != link.MaxMessage {
+				t.Errorf("got %d bytes", len(got.message))
+			}
+		case <-time.After(time.Minute):
+			t.Fatal("it never came")
 		}
-	case <-time.After(time.Minute):
-		t.Fatal("it never came")
-	}
+	})
 }
 
 func TestStrangerIsAnsweredButLimited(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	host := startDevice(t, "host", Options{}).join(addresses, true).awaitHomes(t, 1)
-	stranger := startDevice(t, "stranger", Options{}).join(addresses, false, "host")
-	stranger.reach(t, host.id, time.Second)
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		host := startDevice(t, "host", Options{}).join(addresses, true).awaitHomes(t, 1)
+		stranger := startDevice(t, "stranger", Options{}).join(addresses, false, "host")
+		stranger.reach(t, host.id, time.Second)
 
-	stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage+1))
-	stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage))
-	if got := host.next(t); len(got.message) != strangerMessage {
-		t.Errorf("a stranger's %d bytes were delivered", len(got.message))
-	}
-	for range 1000 {
-		stranger.Send(host.id, link.Urgent, []byte{1})
-	}
-	time.Sleep(time.Second) // in which the stranger also offers a direct path
-	if n := len(host.inbox); n < strangerMessageBurst/2 || n > 2*strangerMessageBurst {
-		t.Errorf("%d of a stranger's 1,000 messages were delivered", n)
-	}
-	if kind := stranger.Path(host.id).Kind; kind != "relayed" || host.awake.Load().isPunching() {
-		t.Errorf("the host answered a stranger's offer: the path is %s", kind)
-	}
-
-	// Even knowing the address and the key, it gets no handshake, whether or not some punch is in progress.
-	_, forget := host.awake.Load().expect(make([]byte, tokenBytes))
-	for range 2 {
-		to := leg.Target{HostPort: host.awake.Load().endpoint.Local().String(), Key: idOf("anyone"), Name: "guess"}
-		if _, err := stranger.awake.Load().endpoint.Dial(t.Context(), to); err == nil || leg.IsImpostor(err) {
-			t.Errorf("a stranger saw the host's key: %v", err)
+		stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage+1))
+		stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage))
+		if got := host.next(t); len(got.message) != strangerMessage {
+			t.Errorf("a stranger's %d bytes were delivered", len(got.message))
 		}
-		forget()
-	}
+		for range 1000 {
+			stranger.Send(host.id, link.Urgent, []byte{1})
+		}
+		time.Sleep(time.Second) // in which the stranger also offers a direct path
+		if n := len(host.inbox); n < strangerMessageBurst/2 || n > 2*strangerMessageBurst {
+			t.Errorf("%d of a stranger's 1,000 messages were delivered", n)
+		}
+		if kind := stranger.Path(host.id).Kind; kind != "relayed" || host.awake.Load().isPunching() {
+			t.Errorf("the host answered a stranger's offer: the path is %s", kind)
+		}
+
+		// Even knowing the address and the key, it gets no handshake, whether or not some punch is in progress.
+		_, forget := host.awake.Load().expect(make([]byte, tokenBytes))
+		for range 2 {
+			to := leg.Target{HostPort: host.awake.Load().endpoint.Local().String(), Key: idOf("anyone"), Name: "guess"}
+			if _, err := stranger.awake.Load().endpoint.Dial(t.Context(), to); err == nil || leg.IsImpostor(err) {
+				t.Errorf("a stranger saw the host's key: %v", err)
+			}
+			forget()
+		}
+	})
 }
 
 func TestStrangerGetsBulkOnItsOwnPath(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	host := startDevice(t, "host", relayedOnly).join(addresses, true).awaitHomes(t, 1)
-	stranger := startDevice(t, "stranger", relayedOnly).join(addresses, false, "host")
-	stranger.reach(t, host.id, time.Second)
-	host.Send(stranger.id, link.Bulk, make([]byte, 100_000))
-	if got := stranger.next(t); got.lane != link.Bulk || len(got.message) != 100_000 {
-		t.Errorf("got %d bytes in lane %d", len(got.message), got.lane)
-	}
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		host := startDevice(t, "host", relayedOnly).join(addresses, true).awaitHomes(t, 1)
+		stranger := startDevice(t, "stranger", relayedOnly).join(addresses, false, "host")
+		stranger.reach(t, host.id, time.Second)
+		host.Send(stranger.id, link.Bulk, make([]byte, 100_000))
+		if got := stranger.next(t); got.lane != link.Bulk || len(got.message) != 100_000 {
+			t.Errorf("got %d bytes in lane %d", len(got.message), got.lane)
+		}
+	})
 }
 
 func TestQueuesAreBoundedAndCutEmptiesThem(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
-	megabyte := make([]byte, 1<<20)
-	for range 100 {
-		a.Send(idOf("b"), link.Urgent, megabyte)
-	}
-	if kept := 100 - a.metrics.dropped.Load(); kept<<20 > int64(queueLimits[link.Urgent]) {
-		t.Errorf("%d MB are queued", kept)
-	}
-	eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == errOffline.Error() })
-	a.Cut(idOf("b"))
-	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
-	a.Send(b.id, link.Urgent, []byte("after"))
-	if got := b.next(t); string(got.message) != "after" {
-		t.Errorf("%d bytes survived the cut", len(got.message))
-	}
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
+		megabyte := make([]byte, 1<<20)
+		for range 100 {
+			a.Send(idOf("b"), link.Urgent, megabyte)
+		}
+		if kept := 100 - a.metrics.dropped.Load(); kept<<20 > int64(queueLimits[link.Urgent]) {
+			t.Errorf("%d MB are queued", kept)
+		}
+		eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == errOffline.Error() })
+		a.Cut(idOf("b"))
+		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
+		a.Send(b.id, link.Urgent, []byte("after"))
+		if got := b.next(t); string(got.message) != "after" {
+			t.Errorf("%d bytes survived the cut", len(got.message))
+		}
+	})
 }
 
 func TestCloseSendsWhatIsQueued(t *testing.T) {
-	t.Parallel()
-	_, addresses := startRelays(t, 1)
-	a, b := pair(t, addresses, relayedOnly)
-	a.reach(t, b.id, time.Second)
-	a.Send(b.id, link.Urgent, []byte("goodbye"))
-	a.Close()
-	if got := b.next(t); string(got.message) != "goodbye" {
-		t.Errorf("got %q", got.message)
-	}
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		a.Send(b.id, link.Urgent, []byte("goodbye"))
+		a.Close()
+		if got := b.next(t); string(got.message) != "goodbye" {
+			t.Errorf("got %q", got.message)
+		}
+	})
 }
 
 // It is not parallel, since it counts goroutines.
@@ -297,24 +309,25 @@ func TestSuspendLeavesNothingRunning(t *testing.T) {
 }
 
 func TestBadOptionsAndAddressesAreExplained(t *testing.T) {
-	t.Parallel()
-	for want, o := range map[string]Options{"not a relay address": {Relays: []string{"x"}}, "HOST:PORT": {Listen: "x"}} {
-		if _, err := New(keyOf("a"), nil, o); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("New(%+v) = %v", o, err)
+	simulate(t, func(t *testing.T) {
+		for want, o := range map[string]Options{"not a relay address": {Relays: []string{"x"}}, "HOST:PORT": {Listen: "x"}} {
+			if _, err := New(keyOf("a"), nil, o); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("New(%+v) = %v", o, err)
+			}
 		}
-	}
-	r := startRelay(t, relay.Config{})
-	wrongPass, wrongKey := r.address, r.address
-	wrongPass.Pass[0]++
-	wrongKey.Key = idOf("other")
-	for want, address := range map[string]relay.Address{"refused the pass": wrongPass, "a different relay": wrongKey} {
-		registry := prometheus.NewRegistry()
-		d := startDevice(t, "a", Options{Metrics: registry}).join([]string{address.String(), "junk"}, false)
-		eventually(t, 3*time.Second, want, func() bool { return strings.Contains(d.Relays(testStrand)[0].Problem, want) })
-		if families, err := registry.Gather(); err != nil || len(families) != len(allMetrics) {
-			t.Errorf("%d metrics, %v", len(families), err)
+		r := startRelay(t, relay.Config{})
+		wrongPass, wrongKey := r.address, r.address
+		wrongPass.Pass[0]++
+		wrongKey.Key = idOf("other")
+		for want, address := range map[string]relay.Address{"refused the pass": wrongPass, "a different relay": wrongKey} {
+			registry := prometheus.NewRegistry()
+			d := startDevice(t, "a", Options{Metrics: registry}).join([]string{address.String(), "junk"}, false)
+			eventually(t, 3*time.Second, want, func() bool { return strings.Contains(d.Relays(testStrand)[0].Problem, want) })
+			if families, err := registry.Gather(); err != nil || len(families) != len(allMetrics) {
+				t.Errorf("%d metrics, %v", len(families), err)
+			}
 		}
-	}
+	})
 }
 
 func (d *device) lookup(t *testing.T, secret [32]byte, relays []string) (records []string) {
@@ -325,97 +338,136 @@ func (d *device) lookup(t *testing.T, secret [32]byte, relays []string) (records
 }
 
 func TestRecordsAreFoundReplacedRefiledAndWithdrawn(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 2)
-	a, b := pair(t, addresses, relayedOnly)
-	secret, home := [32]byte{7}, place("a", addresses, 0)
-	finds := func(what string, at []string, want ...string) {
-		t.Helper()
-		eventually(t, 12*time.Second, what, func() bool { return slices.Equal(b.lookup(t, secret, at), want) })
-	}
-	a.Publish(secret, addresses, []byte("one"))
-	finds("the record is at one relay", addresses[:1], a.id.Short()+"one")
-	finds("and at the other", addresses[1:], a.id.Short()+"one")
-	if got := b.lookup(t, [32]byte{8}, addresses); got != nil {
-		t.Errorf("another secret found %q", got)
-	}
-	a.Publish(secret, addresses, []byte("two"))
-	finds("it is replaced", addresses, a.id.Short()+"two")
-	relays[home].Close()
-	startRelay(t, relays[home].config)
-	finds("a restarted relay gets it again", addresses[home:][:1], a.id.Short()+"two")
-	a.Publish(secret, addresses, nil)
-	finds("it is withdrawn", addresses)
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 2)
+		a, b := pair(t, addresses, relayedOnly)
+		secret, home := [32]byte{7}, place("a", addresses, 0)
+		finds := func(what string, at []string, want ...string) {
+			t.Helper()
+			eventually(t, 12*time.Second, what, func() bool { return slices.Equal(b.lookup(t, secret, at), want) })
+		}
+		a.Publish(secret, addresses, []byte("one"))
+		finds("the record is at one relay", addresses[:1], a.id.Short()+"one")
+		finds("and at the other", addresses[1:], a.id.Short()+"one")
+		if got := b.lookup(t, [32]byte{8}, addresses); got != nil {
+			t.Errorf("another secret found %q", got)
+		}
+		a.Publish(secret, addresses, []byte("two"))
+		finds("it is replaced", addresses, a.id.Short()+"two")
+		relays[home].Close()
+		startRelay(t, relays[home].config)
+		finds("a restarted relay gets it again", addresses[home:][:1], a.id.Short()+"two")
+		a.Publish(secret, addresses, nil)
+		finds("it is withdrawn", addresses)
+	})
 }
 
 func TestServerWithTenThousandStrands(t *testing.T) {
-	t.Parallel()
-	const strands = 10_000
-	relays, addresses := startRelays(t, 2)
-	server := startDevice(t, "server", relayedOnly)
-	secret := func(i int) [32]byte { return [32]byte{byte(i), byte(i >> 8)} }
-	for i := range strands {
-		peers := []ids.Device{{1, byte(i), byte(i >> 8)}, {2, byte(i), byte(i >> 8)}}
-		server.SetCircle(ids.Strand{3, byte(i), byte(i >> 8)}, link.Circle{Relays: addresses, Peers: peers, Storage: true})
-		server.Publish(secret(i), addresses[:1], fmt.Append(nil, i))
-	}
-	eventually(t, time.Minute, "all is filed", func() bool { return server.publisher.Due(time.Now()) == nil })
-	for i := 0; i < strands; i += 999 {
-		eventually(t, 5*time.Second, "a record is found", func() bool { return len(server.lookup(t, secret(i), addresses)) == 1 })
-	}
-	if load := relays[0].Load(); load.Connections != 1 || load.Reservations != 1 {
-		t.Errorf("one server costs %+v", load)
-	}
-	for i := range strands {
-		server.DropCircle(ids.Strand{3, byte(i), byte(i >> 8)})
-	}
-	if d := server.directory; len(d.ties) > 0 || len(d.pools) > 1 {
-		t.Errorf("%d ties and %d pools are left", len(d.ties), len(d.pools))
-	}
+	simulate(t, func(t *testing.T) {
+		const strands = 10_000
+		relays, addresses := startRelays(t, 2)
+		server := startDevice(t, "server", relayedOnly)
+		secret := func(i int) [32]byte { return [32]byte{byte(i), byte(i >> 8)} }
+		for i := range strands {
+			peers := []ids.Device{{1, byte(i), byte(i >> 8)}, {2, byte(i), byte(i >> 8)}}
+			server.SetCircle(ids.Strand{3, byte(i), byte(i >> 8)}, link.Circle{Relays: addresses, Peers: peers, Storage: true})
+			server.Publish(secret(i), addresses[:1], fmt.Append(nil, i))
+		}
+		eventually(t, time.Minute, "all is filed", func() bool { return server.publisher.Due(time.Now()) == nil })
+		for i := 0; i < strands; i += 999 {
+			eventually(t, 5*time.Second, "a record is found", func() bool { return len(server.lookup(t, secret(i), addresses)) == 1 })
+		}
+		if load := relays[0].Load(); load.Connections != 1 || load.Reservations != 1 {
+			t.Errorf("one server costs %+v", load)
+		}
+		for i := range strands {
+			server.DropCircle(ids.Strand{3, byte(i), byte(i >> 8)})
+		}
+		if d := server.directory; len(d.ties) > 0 || len(d.pools) > 1 {
+			t.Errorf("%d ties and %d pools are left", len(d.ties), len(d.pools))
+		}
+	})
 }
 
 func TestSilentStrangersDoNotHoldUpMembers(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 1)
-	a, b := pair(t, addresses, relayedOnly)
-	var strangers []*relay.Client
-	for i := range 20 {
-		up := startDevice(t, fmt.Sprint("stranger", i), relayedOnly).awake.Load()
-		client, err := relay.Dial(t.Context(), up.endpoint, relays[0].address, 1, false)
-		if err != nil {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		b.join(addresses, true, "a")
+		var strangers []*relay.Client
+		for i := range 20 {
+			up := startDevice(t, fmt.Sprint("stranger", i), relayedOnly).awake.Load()
+			client, err := relay.Dial(t.Context(), up.endpoint, relays[0].address, 1, false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			strangers = append(strangers, client)
+		}
+		var calls errgroup.Group
+		for _, client := range slices.Repeat(strangers, 16) {
+			calls.Go(func() error {
+				_, err := client.Connect(t.Context(), b.id, false, nil)
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
 			t.Fatal(err)
 		}
-		strangers = append(strangers, client)
-	}
-	var calls errgroup.Group
-	for _, client := range slices.Repeat(strangers, 16) {
-		calls.Go(func() error {
-			_, err := client.Connect(t.Context(), b.id, false, nil)
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	if waiting := b.awake.Load().strangerSessions.Load(); waiting < 300 {
-		t.Fatalf("only %d silent calls are open", waiting)
-	}
-	a.reach(t, b.id, time.Second)
+		if waiting := b.awake.Load().strangerSessions.Load(); waiting < 300 {
+			t.Fatalf("only %d silent calls are open", waiting)
+		}
+		a.reach(t, b.id, time.Second)
+	})
 }
 
 func TestHeavySteadyLaneGetsItsOwnCircuitAndLosesNothing(t *testing.T) {
-	t.Parallel()
-	relays, addresses := startRelays(t, 1)
-	a, b := pair(t, addresses, relayedOnly)
-	const messages = 300
-	for range messages {
-		a.Send(b.id, link.Steady, make([]byte, 20_000))
-		time.Sleep(time.Millisecond)
-	}
-	for range messages {
-		b.next(t)
-	}
-	if circuits := relays[0].Load().Circuits; circuits != 2 || len(b.inbox) > 0 {
-		t.Errorf("%d circuits, and %d messages too many", circuits, len(b.inbox))
-	}
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		const messages = 300
+		for range messages {
+			a.Send(b.id, link.Steady, make([]byte, 20_000))
+			time.Sleep(time.Millisecond)
+		}
+		for range messages {
+			b.next(t)
+		}
+		if circuits := relays[0].Load().Circuits; circuits != 2 || len(b.inbox) > 0 {
+			t.Errorf("%d circuits, and %d messages too many", circuits, len(b.inbox))
+		}
+	})
+}
+
+// Relays go silent in turn under a lossy link, so messages travel twice and by changing paths.
+func TestLossyLinkIsMirroredAndNothingArrivesTwice(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 3)
+		for _, w := range wires {
+			w.set(func(w *wire) { w.loss, w.delay = 0.05, 2*time.Millisecond })
+		}
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
+		b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 2)
+		const messages = 600
+		for i := range messages {
+			if i%200 == 100 {
+				for n, w := range wires {
+					w.silence(n == place("b", addresses, i/200))
+				}
+			}
+			a.Send(b.id, link.Urgent, fmt.Append(nil, i))
+			time.Sleep(12 * time.Millisecond)
+		}
+		a.reach(t, b.id, 10*time.Second)
+		seen := map[string]bool{}
+		for len(b.inbox) > 0 {
+			message := string(b.next(t).message)
+			if seen[message] {
+				t.Errorf("message %s came twice", message)
+			}
+			seen[message] = true
+		}
+		if twins := a.awake.Load().twins.Load(); twins < messages/4 || len(seen) < messages/2 {
+			t.Errorf("of %d messages, %d were sent twice and %d arrived", messages, twins, len(seen))
+		}
+	})
 }

@@ -21,6 +21,8 @@ const (
 	// steady takes its lane over from live when there is much of it. Otherwise, on a lossy link, an answer would wait
 	// for every lost packet of the feed ahead of it.
 	steady
+	// mirror carries second copies of small messages, and no lane of its own.
+	mirror
 	classes
 )
 
@@ -36,14 +38,15 @@ const (
 	strangerQueue             = 1 << 20
 	strangerMessagesPerSecond = 20
 	strangerMessageBurst      = 100
-	// These are for all strangers together.
-	strangerCallsPerSecond = 200
-	strangerCallBurst      = 1000
-	maxStrangerSessions    = 2000
+	// These are for all strangers together. Only storage expects a crowd of them, when many join at once.
+	strangerCallsPerSecond = 1000
+	strangerCallBurst      = 4000
+	strangersAtStorage     = 4000
+	strangersElsewhere     = 64
 )
 
 const (
-	maxSessions = 10
+	maxSessions = 12
 	// peerMemory is how long a peer with no session is remembered, for its backoff and its last problem.
 	peerMemory = 2 * time.Minute
 )
@@ -60,10 +63,11 @@ type peer struct {
 	current [classes]*session
 	// bulkOnLive is set when no bulk session can be had.
 	bulkOnLive bool
-	// steadyBytes counts toward heavySteady.
-	steadyBytes int
+	// These count toward heavySteady and mirrorAfter.
+	steadyBytes, smallMessages int
 	// instance is the run of the device that spoke last. Sessions with other runs are not written to.
 	instance uint64
+	filter   *twinFilter // that run's
 	calls    [classes]calling
 	punch    punching
 	problem  error
@@ -107,6 +111,9 @@ func (p *peer) enqueue(lane link.Lane, message []byte) bool {
 	if s == nil || s.isOutdated() {
 		p.call(c)
 	}
+	if lane == link.Urgent && len(message) <= maxTwin {
+		p.considerMirror()
+	}
 	if lane == link.Steady && c == live {
 		if p.steadyBytes += len(message); p.steadyBytes > heavySteady {
 			p.steadyBytes = 0
@@ -136,12 +143,16 @@ func (p *peer) hasQueued(c class) bool {
 
 // adopt starts a session whose handshake has just ended. The caller holds the lock.
 func (p *peer) adopt(s *session) {
+	s.filter = p.filterFor(s.instance)
+	if s.instance != p.instance {
+		p.punch.failures, p.punch.notBefore = 0, time.Time{}
+	}
 	if len(p.sessions) == maxSessions {
 		oldest := slices.IndexFunc(p.sessions, func(s *session) bool { return p.current[s.class] != s })
 		p.sessions[oldest].end()
 	}
 	p.sessions = append(p.sessions, s)
-	p.instance, p.problem = s.instance, nil
+	p.instance, p.filter, p.problem = s.instance, s.filter, nil
 	p.calls[s.class].reset()
 	p.bulkOnLive = false
 	// A new session usually means that its caller has lost faith in the old.

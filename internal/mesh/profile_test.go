@@ -11,7 +11,6 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
 )
 
 // These benchmarks time the network's part in a payment. Run them with -benchtime 1x.
@@ -27,12 +26,14 @@ var profiles = []profile{
 	{"mobile", 40 * time.Millisecond, 15 * time.Millisecond, 0.01},
 }
 
-// start returns one relay's address as devices use it, and as storage does.
+// start returns two relays' addresses as devices use them, and as storage does.
 func (p profile) start(b *testing.B) (forDevices, forStorage []string) {
-	r := startRelay(b, relay.Config{})
-	far := startWire(b, r).set(func(w *wire) { w.delay, w.loss = p.device, p.loss })
-	near := startWire(b, r).set(func(w *wire) { w.delay = p.storage })
-	return []string{far.address}, []string{near.address}
+	relays, _ := startRelays(b, 2)
+	for _, r := range relays {
+		forDevices = append(forDevices, startWire(b, r).set(func(w *wire) { w.delay, w.loss = p.device, p.loss }).address)
+		forStorage = append(forStorage, startWire(b, r).set(func(w *wire) { w.delay = p.storage }).address)
+	}
+	return forDevices, forStorage
 }
 
 // BenchmarkColdCall times the first answer for a device with no socket.
@@ -40,7 +41,7 @@ func BenchmarkColdCall(b *testing.B) {
 	for _, p := range profiles {
 		b.Run(p.name, func(b *testing.B) {
 			far, near := p.start(b)
-			leader := startDevice(b, "leader", relayedOnly).join(near, true).awaitHomes(b, 1)
+			leader := startDevice(b, "leader", relayedOnly).join(near, true).awaitHomes(b, 2)
 			waits := make([]time.Duration, 1000)
 			var phones sync.WaitGroup
 			for i := range 20 {
@@ -68,7 +69,7 @@ func (h handlerFunc) Receive(from ids.Device, lane link.Lane, message []byte) { 
 
 // BenchmarkBusyStrand times a request and its answer, while each device also gets a feed of 400 entries a second.
 func BenchmarkBusyStrand(b *testing.B) {
-	const devices, entriesPerSecond, entryBytes, seconds = 10, 400, 400, 20
+	const devices, entriesPerSecond, entryBytes, seconds = 10, 400, 400, 30
 	for _, p := range profiles {
 		b.Run(p.name, func(b *testing.B) {
 			far, near := p.start(b)
@@ -86,14 +87,14 @@ func BenchmarkBusyStrand(b *testing.B) {
 				if lane == link.Steady {
 					into = &lags
 				}
-				if sent > 3*time.Second {
+				if sent > 10*time.Second {
 					*into = append(*into, time.Since(began)-sent)
 				}
 			})
 			for i := range devices {
 				names = append(names, fmt.Sprint(i))
 			}
-			leader := startDevice(b, "leader", relayedOnly).join(near, true, names...).awaitHomes(b, 1)
+			leader := startDevice(b, "leader", relayedOnly).join(near, true, names...).awaitHomes(b, 2)
 			var phones []*Mesh
 			for _, name := range names {
 				m, _ := New(keyOf(name), note, Options{Listen: "127.0.0.1:0", RelayedOnly: true})

@@ -29,8 +29,10 @@ const (
 	// eagerPunches is how many attempts are made even if the traffic has stopped.
 	eagerPunches    = 3
 	maxPunchBackoff = 10 * time.Minute
-	maxAddresses    = 6
-	tokenBytes      = 16
+	// maxAnswering leaves room for a peer that restarts while its last offer is still being tried.
+	maxAnswering = 3
+	maxAddresses = 6
+	tokenBytes   = 16
 	// unusedDirect is how long a direct connection is kept with no session.
 	unusedDirect = 3 * time.Second
 )
@@ -42,7 +44,7 @@ type punching struct {
 	notBefore time.Time
 	token     []byte // of the offer in progress
 	answers   chan []netip.AddrPort
-	answering bool
+	answering int // offers being answered
 }
 
 // directPath returns the direct connection in use, or nil. The caller holds the lock.
@@ -116,8 +118,8 @@ func (p *peer) receivePunch(message []byte) {
 		case state.answers <- addresses:
 		default:
 		}
-	case !punch.GetAnswer() && !state.answering && p.current[live] != nil:
-		state.answering = true
+	case !punch.GetAnswer() && state.answering < maxAnswering && p.current[live] != nil:
+		state.answering++
 		go p.answerOffer(punch.GetToken(), addresses, p.current[live].roundTrip)
 	}
 }
@@ -136,7 +138,7 @@ func (p *peer) answerOffer(token []byte, addresses []netip.AddrPort, roundTrip t
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.punch.answering = false
+	p.punch.answering--
 }
 
 func (p *peer) isDirect() bool {

@@ -59,6 +59,7 @@ func startDevice(t testing.TB, name string, o Options) *device {
 	if o.Listen == "" {
 		o.Listen = "127.0.0.1:0"
 	}
+	o.Sockets = socketsOf(t)
 	var err error
 	if d.Mesh, err = New(keyOf(name), d, o); err != nil {
 		t.Fatal(err)
@@ -145,6 +146,7 @@ func startRelay(t testing.TB, c relay.Config) *testRelay {
 	if c.Dir == "" {
 		c.Dir, c.Listen = t.TempDir(), "127.0.0.1:0"
 	}
+	c.Sockets = socketsOf(t)
 	server, err := relay.Start(c)
 	if err != nil {
 		t.Fatal(err)

@@ -60,16 +60,18 @@ func (r route) release() {
 
 // session is an encrypted channel to a peer. The peer's lock guards it.
 type session struct {
-	peer     *peer
-	route    route
-	class    class
-	instance uint64
-	stream   leg.Stream
-	ciphers  ciphers
-	wake     chan struct{} // rouses the writer
-	outbound bool
-	stranger bool // counted among the strangers' sessions
-	storage  bool // both ends store a strand of the other's
+	peer      *peer
+	route     route
+	class     class
+	instance  uint64
+	stream    leg.Stream
+	ciphers   ciphers
+	wake      chan struct{} // rouses the writer
+	filter    *twinFilter
+	mirroring mirroring
+	outbound  bool
+	stranger  bool // counted among the strangers' sessions
+	storage   bool // the other end stores a strand of this device's
 
 	roundTrip time.Duration
 	heard     time.Time // when anything last arrived
@@ -92,7 +94,7 @@ func (p *peer) newSession(r route, stream leg.Stream, h *handshake, c class, the
 	now := time.Now()
 	return &session{
 		peer: p, route: r, class: c, instance: theirs.GetInstance(), stream: stream, ciphers: h.ciphers,
-		wake: make(chan struct{}, 1), storage: theirs.GetStorage() && p.up.directory.storesFor(p.id), heard: now, active: now,
+		wake: make(chan struct{}, 1), storage: theirs.GetStorage(), heard: now, active: now,
 	}
 }
 
@@ -179,7 +181,7 @@ func (s *session) hear(now time.Time, data bool, messages int) {
 			if current != nil && now.Sub(current.heard) > livePatience/2 {
 				current.doubtRoute(now, s)
 			}
-			p.instance, changed = s.instance, true
+			p.instance, p.filter, changed = s.instance, s.filter, true
 		}
 	}
 	if changed {
@@ -272,8 +274,7 @@ func (s *session) tick() {
 	}
 	if !s.ended && next.reached(s.active.Add(s.idleLife())) {
 		if s.isFallback() {
-			s.active = now
-			next.reached(now.Add(s.idleLife()))
+			next.reached(now.Add(shortIdleLife))
 		} else {
 			s.finish()
 			next.reached(s.owed.Add(s.patience()))
@@ -325,7 +326,7 @@ func (s *session) idleLife() time.Duration {
 		return leavingIdleLife
 	case p.current[s.class] != s || !p.up.directory.knows(p.id):
 		return shortIdleLife
-	case s.storage && s.class == live && !s.route.isDirect():
+	case s.storage && s.class == live && !s.route.isDirect() && p.up.directory.storesFor(p.id):
 		return storageIdleLife
 	default:
 		return idleLife
@@ -334,7 +335,7 @@ func (s *session) idleLife() time.Duration {
 
 // isFallback reports whether this is the session that takes over if the direct path dies.
 func (s *session) isFallback() bool {
-	if s.peer.directPath() == nil {
+	if s.class != live || s.peer.directPath() == nil {
 		return false
 	}
 	for _, other := range slices.Backward(s.peer.sessions) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,10 +72,11 @@ func (s *session) gather(record []byte) (_ []byte, due, finishing bool) {
 		}
 		for _, lane := range precedence {
 			if p.classOf(lane) == s.class {
-				record = p.queues[lane].appendFrames(record, s, lane, limit)
+				record = p.queues[lane].appendFrames(p.appendTwins(record, lane), s, lane, limit)
 			}
 		}
 	}
+	record, s.mirroring.frames = append(record, s.mirroring.frames...), s.mirroring.frames[:0]
 	if len(record) == 0 && !s.pingWanted && s.ackDue.IsZero() {
 		return nil, false, false
 	}
@@ -97,14 +99,8 @@ func (s *session) gather(record []byte) (_ []byte, due, finishing bool) {
 // reader holds what only a session's reading goroutine touches.
 type reader struct {
 	*session
-	partial   []byte // the start of a record
-	assembler assembler
-	arrived   []arrival
-}
-
-type arrival struct {
-	lane    link.Lane
-	message []byte
+	partial []byte // the start of a record
+	assembler
 }
 
 func (s *session) readLoop() {
@@ -123,12 +119,16 @@ func (r *reader) consume(b []byte) error {
 	// The session is chosen first, so that an answer goes back the way that its request came.
 	p.mu.Lock()
 	r.hear(time.Now(), data, len(r.arrived))
+	r.arrived = slices.DeleteFunc(r.arrived, func(a arrival) bool { return a.twin != 0 && !r.filter.isFirst(a.twin) })
 	p.mu.Unlock()
+	if r.skipped > 0 {
+		p.up.metrics.refused.Add(int64(r.skipped))
+	}
 	for _, a := range r.arrived {
 		p.receive(a.lane, a.message, known)
 	}
 	clear(r.arrived)
-	r.arrived = r.arrived[:0]
+	r.arrived, r.skipped = r.arrived[:0], 0
 	return nil
 }
 
@@ -155,12 +155,8 @@ func (r *reader) open(b []byte, known bool) (data bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		skipped, err := r.assembler.feed(plain, limit, func(lane link.Lane, m []byte) { r.arrived = append(r.arrived, arrival{lane, m}) })
-		if err != nil {
+		if err := r.feed(plain, limit); err != nil {
 			return false, err
-		}
-		if skipped > 0 {
-			r.peer.up.metrics.refused.Add(int64(skipped))
 		}
 		b = b[end:]
 	}

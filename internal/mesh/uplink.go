@@ -40,7 +40,8 @@ type uplink struct {
 	kicked   chan struct{}
 	done     chan struct{}
 
-	lag atomic.Int64 // how late timers have been running
+	lag   atomic.Int64  // how late timers have been running
+	twins atomic.Uint64 // numbers the messages that are sent twice
 
 	strangerCalls    *rate.Limiter
 	strangerSessions atomic.Int32
@@ -56,7 +57,7 @@ type uplink struct {
 	directs  map[leg.Conn]struct{}
 }
 
-func newUplink(m *Mesh, listen string, withTCP bool) (up *uplink, err error) {
+func newUplink(m *Mesh, port leg.Port) (up *uplink, err error) {
 	up = &uplink{
 		Mesh:          m,
 		instance:      ids.Nonce(),
@@ -70,7 +71,7 @@ func newUplink(m *Mesh, listen string, withTCP bool) (up *uplink, err error) {
 	}
 	up.ctx, up.stop = context.WithCancel(context.Background())
 	gate := leg.Gate{Room: up.isPunching, Name: up.expects, Accept: up.acceptDirect}
-	if up.endpoint, err = leg.Listen(m.identity, listen, withTCP, gate); err != nil {
+	if up.endpoint, err = leg.Listen(m.identity, port, gate); err != nil {
 		up.stop()
 		return nil, err
 	}
@@ -242,12 +243,7 @@ func (up *uplink) close() {
 	up.delivering.Unlock()
 	<-up.done
 	up.mu.Lock()
-	conns := slices.Collect(maps.Keys(up.directs))
-	for _, st := range up.stations {
-		if st.client != nil {
-			conns = append(conns, st.client)
-		}
-	}
+	conns := up.connections()
 	up.mu.Unlock()
 	var closing sync.WaitGroup
 	for _, conn := range conns {
@@ -255,6 +251,17 @@ func (up *uplink) close() {
 	}
 	closing.Wait()
 	up.endpoint.Close()
+}
+
+// connections returns those to relays and to peers. The caller holds the lock.
+func (up *uplink) connections() []leg.Conn {
+	conns := slices.Collect(maps.Keys(up.directs))
+	for _, st := range up.stations {
+		if st.client != nil {
+			conns = append(conns, st.client)
+		}
+	}
+	return conns
 }
 
 // flush ends each working session once its queue is empty, and waits a moment for the other ends to follow suit.

@@ -8,11 +8,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/leg"
 )
 
-// wire stands in front of a relay, on loopback, as the network and every caller's NAT.
+// wire stands in front of a relay, as the network and every caller's NAT.
 type wire struct {
-	front   *net.UDPConn
+	listen  leg.Sockets
+	front   net.PacketConn
 	behind  *net.UDPAddr
 	address string // the relay's, by way of the wire
 
@@ -20,6 +23,7 @@ type wire struct {
 	random *rand.Rand
 	delay  time.Duration
 	loss   float64
+	closed bool
 	silent bool
 	// While gated, callers get only handshake packets, and the rest are held. While mute, they can send nothing.
 	gated, mute bool
@@ -30,7 +34,7 @@ type wire struct {
 }
 
 type mapping struct {
-	socket   *net.UDPConn
+	socket   net.PacketConn
 	up, down chan packet
 }
 
@@ -41,28 +45,33 @@ type packet struct {
 
 func startWire(t testing.TB, r *testRelay) *wire {
 	t.Helper()
-	front, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listen := socketsOf(t)
+	if listen == nil {
+		listen = func(address string) (net.PacketConn, error) { return net.ListenPacket("udp", address) }
+	}
+	front, err := listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	a := r.address
 	w := &wire{
-		front: front, behind: net.UDPAddrFromAddrPort(netip.MustParseAddrPort(a.HostPort)),
+		listen: listen, front: front, behind: net.UDPAddrFromAddrPort(netip.MustParseAddrPort(a.HostPort)),
 		random: rand.New(rand.NewPCG(1, 2)), mappings: map[netip.AddrPort]*mapping{},
 	}
 	a.HostPort = front.LocalAddr().String()
 	w.address = a.String()
 	t.Cleanup(func() {
 		front.Close()
+		w.set(func(w *wire) { w.closed = true })
 		w.forgetMappings()
 	})
 	go func() {
 		for buffer := make([]byte, 2048); ; {
-			n, from, err := front.ReadFromUDPAddrPort(buffer)
+			n, from, err := front.ReadFrom(buffer)
 			if err != nil {
 				return
 			}
-			w.carry(from, buffer[:n], true)
+			w.carry(from.(*net.UDPAddr).AddrPort(), buffer[:n], true)
 		}
 	}()
 	return w
@@ -95,7 +104,7 @@ func (w *wire) carry(caller netip.AddrPort, data []byte, up bool) {
 	defer w.mu.Unlock()
 	w.packets, w.bytes = append(w.packets, time.Now()), w.bytes+len(data)+headers
 	m := w.mappings[caller]
-	if m == nil && up {
+	if m == nil && up && !w.closed {
 		m = w.open(caller)
 	}
 	if m == nil || w.silent || (up && w.mute) || w.random.Float64() < w.loss {
@@ -121,23 +130,23 @@ func (w *wire) carry(caller netip.AddrPort, data []byte, up bool) {
 }
 
 func (w *wire) open(caller netip.AddrPort) *mapping {
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: w.behind.IP})
+	socket, err := w.listen("127.0.0.1:0")
 	if err != nil {
 		return nil
 	}
 	m := &mapping{socket, make(chan packet, 4096), make(chan packet, 4096)}
 	w.mappings[caller] = m
-	deliver := func(line chan packet, from *net.UDPConn, to netip.AddrPort) {
+	deliver := func(line chan packet, from net.PacketConn, to netip.AddrPort) {
 		for p := range line {
 			time.Sleep(time.Until(p.due))
-			_, _ = from.WriteToUDPAddrPort(p.data, to)
+			_, _ = from.WriteTo(p.data, net.UDPAddrFromAddrPort(to))
 		}
 	}
 	go deliver(m.up, socket, w.behind.AddrPort())
 	go deliver(m.down, w.front, caller)
 	go func() {
 		for buffer := make([]byte, 2048); ; {
-			n, err := socket.Read(buffer)
+			n, _, err := socket.ReadFrom(buffer)
 			if err != nil {
 				return
 			}

@@ -10,7 +10,7 @@ import (
 // Tapped returns another address for the relay, by which all that it reads, once out of TLS, is also written to tap.
 func (s *Server) Tapped(t testing.TB, tap func() io.Writer) string {
 	gate := leg.Gate{Accept: func(c leg.Conn) { s.serve(tappedConn{c, tap}) }}
-	e := must(leg.Listen(must(leg.NewIdentity(s.key)), "127.0.0.1:0", true, gate))
+	e := must(leg.Listen(must(leg.NewIdentity(s.key)), leg.Port{Address: "127.0.0.1:0", TCP: true}, gate))
 	t.Cleanup(e.Close)
 	address := s.address
 	address.HostPort = e.Local().String()

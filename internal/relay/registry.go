@@ -78,7 +78,11 @@ func (r *registry) load() Load {
 	return r.now
 }
 
-func (r *registry) hasRoom() bool { return r.load().Connections < r.maxConnections }
+func (r *registry) hasRoom() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.now.Connections < r.maxConnections
+}
 
 // enter adds a connection. It returns the one to close in order to stay within quota, if any.
 func (r *registry) enter(g *guest) (excess *guest) {

@@ -49,6 +49,8 @@ type Config struct {
 	Bandwidth int64
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
+	// Sockets is for simulations.
+	Sockets leg.Sockets
 }
 
 // Server is a running relay.
@@ -103,7 +105,7 @@ func (s *Server) listen(c Config) error {
 		return err
 	}
 	s.metrics = newMetrics(s)
-	if s.endpoint, err = leg.Listen(identity, c.Listen, true, leg.Gate{Room: s.hasRoom, Accept: s.serve}); err != nil {
+	if s.endpoint, err = leg.Listen(identity, leg.Port{Address: c.Listen, TCP: true, Sockets: c.Sockets}, leg.Gate{Room: s.hasRoom, Accept: s.serve}); err != nil {
 		return err
 	}
 	if s.address.HostPort, err = announced(c.Announce, s.endpoint.Local()); err != nil {

@@ -55,7 +55,7 @@ func eventually(t testing.TB, what string, holds func() bool) {
 func endpoint(t testing.TB, n int) (*leg.Endpoint, ids.Device) {
 	seed := numbered(n)
 	key := ed25519.NewKeyFromSeed(seed[:])
-	e := must(leg.Listen(must(leg.NewIdentity(key)), "127.0.0.1:0", false, leg.Gate{}))
+	e := must(leg.Listen(must(leg.NewIdentity(key)), leg.Port{Address: "127.0.0.1:0"}, leg.Gate{}))
 	t.Cleanup(e.Close)
 	return e, ids.DeviceOf(key)
 }
@@ -153,7 +153,9 @@ func TestFullRelayRefusesWithARetryTimeAndStillTakesCalls(t *testing.T) {
 
 func TestConnectionsBeyondTheLimitCostNoHandshake(t *testing.T) {
 	s := start(t, Config{})
+	s.registry.mu.Lock()
 	s.registry.maxConnections = 1
+	s.registry.mu.Unlock()
 	<-visit(t, s.address, 1, true).standings
 	e, _ := endpoint(t, 2)
 	// With the wrong key, a handshake that got as far as the certificate would say so.

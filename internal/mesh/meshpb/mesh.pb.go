@@ -28,7 +28,7 @@ type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each run of the device.
 	Instance uint64 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
-	// What the session carries, from the caller only: 0 live lanes, 1 bulk, 2 a heavy steady lane.
+	// What the session carries, from the caller only: 0 live lanes, 1 bulk, 2 a heavy steady lane, 3 second copies.
 	Class uint32 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
 	// The sender stores a strand that the receiver is in. Sessions between two such devices stay open longer.
 	Storage bool `protobuf:"varint,3,opt,name=storage,proto3" json:"storage,omitempty"`
