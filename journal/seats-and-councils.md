@@ -35,3 +35,6 @@ The first version let a device with no roster accept any recovery, since it knew
 pointed out that any member could then feed a joiner, or an emptied voter, a forged strand. Now such a device takes a
 recovery only from a voter that it already knows, and a strand's id is the hash of its first council, so that a ticket
 proves itself.
+
+That still let every device take a recovery from a voter that it knew, so one removed voter could capture a device that
+had slept through the removal. A device with a roster now believes only an admin: see [the audit](audit.md).

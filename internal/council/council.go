@@ -47,7 +47,7 @@ func FromIdentity(strand ids.Strand, chain []*wire.Council) *wire.Council {
 	if len(chain) == 0 || identity(chain[0]) != strand {
 		return nil
 	}
-	return Advance(strand, chain[0], chain, func(ids.Device) bool { return false })
+	return Advance(strand, chain[0], chain, func(_ ids.Device, votes bool) bool { return votes })
 }
 
 // Devices lists the voters.
@@ -119,12 +119,14 @@ func HandsOver(strand ids.Strand, prev, next *wire.Council) bool {
 		Signers(strand, next, func(d ids.Device) bool { return Has(prev, d) }) >= Majority(prev)
 }
 
+// MayRecover reports whether a device's signature alone starts a new epoch. votes says that it is in the council before.
+type MayRecover func(d ids.Device, votes bool) bool
+
 // Advance returns the newest council that chain proves to descend from known, or known itself.
-// A new epoch needs no voter's consent, only the signature of an admin. A voter is taken at its word that it is one.
-func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, isAdmin func(ids.Device) bool) *wire.Council {
-	mayRecover := func(d ids.Device) bool { return Has(known, d) || isAdmin(d) }
+func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayRecover MayRecover) *wire.Council {
+	eligible := func(d ids.Device) bool { return mayRecover(d, Has(known, d)) }
 	for _, next := range After(chain, known) {
-		recovered := next.GetEpoch() > known.GetEpoch() && next.GetNumber() == 0 && Signers(strand, next, mayRecover) > 0
+		recovered := next.GetEpoch() > known.GetEpoch() && next.GetNumber() == 0 && Signers(strand, next, eligible) > 0
 		if !recovered && !HandsOver(strand, known, next) {
 			break
 		}

@@ -45,7 +45,7 @@ func TestOnlyAMajorityHandsOverAndOnlyAVoterOrAdminRecovers(t *testing.T) {
 		"a stranger's recovery":     {next(1, 0, stranger), false},
 	}
 	for name, c := range cases {
-		got := council.Advance(strand, known, []*wire.Council{c.next}, func(d ids.Device) bool { return d == device(admin) })
+		got := council.Advance(strand, known, []*wire.Council{c.next}, func(d ids.Device, votes bool) bool { return votes || d == device(admin) })
 		if (got == c.next) != c.believed {
 			t.Errorf("%s: believed is %v", name, !c.believed)
 		}

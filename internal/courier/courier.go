@@ -43,8 +43,8 @@ type Options struct {
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.
 	JoinedAt func() uint64
-	// IsAdmin reports whether a device may start a new epoch.
-	IsAdmin func(ids.Device) bool
+	// MayRecover says whose recovery to believe.
+	MayRecover council.MayRecover
 	// Learned is called with each newer council that voters prove, and the chain that proved it.
 	Learned func(newest *wire.Council, chain []*wire.Council)
 	// Heard is called with each answer from a voter.
@@ -235,7 +235,7 @@ func (c *Courier) answering() (n int) {
 // Standing takes an answer to a probe.
 func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	known := c.Voters()
-	newest := council.Advance(c.Strand, known, s.GetCouncils(), c.IsAdmin)
+	newest := council.Advance(c.Strand, known, s.GetCouncils(), c.MayRecover)
 	c.mu.Lock()
 	learned := c.adopt(newest)
 	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()

@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -125,3 +128,37 @@ func TestJoiningAgainFromALaggingDonorIsNotUndone(t *testing.T) {
 		c.converge(1, phone)
 	})
 }
+
+func TestASleeperIgnoresAnExVotersRecovery(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		admin, exVoter, sleeper := c.devices[0], c.devices[2], c.devices[3]
+		sleeper.wantCount(strand.Fresh, 0)
+		sleeper.stop()
+		admin.remove(exVoter)
+		id := admin.strand().ID()
+		exVoter.stop()
+		disk, err := store.Open("/data", store.Options{FS: exVoter.fs})
+		c.must(err)
+		key := disk.Key()
+		c.must(disk.Close())
+		liar, err := c.net.Connect(key, deaf{})
+		c.must(err)
+		defer liar.Close()
+		liar.SetCircle(id, link.Circle{Peers: []ids.Device{sleeper.id}})
+
+		forged := council.New(1, 0, exVoter.id)
+		forged.Signatures = []*wire.Signature{council.Sign(key, id, forged)}
+		claim := &wire.Standing{Councils: []*wire.Council{forged}, Term: 1 << council.EpochShift, Leading: true, Voting: true}
+		c.isolate(admin, c.devices[1])
+		sleeper.start()
+		liar.Send(sleeper.id, link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Standing{Standing: claim}}))
+		time.Sleep(time.Second)
+		c.net.SetFate(healthy)
+		sleeper.mustExec(increment)
+		admin.wantCount(strand.Fresh, 1)
+	})
+}
+
+type deaf struct{}
+
+func (deaf) Receive(ids.Device, link.Lane, []byte) {}

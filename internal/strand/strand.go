@@ -126,7 +126,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
 		s.courier = courier.New(courier.Options{
 			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
-			IsAdmin: s.isAdmin, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
+			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
 		})
 		s.outbox, err = outbox.Open(outbox.Options{
 			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Joined: s.Joined, Settled: s.settled,
@@ -250,10 +250,12 @@ func (s *Strand) keepLog() (keep bool, pinned uint64) {
 	return state.Roster == nil || state.Roster.Devices[s.device.Self].Storage, pinned
 }
 
-func (s *Strand) isAdmin(d ids.Device) bool {
+// mayRecover believes only an admin, or a voter that was removed while this device slept could claim a recovery
+// and be followed for good. A device with no roster knows no admins, and takes a voter's word.
+func (s *Strand) mayRecover(d ids.Device, votes bool) bool {
 	r := s.replica.State().Roster
 	if r == nil {
-		return false
+		return votes
 	}
 	_, allowed, err := r.Authority(d)
 	return err == nil && allowed.Has(caps.Admin)
