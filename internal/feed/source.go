@@ -16,9 +16,10 @@ const (
 	// pace is the least time between two messages to a subscriber. It bounds a busy strand's cost at the relays.
 	pace         = 10 * time.Millisecond
 	messageBytes = 128 << 10
-	// The feed is for entries that are between livePeriod and twice that old, or newer, and that fit in a message.
-	// A subscriber that needs a larger one, or more than a message of older ones, is sent to package catchup,
-	// which takes turns, yields to live traffic and resumes in the middle of an entry.
+	// A subscriber is sent to package catchup, which takes turns, yields to live traffic and resumes in the middle of
+	// an entry, if it needs an entry larger than both largeEntry and its window. So is a newcomer that needs more than
+	// a message of old entries. They become old between livePeriod and twice that.
+	largeEntry = 256 << 10
 	livePeriod = 5 * time.Second
 )
 
@@ -78,7 +79,7 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	defer s.mu.Unlock()
 	sub := s.subscribers[from]
 	if sub == nil || m.GetRestart() {
-		sub = &subscriber{window: firstWindow, owed: true}
+		sub = &subscriber{window: firstWindow, owed: true, admitted: sub != nil && sub.admitted}
 		s.subscribers[from] = sub
 	}
 	sub.heard(m.GetApplied(), time.Now())
@@ -127,7 +128,7 @@ func (s *Source) push() (sent bool) {
 			c = s.read(sub.sent, state.Index)
 			chunks[sub.sent] = c
 		}
-		if c.unfit || sub.sent+uint64(len(c.entries)) < s.horizon.index {
+		if c.gone || !sub.suits(c.entries, s.horizon.index) {
 			s.drop(device, &wire.Feed{TooFarBehind: true, Applied: state.Index})
 			continue
 		}
@@ -154,8 +155,7 @@ func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint6
 // chunk is up to a message of entries.
 type chunk struct {
 	entries []*wire.Entry
-	// unfit says that the first entry is gone from the log, or too large for a message.
-	unfit bool
+	gone    bool
 }
 
 func (s *Source) read(after, upTo uint64) chunk {
@@ -163,5 +163,5 @@ func (s *Source) read(after, upTo uint64) chunk {
 		return chunk{}
 	}
 	entries, err := readEntries(s.replica, after, upTo, messageBytes)
-	return chunk{entries, err != nil || len(entries[0].GetData()) > messageBytes}
+	return chunk{entries, err != nil}
 }

@@ -32,6 +32,16 @@ type subscriber struct {
 	quickest   time.Duration
 	// owed is set when the subscriber should hear something even if there is nothing new.
 	owed bool
+	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
+	admitted bool
+}
+
+// suits reports whether the feed should carry the subscriber's next entries, given the index up to which they are old.
+func (sub *subscriber) suits(entries []*wire.Entry, old uint64) bool {
+	if len(entries) > 0 && len(entries[0].GetData()) > max(largeEntry, sub.window) {
+		return false
+	}
+	return sub.admitted || sub.sent+uint64(len(entries)) >= old
 }
 
 // take returns the next message: at least one of the entries, and as many more as the window has room for.
@@ -40,7 +50,7 @@ func (sub *subscriber) take(entries []*wire.Entry, now time.Time) *wire.Feed {
 	for ; n < len(entries) && (n == 0 || sub.inFlight < sub.window); n++ {
 		sub.inFlight += len(entries[n].GetData()) + entryOverhead
 	}
-	sub.sent, sub.owed = sub.sent+uint64(n), false
+	sub.sent, sub.owed, sub.admitted = sub.sent+uint64(n), false, true
 	m := &wire.Feed{Entries: entries[:n]}
 	due := sub.inFlight >= sub.window/4 || n > 0 && now.Sub(sub.acked) > ackEvery
 	if due && sub.asked.IsZero() {

@@ -48,3 +48,15 @@ func TestTheHorizonTrailsTheReplica(t *testing.T) {
 		t.Errorf("after a pause the horizon is %d, but only the new entries are live", h.index)
 	}
 }
+
+func TestWhoIsSentToCatchUp(t *testing.T) {
+	small, large := []*wire.Entry{{}}, []*wire.Entry{{Data: make([]byte, largeEntry+1)}}
+	sub := &subscriber{window: firstWindow}
+	if !sub.suits(small, 1) || sub.suits(small, 2) || sub.suits(large, 0) {
+		t.Error("a newcomer should get one message of old entries, and no large one")
+	}
+	sub.take(small, time.Now())
+	if sub.window = maxWindow; !sub.suits(small, 1000) || !sub.suits(large, 0) {
+		t.Error("a subscriber that lags, or whose link has proved fast, should stay")
+	}
+}
