@@ -18,6 +18,8 @@ const (
 	rootSlots = 2
 	// longestRun is the most slots that are written by one system call.
 	longestRun = 64
+	// maxUnsynced bounds the bytes that wait for the disk, since every strand's commits queue behind them when they go.
+	maxUnsynced = 16 << 20
 )
 
 var errLost = fmt.Errorf("%w: its place in the file was lost", ErrDamaged)
@@ -38,9 +40,10 @@ type slotFile struct {
 	closed bool
 
 	// These belong to the strand's one writer.
-	busy    bitmap // slots that can't be written; nil until it has been worked out
-	cursor  uint32 // every slot below it is busy
-	written bool   // since the file was opened, or last punched
+	busy     bitmap // slots that can't be written; nil until it has been worked out
+	cursor   uint32 // every slot below it is busy
+	written  bool   // since the file was opened, or last punched
+	unsynced int
 }
 
 // use runs an operation on the open file.
@@ -115,13 +118,20 @@ func (f *slotFile) read(at pointer, dst *pages.Page) error {
 
 func (f *slotFile) write(slot uint32, data []byte) error {
 	f.written = true
-	return f.use(func(file vfs.File) error {
+	err := f.use(func(file vfs.File) error {
 		_, err := file.WriteAt(data, offset(slot))
 		return err
 	})
+	if f.unsynced += len(data); err == nil && f.unsynced >= maxUnsynced {
+		return f.sync()
+	}
+	return err
 }
 
-func (f *slotFile) sync() error { return f.use(vfs.File.SyncData) }
+func (f *slotFile) sync() error {
+	f.unsynced = 0
+	return f.use(vfs.File.SyncData)
+}
 
 // allocate takes the lowest free slot, which keeps the file short.
 func (f *slotFile) allocate() uint32 {
