@@ -23,45 +23,53 @@ type callID struct {
 	id   uint64
 }
 
+type waiter struct {
+	reply    chan *wire.Reply
+	promised strand.Promise
+}
+
 // calls are the requests under way, in both directions.
 type calls struct {
 	mu      *sync.Mutex
-	waiting map[callID]chan *wire.Reply
+	waiting map[callID]waiter
 	serving map[ids.Device]int
 	total   int
 }
 
 func newCalls() calls {
-	return calls{mu: new(sync.Mutex), waiting: map[callID]chan *wire.Reply{}, serving: map[ids.Device]int{}}
+	return calls{mu: new(sync.Mutex), waiting: map[callID]waiter{}, serving: map[ids.Device]int{}}
 }
 
 func (c *calls) answer(from ids.Device, reply *wire.Reply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	key := callID{from, reply.GetId()}
-	if waiter := c.waiting[key]; waiter != nil {
+	switch w, waiting := c.waiting[key]; {
+	case waiting && reply.GetWithinMs() == 0:
 		delete(c.waiting, key)
-		waiter <- reply
+		w.reply <- reply
+	case w.promised != nil:
+		w.promised(time.Duration(reply.GetWithinMs()) * time.Millisecond)
 	}
 }
 
 // call sends a request once, and waits for the reply until ctx ends.
-func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call) (*wire.Reply, error) {
+func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call, promised strand.Promise) (*wire.Reply, error) {
 	if slot := n.slotOf(id); to == n.device.Self && slot != nil {
 		s, err := n.open(slot)
 		if err != nil {
 			return nil, err
 		}
-		return s.Serve(ctx, to, call)
+		return s.Serve(ctx, to, call, promised)
 	}
 	call.Id = ids.Nonce()
-	key, waiter := callID{to, call.GetId()}, make(chan *wire.Reply, 1)
+	key, w := callID{to, call.GetId()}, waiter{make(chan *wire.Reply, 1), promised}
 	n.calls.mu.Lock()
-	n.calls.waiting[key] = waiter
+	n.calls.waiting[key] = w
 	n.calls.mu.Unlock()
 	n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Call{Call: call}})
 	select {
-	case reply := <-waiter:
+	case reply := <-w.reply:
 		return reply, reply.GetFailure().Err()
 	case <-ctx.Done():
 		n.calls.answer(to, &wire.Reply{Id: key.id})
@@ -99,6 +107,10 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		reply.Id = call.GetId()
 		n.send(from, lane, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
 	}
+	promise := func(within time.Duration) {
+		reply := &wire.Reply{Id: call.GetId(), WithinMs: uint32(within.Milliseconds())}
+		n.send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+	}
 	if call.GetEnlist() == nil && s == nil {
 		respond(nil, failure.New(failure.CatchingUp, "this device doesn't hold the strand"))
 		return
@@ -109,7 +121,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, enlist))
 		} else {
-			respond(s.Serve(ctx, from, call))
+			respond(s.Serve(ctx, from, call, promise))
 		}
 	})
 	if !started {

@@ -90,7 +90,7 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 		attempt, cancel := context.WithTimeoutCause(ctx, enlistTimeout, silent)
 		_, err = n.call(attempt, host.Device, link.Urgent, errand, &wire.Call{
 			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes}},
-		})
+		}, nil)
 		cancel()
 		if !errors.Is(err, failure.NoQuorum) {
 			break

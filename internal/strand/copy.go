@@ -104,7 +104,7 @@ func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 		if err != nil {
 			return nil, err
 		}
-		reply, err := s.device.Call(ctx, peer, link.Bulk, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}})
+		reply, err := s.device.Call(ctx, peer, link.Bulk, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}}, nil)
 		if s.device.Metered.Load() {
 			metered.Add(int64(len(reply.GetBody())))
 		}

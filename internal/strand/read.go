@@ -10,10 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
-	"github.com/strandline/strandline/internal/sequencer"
-	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -34,10 +31,6 @@ const (
 const (
 	// ownWritesWait is how long a stale read waits for the device's own commits.
 	ownWritesWait = 500 * time.Millisecond
-	// remoteTimeout covers a remote read's wait for a quorum and its run.
-	remoteTimeout = courier.GiveUpAfter + sequencer.MaxTime
-	// hedgeAfter is when a remote read also asks the next storage member.
-	hedgeAfter = time.Second
 )
 
 // Reading is a snapshot that may be shown to an application. Release it.
@@ -209,104 +202,4 @@ func (s *Strand) WaitReady(ctx context.Context) error {
 		return errRemoved
 	}
 	return err
-}
-
-// Remote runs a read-only program, fresh, on a storage member.
-func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
-	ctx, done, err := s.bind(ctx)
-	if err != nil {
-		return Receipt{}, err
-	}
-	defer done()
-	if s.Removed() {
-		return Receipt{}, errRemoved
-	}
-	began := time.Now()
-	if err := s.courier.Find(ctx); err != nil {
-		return Receipt{}, err
-	}
-	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watch := time.AfterFunc(hedgeAfter/2-time.Since(began), func() {
-		if _, err := s.courier.ReadIndex(ctx); err != nil {
-			cancel(err)
-		}
-	})
-	defer watch.Stop()
-	reply, err := s.askStorage(ctx, &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}})
-	return receiptOf(reply.GetPosition(), reply.GetIndex(), reply.GetBody(), err)
-}
-
-// askStorage calls the leader, and the other voters in turn if it fails or is slow, until one gives a real answer.
-func (s *Strand) askStorage(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, remoteTimeout, failure.New(failure.NoQuorum, "no storage member answered the read"))
-	defer cancel()
-	type result struct {
-		reply *wire.Reply
-		err   error
-	}
-	targets := append([]ids.Device{s.courier.Leader()}, s.sources(false)...)
-	results := make(chan result, len(targets))
-	var last result
-	for waiting := 0; waiting > 0 || len(targets) > 0; {
-		if len(targets) > 0 {
-			go func(to ids.Device) {
-				reply, err := s.device.Call(ctx, to, link.Steady, s.id, &wire.Call{Request: call.GetRequest()})
-				results <- result{reply, err}
-			}(targets[0])
-			targets, waiting = targets[1:], waiting+1
-		}
-		select {
-		case last = <-results:
-			waiting--
-			if !passing(last.err) || ctx.Err() != nil {
-				return last.reply, last.err
-			}
-		case <-time.After(hedgeAfter):
-		}
-	}
-	return last.reply, last.err
-}
-
-// passing reports whether another storage member might do better.
-func passing(err error) bool {
-	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
-		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal)
-}
-
-// NewRemoteReads bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
-func NewRemoteReads() *task.Turns[ids.Device] {
-	const inAll, perDevice = 8, 2
-	return task.NewTurns[ids.Device](inAll, perDevice)
-}
-
-func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte) (reply *wire.Reply, err error) {
-	if s.voter.Load() == nil {
-		return nil, replica.ErrCopying
-	}
-	if _, err := s.catchUp(ctx); err != nil {
-		return nil, failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, remoteTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
-	defer cancel()
-	err = s.device.RemoteReads.Do(ctx, from, func() (err error) {
-		reply, err = s.runRemote(ctx, from, program)
-		return err
-	})
-	return reply, err
-}
-
-func (s *Strand) runRemote(ctx context.Context, from ids.Device, program []byte) (*wire.Reply, error) {
-	snapshot, err := s.show(ctx, Fresh)
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Release()
-	env, err := s.env(snapshot, from)
-	if err != nil {
-		return nil, err
-	}
-	outcome := s.device.Pool.Trial(ctx, snapshot.Base(), env, program, true, sequencer.Budget(sequencer.MaxTime))
-	return &wire.Reply{Body: outcome.Results, Position: snapshot.Position, Index: snapshot.Index}, outcome.Err
 }

@@ -198,14 +198,14 @@ func (s *Strand) receiveReadIndex(from ids.Device, m *wire.ReadIndex) {
 }
 
 // Serve answers a member's call. It may take a while.
-func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, promise Promise) (*wire.Reply, error) {
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
 	if program := call.GetRemoteRead(); program != nil {
-		return s.serveRemote(ctx, from, program)
+		return s.serveRemote(ctx, from, program, promise)
 	}
 	if err := s.checkMember(from); err != nil {
 		return nil, err

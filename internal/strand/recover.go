@@ -99,7 +99,7 @@ func (s *Strand) survey(ctx context.Context) (best ids.Device, index uint64) {
 	answers := make(chan progress, len(others))
 	for _, d := range others {
 		go func() {
-			reply, _ := s.device.Call(ctx, d.ID, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}) // silence counts as 0
+			reply, _ := s.device.Call(ctx, d.ID, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil) // silence counts as 0
 			answers <- progress{d, reply.GetIndex()}
 		}()
 	}

@@ -51,8 +51,8 @@ type Device struct {
 	Metrics *Metrics
 	// RemoteReads comes from [NewRemoteReads].
 	RemoteReads *task.Turns[ids.Device]
-	// Call sends one request and waits for its reply.
-	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call) (*wire.Reply, error)
+	// Call sends one request and waits for its reply. Only a remote read is promised anything.
+	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
 
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.

@@ -1,0 +1,45 @@
+package node_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+)
+
+const largeRead, largeBytes = "SELECT zeroblob(4000000)", 4_000_000
+
+func TestALargeRemoteResultCrossesASlowLinkOnce(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		var copies atomic.Int32
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if len(message) < largeBytes {
+				return oneWay, false
+			}
+			copies.Add(1)
+			return 20 * time.Second, false
+		})
+		phone := c.devices[3]
+		receipt, err := phone.strand().Remote(c.Context(), phone.program(largeRead))
+		if err != nil || len(receipt.Results) < largeBytes || copies.Load() != 1 {
+			c.Fatal(copies.Load(), "copies gave", len(receipt.Results), "bytes and", err)
+		}
+	})
+}
+
+func TestARemoteReadEndsThoughItsPromisedResultIsLost(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay, len(message) >= largeBytes
+		})
+		phone, began := c.devices[3], time.Now()
+		_, err := phone.strand().Remote(c.Context(), phone.program(largeRead))
+		if !errors.Is(err, failure.NoQuorum) || time.Since(began) > 40*time.Second {
+			c.Fatal(err, "after", time.Since(began))
+		}
+	})
+}
