@@ -65,11 +65,12 @@ func TestLeaderWithHungDiskIsReplaced(t *testing.T) {
 	defer s.suffer("hung", leader.node, check.Stalled)()
 	s.must(s.volume(leader).freeze())
 	s.within(5*time.Second, "committing without the leader's disk", func() { s.commit(s.devices[0]) })
+	s.within(5*time.Second, "a stale read beside a hung disk", func() { s.must(failureOf(s.read(leader.node, check.Stale))) })
 	s.must(s.volume(leader).thaw())
 }
 
-// Nothing on the voter's disk shows that it has gone back. The leader is away, and the other voter has seen it further
-// along but lacks its last commits, so electing either would lose them.
+// Nothing on the voter's disk shows that it has gone back. The only voter that it meets has seen it further along,
+// but lacks the last commits, so electing either would lose them.
 func TestWitnessStopsRolledBackVoter(t *testing.T) {
 	s := newStage(t, false)
 	_, followers := s.leaderAndFollowers()

@@ -130,24 +130,21 @@ func TestDamagedVoterElectsNoLaggard(t *testing.T) {
 	}
 }
 
-// loseLastCopy makes commits that only the leader and the victim hold, harms the victim, and has it meet the third voter
-// while the leader is away.
+// loseLastCopy makes commits that only the victim and one keeper hold, harms the victim, and has it meet the third voter
+// while the keeper is away.
 func (s *stage) loseLastCopy(victim *machine, harm func() error) {
-	leader, followers := s.leaderAndFollowers()
-	if leader == victim {
-		s.t.Fatal("the leadership has moved")
-	}
-	laggard := slices.DeleteFunc(followers, func(m *machine) bool { return m == victim })[0]
+	others := slices.DeleteFunc(slices.Clone(s.voters), func(m *machine) bool { return m == victim })
+	keeper, laggard := others[0], others[1]
 	defer s.suffer("harm", victim.node, check.DiskLost)()
-	leaderBack, leaderGone, release := make(chan error, 1), make(chan struct{}), make(chan struct{})
+	keeperBack, keeperGone, release := make(chan error, 1), make(chan struct{}), make(chan struct{})
 	s.without([]*machine{laggard}, func() {
 		for range 200 {
 			s.commit(s.devices[0])
 		}
 		go func() {
-			leaderBack <- s.takeDown(s.ctx, leader, kill, func() error { close(leaderGone); <-release; return nil })
+			keeperBack <- s.takeDown(s.ctx, keeper, kill, func() error { close(keeperGone); <-release; return nil })
 		}()
-		<-leaderGone
+		<-keeperGone
 		s.must(s.takeDown(s.ctx, victim, kill, harm))
 	})
 	// These may succeed only if the victim has lost nothing.
@@ -157,7 +154,7 @@ func (s *stage) loseLastCopy(victim *machine, harm func() error) {
 		return nil
 	})
 	close(release)
-	s.must(<-leaderBack)
+	s.must(<-keeperBack)
 	s.awaitWhole(s.ctx, victim)
 }
 
