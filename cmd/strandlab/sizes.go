@@ -15,10 +15,10 @@ func sizesCommand() *cobra.Command {
 	flags.IntSliceVar(&s.Megabytes, "megabytes", []int{20, 2000}, "the strands' sizes; each needs eight times as much disk")
 	flags.Float64Var(&s.Rate, "rate", wholeTallyfield.busiest, "payments a second beside each chore")
 	flags.DurationVar(&s.Watch, "watch", 10*time.Second, "the least time for which they are offered")
-	flags.IntVar(&s.Rounds, "rounds", 3, "turns that each interface has at each read")
+	flags.IntVar(&s.Rounds, "rounds", 3, "turns that each interface has at each read, and each size at payments")
 	flags.StringSliceVar(&s.Chores, "chores", sizes.Chores, "what is done among payments")
 	flags.StringVar(&s.Profiles, "cpu-profiles", "", "a folder for a CPU profile of the leader during each chore")
-	cmd.Args = cobra.MatchAll(positive("megabytes", "rate", "watch"), func(*cobra.Command, []string) error {
+	cmd.Args = cobra.MatchAll(positive("megabytes", "rate", "watch", "rounds"), func(*cobra.Command, []string) error {
 		return among("chores", s.Chores, sizes.Chores)
 	})
 	return cmd

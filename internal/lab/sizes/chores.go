@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -24,7 +23,7 @@ import (
 
 // Chores lists what can be done among payments. Another member than the payer does each, except own-blobs.
 var Chores = []string{
-	"none", "blobs", "own-blobs", "bulk", "script", "runaway", "runaway-read", "export", "join",
+	"blobs", "own-blobs", "bulk", "script", "runaway", "runaway-read", "export", "join",
 	"add-column", "create-index", "drop-table", "drop-in-steps",
 }
 
@@ -214,35 +213,41 @@ func (r *run) export() task {
 	}}
 }
 
+func (r *run) timePayments(ctx context.Context) error {
+	c, err := r.timeChore(ctx, "payments")
+	r.Payments = append(r.Payments, c)
+	return err
+}
+
 func (r *run) timeChores(ctx context.Context) error {
 	if err := r.exec("CREATE TABLE scrap(kind TEXT, n INTEGER, body)")(ctx); err != nil {
 		return err
 	}
-	payers := &load.Bystanders{Economy: economy, Rate: r.Rate, Random: r.env.Random(2), Devices: []load.DB{load.Embedded{Strand: r.embedded}}}
 	for _, name := range r.Scenario.Chores {
-		if err := r.timeChore(ctx, name, payers); err != nil {
+		c, err := r.timeChore(ctx, name)
+		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
+		r.Strand.Chores[name] = c
 	}
 	for _, p := range r.bed.Nodes() {
 		if err := r.readFresh(ctx, p); err != nil {
 			return err
 		}
 	}
-	_, verdict, err := load.Audit{Economy: economy, Records: payers.Journal.Records()}.Replicas(ctx, append(r.bed.DBs(r.bed.Nodes()...), payers.Devices...))
+	_, verdict, err := load.Audit{Economy: economy, Records: r.payers.Journal.Records()}.Replicas(ctx, append(r.bed.DBs(r.bed.Nodes()...), r.payers.Devices...))
 	r.verdict.Add(verdict)
 	return err
 }
 
-func (r *run) timeChore(ctx context.Context, name string, payers *load.Bystanders) error {
+func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	leader, err := r.bed.Leader(ctx)
 	if err != nil {
-		return err
+		return c, err
 	}
-	var c Chore
 	t, spent := r.task(name), r.voterCPU()
 	defer r.profile(ctx, leader, name)()
-	c.Summary, err = payers.During(ctx, r.Watch, func() error {
+	c.Summary, err = r.payers.During(ctx, r.Watch, func() error {
 		load.SleepUntil(ctx, time.Now().Add(r.Watch/10))
 		began := time.Now()
 		err := t.work(ctx)
@@ -256,10 +261,9 @@ func (r *run) timeChore(ctx context.Context, name string, payers *load.Bystander
 	} else if err == nil {
 		err = t.check(ctx)
 	}
-	log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; leader's peak %d MB %s",
+	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; leader's peak %d MB %s",
 		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.LeaderMemoryMB, c.Refusal)
-	r.Strand.Chores[name] = c
-	return err
+	return c, err
 }
 
 func (r *run) voterCPU() (total time.Duration) {
@@ -279,7 +283,7 @@ func (r *run) profile(ctx context.Context, p *devnet.Process, name string) (wait
 				err = os.WriteFile(filepath.Join(r.Profiles, fmt.Sprintf("%s-%d-mb.prof", name, r.Strand.Megabytes)), profile, 0o644)
 			}
 			if err != nil {
-				log.Print("warning: ", err)
+				r.log.Print("warning: ", err)
 			}
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log"
 	"maps"
 	"math/rand/v2"
 	"os/exec"
@@ -149,7 +148,7 @@ func (r *run) timeReads(ctx context.Context) error {
 				r.ReadUs[q.name][name] = float64(took[len(took)/2]/100) / 10
 			}
 		}
-		log.Printf("%s, in µs: %v", q.name, r.ReadUs[q.name])
+		r.log.Printf("%s, in µs: %v", q.name, r.ReadUs[q.name])
 	}
 	return nil
 }

@@ -23,13 +23,13 @@ import (
 
 var economy = load.Economy{Accounts: 60, Members: 40}
 
-// Scenario runs on one new strand of each size in turn, on loopback.
+// Scenario runs on one new strand of each size, on loopback.
 type Scenario struct {
 	Megabytes []int
 	// Rate is the payments a second beside each chore, and Watch the least time for which they are offered.
 	Rate  float64
 	Watch time.Duration
-	// Rounds is how many times the interfaces take turns at each read.
+	// Rounds is how many times the interfaces take turns at each read, and the sizes at payments.
 	Rounds int
 	Chores []string
 	// Profiles, if set, is a folder for a CPU profile of the leader during each chore.
@@ -60,7 +60,9 @@ type Strand struct {
 	JoinMemoryMB int64            `json:"join_memory_mb"`
 	// ReadUs has median microseconds, by query and then by interface and level.
 	ReadUs map[string]map[string]float64 `json:"read_us"`
-	Chores map[string]Chore              `json:"chores"`
+	// Payments has the rounds with nothing else going on.
+	Payments []Chore          `json:"payments"`
+	Chores   map[string]Chore `json:"chores"`
 }
 
 type run struct {
@@ -69,6 +71,8 @@ type run struct {
 	env     rig.Env
 	verdict *rig.Verdict
 	plain   *plain
+	log     *log.Logger
+	payers  *load.Bystanders
 	bed     *testbed.Bed
 	// device is a process, and embedded is another member in this one.
 	device   *devnet.Process
@@ -77,49 +81,82 @@ type run struct {
 
 // Run runs the scenario.
 func (s *Scenario) Run(ctx context.Context, env rig.Env) (result Result, err error) {
+	runs := make([]*run, len(s.Megabytes))
 	for i, megabytes := range s.Megabytes {
 		r := &run{Scenario: *s, env: env, verdict: &result.Verdict}
 		r.env.Dir = filepath.Join(env.Dir, fmt.Sprintf("%d-%d-mb", i+1, megabytes))
 		r.Strand = Strand{Ms: map[string]int64{}, ReadUs: map[string]map[string]float64{}, Chores: map[string]Chore{}}
-		if err := r.measure(ctx, int64(megabytes)*1e6); err != nil {
+		runs[i] = r
+		defer func() { err = errors.Join(err, r.close()) }()
+		if err := r.found(ctx, int64(megabytes)*1e6); err != nil {
 			return result, fmt.Errorf("%d MB: %w", megabytes, err)
 		}
+	}
+	// The sizes take turns at payments, so that a busy machine slows them alike.
+	steps := slices.Concat([]step{(*run).grow, (*run).timeReads}, slices.Repeat([]step{(*run).timePayments}, s.Rounds),
+		[]step{(*run).timeChores, (*run).restart, (*run).compareReplicas})
+	for _, step := range steps {
+		for i, r := range runs {
+			if err := step(r, ctx); err != nil {
+				return result, fmt.Errorf("%d MB: %w", s.Megabytes[i], err)
+			}
+		}
+	}
+	for _, r := range runs {
 		result.Strands = append(result.Strands, r.Strand)
 	}
-	first, last := result.Strands[0], result.Strands[len(result.Strands)-1]
-	result.JoinMBPerS, result.JoinMemoryMB = load.Ratio(last.Megabytes*1000, last.Ms["join"]), last.JoinMemoryMB
-	result.PointRatio = load.Ratio(last.ReadUs["point"]["go stale"], last.ReadUs["point"]["plain"])
-	result.ScanRatio = load.Ratio(last.ReadUs["scan"]["go stale"], last.ReadUs["scan"]["plain"])
-	result.FreshRatio = load.Ratio(last.ReadUs["point"]["go fresh"], last.ReadUs["point"]["go commit"])
-	result.PaymentRatio = load.Ratio(last.Chores["none"].VoterCPUUs, first.Chores["none"].VoterCPUUs)
-	result.LoadAverage = rig.LoadAverage()
+	result.summarize()
 	return result, nil
 }
 
-func (r *run) measure(ctx context.Context, bytes int64) (err error) {
+type step func(*run, context.Context) error
+
+func (r *Result) summarize() {
+	first, last := r.Strands[0], r.Strands[len(r.Strands)-1]
+	r.JoinMBPerS, r.JoinMemoryMB = load.Ratio(last.Megabytes*1000, last.Ms["join"]), last.JoinMemoryMB
+	r.PointRatio = load.Ratio(last.ReadUs["point"]["go stale"], last.ReadUs["point"]["plain"])
+	r.ScanRatio = load.Ratio(last.ReadUs["scan"]["go stale"], last.ReadUs["scan"]["plain"])
+	r.FreshRatio = load.Ratio(last.ReadUs["point"]["go fresh"], last.ReadUs["point"]["go commit"])
+	r.PaymentRatio = load.Ratio(totalCPU(last.Payments), totalCPU(first.Payments))
+	r.LoadAverage = rig.LoadAverage()
+}
+
+func totalCPU(rounds []Chore) (total float64) {
+	for _, round := range rounds {
+		total += round.VoterCPUUs
+	}
+	return total
+}
+
+// found makes the plain file, and a strand with one voter from it.
+func (r *run) found(ctx context.Context, bytes int64) (err error) {
 	if err := os.Mkdir(r.env.Dir, 0o700); err != nil {
 		return err
 	}
-	log.Printf("making a database of %d MB", bytes/1e6)
+	r.log = log.New(log.Writer(), fmt.Sprint(bytes/1e6, " MB: "), log.Flags()|log.Lmsgprefix)
+	r.log.Print("making the database")
 	path := filepath.Join(r.env.Dir, "plain.db")
 	if r.plain, err = makePlain(ctx, path, bytes, r.env.Random(0)); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, r.plain.close(), os.Remove(path)) }()
 	o := devnet.Options{Dir: filepath.Join(r.env.Dir, "network"), Program: r.env.Program, Relays: 1, Storage: 1, From: path}
-	if err := r.time("create", func() (err error) {
-		r.bed, err = testbed.Start(ctx, testbed.Options{Bare: true, Options: o})
-		return err
-	}); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.bed.Close()) }()
-	for _, step := range []func(context.Context) error{r.grow, r.timeReads, r.timeChores, r.restart, r.compareReplicas} {
-		if err := step(ctx); err != nil {
-			return err
+	return r.time("create", func() error {
+		bed, err := testbed.Start(ctx, testbed.Options{Bare: true, Options: o})
+		if err == nil {
+			r.bed = bed
 		}
+		return err
+	})
+}
+
+func (r *run) close() (err error) {
+	if r.bed != nil {
+		err = r.bed.Close()
 	}
-	return nil
+	if r.plain != nil {
+		err = errors.Join(err, r.plain.close())
+	}
+	return err
 }
 
 func (r *run) time(name string, step func() error) error {
@@ -128,7 +165,7 @@ func (r *run) time(name string, step func() error) error {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	r.Ms[name] = time.Since(began).Milliseconds()
-	log.Printf("%s: %d ms", name, r.Ms[name])
+	r.log.Printf("%s: %d ms", name, r.Ms[name])
 	return nil
 }
 
@@ -152,12 +189,13 @@ func (r *run) grow(ctx context.Context) error {
 	}
 	usage := rig.UsageOf(r.device.PID())
 	r.JoinMemoryMB = rig.PeakMemory(r.device.PID()) / 1e6
-	log.Printf("joining took %d MB of memory and %v of CPU", r.JoinMemoryMB, usage.CPU)
+	r.log.Printf("joining took %d MB of memory and %v of CPU", r.JoinMemoryMB, usage.CPU)
 	dbs, err := r.bed.Embed(ctx, 1)
 	if err != nil {
 		return err
 	}
 	r.embedded = dbs[0].(load.Embedded).Strand
+	r.payers = &load.Bystanders{Economy: economy, Rate: r.Rate, Random: r.env.Random(2), Devices: dbs}
 	status, err := r.embedded.Status(ctx)
 	r.Strand.Megabytes = status.Bytes / 1e6
 	return err
