@@ -53,6 +53,9 @@ var (
 func setStamp(h http.Header, stamp strandline.Stamp) {
 	h[hrana.PositionHeader] = []string{strconv.FormatUint(stamp.Position, 10)}
 	h[hrana.StaleHeader] = boolTexts[stamp.Stale]
+	if stamp.Provisional {
+		h[hrana.ProvisionalHeader] = boolTexts[true]
+	}
 	if stamp.LacksOwnWrites {
 		h[hrana.LacksOwnWritesHeader] = boolTexts[true]
 	}

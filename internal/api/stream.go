@@ -64,6 +64,7 @@ func (s *stream) note(stamp strandline.Stamp) {
 	}
 	stamp.Stale = stamp.Stale || s.last.Stale
 	stamp.LacksOwnWrites = stamp.LacksOwnWrites || s.last.LacksOwnWrites
+	stamp.Provisional = stamp.Provisional || s.last.Provisional
 	s.last, s.stamped = stamp, true
 }
 

@@ -20,6 +20,8 @@ const (
 	// slowLinkBytesPerS gives a large transaction time to arrive before it is sent again.
 	slowLinkBytesPerS = 256 << 10
 	lastResend        = 4 * time.Second
+	// The first resends don't back off: a dead path takes the mesh about a second to replace, and loses them too.
+	promptResends = 2
 	// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
 	maxWait = 15 * time.Second
 )
@@ -239,7 +241,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 		sent := time.Now()
 		size := send(r.leader)
 		upload := time.Duration(size) * time.Second / slowLinkBytesPerS
-		resendAt := sent.Add(task.Backoff(attempt, 3*c.suspicion(), lastResend) + upload)
+		resendAt := sent.Add(task.Backoff(attempt-promptResends, 3*c.suspicion(), lastResend) + upload)
 		done, err := c.await(ctx, r, resendAt, signal, check)
 		c.mu.Lock()
 		if done && attempt == 1 {

@@ -8,6 +8,7 @@ package hrana
 const (
 	PositionHeader       = "Strandline-Position"
 	StaleHeader          = "Strandline-Stale"
+	ProvisionalHeader    = "Strandline-Provisional"
 	LacksOwnWritesHeader = "Strandline-Lacks-Own-Writes"
 	KeyHeader            = "Idempotency-Key"
 )
