@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 func (w *world) injectFaults() {
 	kinds := []func(){
 		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
-		w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
+		w.depose, w.depose, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
 	}
 	if slowDisks {
 		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk)
@@ -51,13 +52,38 @@ func (w *world) last() {
 // victim picks a machine, and the leader more often than its share.
 func (w *world) victim() *machine {
 	m := oneOf(w.dice, w.all(func(m *machine) bool { return m.member.Load() || m.removed.Load() })...)
-	if s := m.strand(); s != nil && w.oneIn(3) {
-		leader := s.Status().Leader
-		for _, candidate := range w.all(func(c *machine) bool { return c.id == leader }) {
-			return candidate
+	if w.oneIn(3) {
+		return m.leader()
+	}
+	return m
+}
+
+// leader returns the machine that this one takes to lead, or else itself.
+func (m *machine) leader() *machine {
+	if s := m.strand(); s != nil {
+		id := s.Status().Leader
+		for _, leader := range m.world.all(func(c *machine) bool { return c.id == id }) {
+			return leader
 		}
 	}
 	return m
+}
+
+// depose cuts the leader off for about as long as an election takes, while it and another machine are both busy.
+// For a moment two may think that they lead.
+func (w *world) depose() {
+	leader := []*machine{w.victim().leader()}
+	w.note(leader[0].name, "fault: deposed leader")
+	late := time.Now().Add(w.between(400*time.Millisecond, 2*time.Second))
+	cut := oneOf(w.dice, barrier{lossOdds: 1}, barrier{holdUntil: late})
+	out, in := cut, cut
+	out.from, in.to = leader, leader
+	defer w.network.raise(oneOf(w.dice, []*barrier{&out, &in}, []*barrier{&out})...)()
+	for other := w.memberBut(leader[0]); other != nil && time.Now().Before(late) && w.wait(0, 300*time.Millisecond); {
+		if l := oneOf(w.dice, leader[0], other).life.Load(); l != nil {
+			task.Notify(l.urge)
+		}
+	}
 }
 
 // onProcess runs a fault on a node that suffers no other such fault.

@@ -82,15 +82,17 @@ func (j *journal) summarise(trace io.Writer) (hash uint64, counts map[string]int
 		}
 		if e.message != nil {
 			counts["messages"]++
-			if m := decode(e.message); m.GetFeed().GetTooFarBehind() || raftOf(m).GetType() == raftpb.MsgSnap {
-				counts["behind the log"] = 1
-			}
 		}
 		if trace != nil {
 			fmt.Fprintf(trace, "%11.6f %-3s %s %s\n", e.at.Seconds(), e.who, e.what, e.describe())
 		}
 	}
 	return h.Sum64(), counts
+}
+
+// behindTheLog reports whether a message sends its receiver to catch up outside the log or the feed.
+func behindTheLog(e *wire.Envelope) bool {
+	return e.GetFeed().GetTooFarBehind() || raftOf(e).GetType() == raftpb.MsgSnap
 }
 
 func raftOf(e *wire.Envelope) *raftpb.Message {

@@ -31,10 +31,18 @@ var requests = []func(client){
 
 // offerLoad starts requests without waiting for earlier ones.
 func (l *life) offerLoad() {
-	for l.world.faulting.Err() == nil && task.Sleep(l.ctx, l.world.between(0, l.pause)) {
-		if l.world.idle.Load() {
-			task.Sleep(l.ctx, time.Second)
-		} else if s, err := l.node.Strand(strandName); err == nil && l.machine.life.Load() == l && (l.member.Load() || l.removed.Load()) {
+	for l.world.faulting.Err() == nil {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.urge:
+		case <-time.After(l.world.between(0, l.pause)):
+			if l.world.idle.Load() {
+				task.Sleep(l.ctx, time.Second)
+				continue
+			}
+		}
+		if s, err := l.node.Strand(strandName); err == nil && l.machine.life.Load() == l && (l.member.Load() || l.removed.Load()) {
 			request := oneOf(l.world.dice, requests...)
 			l.requests.Go(func() { request(client{l, s}) })
 		}

@@ -57,6 +57,8 @@ type life struct {
 	// crashed says that nothing it answers reaches its clients any more.
 	crashed  atomic.Bool
 	requests sync.WaitGroup
+	// urge has a client make a request now.
+	urge chan struct{}
 	// seen holds the tickets whose verdicts have been recorded.
 	seen sync.Map
 
@@ -83,7 +85,7 @@ func (w *world) newMachine() *machine {
 }
 
 func (m *machine) start() {
-	l := &life{machine: m}
+	l := &life{machine: m, urge: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	var err error
 	l.node, err = node.Open(node.Config{

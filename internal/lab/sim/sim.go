@@ -43,7 +43,8 @@ type world struct {
 	// minVoters is how many storage devices the strand starts with. It never has fewer.
 	minVoters int
 	// ballast counts the writes still to come that are large enough for the voters to trim their logs.
-	ballast atomic.Int32
+	ballast    atomic.Int32
+	hasBallast bool
 	// badClock is the one machine whose clock may jump.
 	badClock *machine
 
@@ -80,6 +81,9 @@ func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result {
 	result := exact.Result{Seed: seed, Violations: report.Examples}
 	result.Hash, result.Counts = w.summarise(trace)
 	result.Counts["commits"], result.Counts["requests"] = len(record.Audit.Ledger), len(record.Ops)
+	if w.hasBallast && slices.ContainsFunc(w.messagesSince(0), behindTheLog) {
+		result.Counts["runs with a replica behind the log"] = 1
+	}
 	for promise, n := range report.Tested {
 		result.Counts["checked "+string(promise)] = n
 	}
@@ -97,7 +101,7 @@ func (w *world) hang(trace io.Writer) {
 func (w *world) play() (audit check.Audit) {
 	w.network = newNetwork(w)
 	w.minVoters = oneOf(w.dice, 1, 2, 3, 3, 3, 3, 3, 3, 4, 5)
-	if w.oneIn(8) {
+	if w.hasBallast = w.oneIn(8); w.hasBallast {
 		w.ballast.Store(8)
 	}
 	w.idle.Store(true)
