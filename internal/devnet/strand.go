@@ -51,7 +51,7 @@ func (n *Network) Join(ctx context.Context, p *Process) error {
 // JoinBy is Join with any inviter and invitation.
 func (n *Network) JoinBy(ctx context.Context, p, inviter *Process, o strandline.InviteOptions) error {
 	status, err := n.StrandOn(p).Status(ctx)
-	if errors.Is(err, failure.NotFound) {
+	if errors.Is(err, failure.NotFound) || status.State == strandline.Removed {
 		var invitation strandline.Invitation
 		if invitation, err = n.StrandOn(inviter).Invite(ctx, o); err != nil {
 			return fmt.Errorf("invite: %w", err)
