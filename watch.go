@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 )
@@ -62,7 +62,7 @@ func (s *Strand) readWithTables(ctx context.Context, query Statement) (r *Result
 
 func awaitChange(ctx context.Context, watcher *strand.Watcher, tables []string) error {
 	matters := func(changed string) bool {
-		return changed == replica.AnyTable || slices.Contains(tables, replica.AnyTable) || slices.Contains(tables, changed)
+		return changed == engine.AnyTable || slices.Contains(tables, engine.AnyTable) || slices.Contains(tables, changed)
 	}
 	for !slices.ContainsFunc(watcher.Changed(), matters) {
 		select {

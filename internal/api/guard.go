@@ -10,11 +10,11 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/secretfile"
 )
 
 // guard keeps out other users of the machine, who lack the token, and web pages open in the owner's browser.
@@ -61,19 +61,5 @@ func loadToken(path string) (string, error) {
 		return token, nil
 	}
 	token := rand.Text()
-	return token, writePrivate(path, token)
-}
-
-// writePrivate atomically replaces a file with one line that only its owner can read.
-func writePrivate(path, line string) error {
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.WriteString(line + "\n")
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
+	return token, secretfile.Write(path, token)
 }

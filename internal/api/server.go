@@ -23,6 +23,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/secretfile"
 )
 
 const (
@@ -80,7 +81,7 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 		url:         urlOf(listener.Addr()),
 		addressFile: filepath.Join(c.Dir, jsonapi.AddressFile),
 	}
-	if err := writePrivate(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served
+	if err := secretfile.Write(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served
 		s.logger.Warn("commands won't find this node through its data folder", "url", s.url, "error", err)
 	}
 	s.start(listener, c.Metrics)
@@ -107,7 +108,7 @@ func listen(c Config) (net.Listener, error) {
 	}
 	listener, err := net.Listen("tcp", loopback+":0")
 	if err == nil {
-		_ = writePrivate(path, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)) // only a convenience
+		_ = secretfile.Write(path, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)) // only a convenience
 	}
 	return listener, err
 }

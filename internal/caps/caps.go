@@ -190,11 +190,6 @@ func (s Set) Covers(other Set) bool {
 	return s.Has(Write) || !slices.ContainsFunc(other.grants(), func(g string) bool { return !slices.Contains(mine, g) })
 }
 
-// Union returns what either set was granted.
-func (s Set) Union(other Set) Set {
-	return Set{s.held | other.held, join(append(s.grants(), other.grants()...))}
-}
-
 // With returns s with c granted.
 func (s Set) With(c Cap) Set { return Set{s.held | c, s.tables} }
 

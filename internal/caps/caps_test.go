@@ -50,7 +50,7 @@ func TestCovers(t *testing.T) {
 }
 
 func TestOperations(t *testing.T) {
-	s := MustParse("insert:pay,storage").Union(MustParse("insert:say,insert:pay")).With(Invite).Without(Storage)
+	s := MustParse("insert:pay,storage,insert:say,insert:pay").With(Invite).Without(Storage)
 	if s != MustParse("invite,insert:pay,insert:say") {
 		t.Errorf("got %q", s)
 	}

@@ -217,16 +217,6 @@ func (n *Network) Nodes() []*Process { return n.Processes(Storage, Device) }
 // Admin returns the node that created the strand.
 func (n *Network) Admin() *Process { return n.Processes(Storage)[0] }
 
-// Find returns the process with the given name or device id, or nil.
-func (n *Network) Find(nameOrDevice string) *Process {
-	for _, p := range n.Processes() {
-		if nameOrDevice != "" && (p.Name == nameOrDevice || p.Device == nameOrDevice) {
-			return p
-		}
-	}
-	return nil
-}
-
 // Close stops every process and removes network.json. The data folders and logs stay.
 func (n *Network) Close() error {
 	return errors.Join(removeManifest(n.options.Dir), n.stopAll())

@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+
+	"github.com/strandline/strandline/internal/secretfile"
 )
 
 // ManifestName is the file in a network's folder that describes it. It exists only while the network is ready.
@@ -77,8 +79,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", append(text, '\n'), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return secretfile.Write(path, string(text))
 }

@@ -20,8 +20,10 @@ func hasPrefix(name, prefix string) bool {
 	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
 }
 
-func isSystem(name string) bool  { return hasPrefix(name, systemPrefix) }
-func isPrivate(name string) bool { return hasPrefix(name, privatePrefix) }
+func isSystem(name string) bool { return hasPrefix(name, systemPrefix) }
+
+// IsPrivate reports whether a table is one that no member can query.
+func IsPrivate(name string) bool { return hasPrefix(name, privatePrefix) }
 
 // isInternal reports whether a table is SQLite's own, such as sqlite_sequence.
 func isInternal(name string) bool { return hasPrefix(name, "sqlite_") }
@@ -113,7 +115,7 @@ func forbidSystem(names ...string) *failure.Error {
 
 func forbidRead(table string) *failure.Error {
 	switch {
-	case isPrivate(table):
+	case IsPrivate(table):
 		return errPrivate(table)
 	case strings.EqualFold(table, "pragma_data_version"):
 		return forbidPragma("data_version", false)

@@ -8,8 +8,8 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 )
 
-// anyTable stands in a list of tables for all of them.
-const anyTable = "*"
+// AnyTable stands in a list of tables for all of them.
+const AnyTable = "*"
 
 // table is what an INSERT needs to know of its target.
 type table struct {
@@ -108,7 +108,7 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	}
 	names := []string{}
 	if slices.ContainsFunc(vocabularies, func(v []any) bool { return slices.Contains(p.reads, text(v[0])) }) {
-		names = append(names, anyTable)
+		names = append(names, AnyTable)
 	}
 	for _, op := range code {
 		if op[opcode] != "OpenRead" && op[opcode] != "ReopenIdx" {

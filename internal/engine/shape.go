@@ -147,7 +147,7 @@ func screenPrivateNames(l lexer) error {
 	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
 		isName := t.kind == tokenWord || t.kind == tokenName ||
 			t.kind == tokenString && (last.is("from") || last.is("join") || last.is("."))
-		if isName && len(t.text) >= len(privatePrefix) && isPrivate(t.name()) {
+		if isName && len(t.text) >= len(privatePrefix) && IsPrivate(t.name()) {
 			return errPrivate(t.name())
 		}
 	}

@@ -176,7 +176,7 @@ func (t *Tx) Describe(sql string) (d Description, err error) {
 // Tables names, in lower case and in order, the tables that the statements so far have read. It is for live queries,
 // and must come before Close. The name "*" means that they can't be listed, so that any change may matter.
 func (t *Tx) Tables() (names []string) {
-	anything := []string{anyTable}
+	anything := []string{AnyTable}
 	if t.conn == nil || len(t.ran) > maxRan {
 		return anything
 	}
@@ -190,7 +190,7 @@ func (t *Tx) Tables() (names []string) {
 		}
 		return nil
 	})
-	if err != nil || slices.Contains(names, anyTable) {
+	if err != nil || slices.Contains(names, AnyTable) {
 		return anything
 	}
 	slices.Sort(names)

@@ -72,7 +72,7 @@ func (w *Writer) settle(committed bool) {
 		c.file.moveTo(&w.batch.Changes)
 		c.file.stock()
 		if c.schemaChanged || c.file.schemaCookie() != cookie {
-			w.tables[anyTable] = struct{}{}
+			w.tables[AnyTable] = struct{}{}
 		}
 		for _, name := range c.written {
 			w.tables[name] = struct{}{}

@@ -70,8 +70,6 @@ type Network interface {
 	// afterwards. It may be lost, but outside the Early lane it is delivered at most once.
 	// A device in no circle can be answered for as long as the path that it opened lasts.
 	Send(to ids.Device, lane Lane, message []byte)
-	// Cut drops what is still queued for a device.
-	Cut(peer ids.Device)
 
 	// SetCircle starts or changes a strand's use of the network; DropCircle ends it. Neither blocks.
 	SetCircle(strand ids.Strand, circle Circle)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -91,7 +92,7 @@ func (p *peer) endRound(c class, problem error, began time.Time) (again bool, no
 		if state.failures > 60 {
 			limit = 3 * time.Second
 		}
-		state.notBefore = now.Add(jitter(doubled(100*time.Millisecond, state.failures, limit)))
+		state.notBefore = now.Add(jitter(task.Backoff(state.failures+1, 100*time.Millisecond, limit)))
 		state.failures++
 	}
 	if problem != nil && p.current[c] == nil {
@@ -109,7 +110,7 @@ func (p *peer) giveUpOn(c class, waited time.Duration) {
 	case slices.ContainsFunc(p.sessions, func(s *session) bool { return s.class == c }):
 	case c == bulk && p.current[live] != nil:
 		p.bulkOnLive = true
-		signal(p.current[live].wake)
+		task.Notify(p.current[live].wake)
 	case waited > hold:
 		for lane := range p.queues {
 			if p.classOf(link.Lane(lane)) == c {

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/mesh/meshpb"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // opener starts a stream to the peer with the given bytes.
@@ -66,7 +67,7 @@ func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
 		early.pop()
 	}
 	p.adopt(s)
-	signal(s.wake)
+	task.Notify(s.wake)
 	go s.readLoop()
 	return nil
 }

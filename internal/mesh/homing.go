@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -156,6 +157,6 @@ func (st *station) refused(why error, until time.Time) {
 // clash leaves the relay to another copy of this device, for longer each time, so that the two don't take turns.
 func (st *station) clash() {
 	st.up.log.Warn("another running copy of this device, with the same key, is using a relay", "relay", st.address.HostPort)
-	st.refused(relay.ErrReplaced, time.Now().Add(jitter(doubled(30*time.Second, st.home.clashes, maxHomeBackoff))))
+	st.refused(relay.ErrReplaced, time.Now().Add(jitter(task.Backoff(st.home.clashes+1, 30*time.Second, maxHomeBackoff))))
 	st.home.clashes++
 }

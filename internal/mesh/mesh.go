@@ -101,13 +101,6 @@ func (m *Mesh) Send(to ids.Device, lane link.Lane, message []byte) {
 	}
 }
 
-// Cut implements [link.Network].
-func (m *Mesh) Cut(device ids.Device) {
-	if p := m.awake.Load().findPeer(device); p != nil {
-		p.cut()
-	}
-}
-
 // SetCircle implements [link.Network]. Malformed relay addresses are ignored.
 func (m *Mesh) SetCircle(strand ids.Strand, circle link.Circle) {
 	if m.directory.set(strand, &circle) {

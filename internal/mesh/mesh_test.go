@@ -255,7 +255,7 @@ func TestStrangerGetsBulkOnItsOwnPath(t *testing.T) {
 	})
 }
 
-func TestQueuesAreBoundedAndCutEmptiesThem(t *testing.T) {
+func TestQueuesAreBoundedAndEmptyInTime(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		_, addresses := startRelays(t, 1)
 		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
@@ -267,11 +267,11 @@ func TestQueuesAreBoundedAndCutEmptiesThem(t *testing.T) {
 			t.Errorf("%d MB are queued", kept)
 		}
 		eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == errOffline.Error() })
-		a.Cut(idOf("b"))
+		time.Sleep(3 * hold)
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
 		a.Send(b.id, link.Urgent, []byte("after"))
 		if got := b.next(t); string(got.message) != "after" {
-			t.Errorf("%d bytes survived the cut", len(got.message))
+			t.Errorf("%d bytes were kept for a device that is offline", len(got.message))
 		}
 	})
 }

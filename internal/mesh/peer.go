@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // class says which of a peer's sessions carries a lane. Each has its own circuit, so that none waits behind another.
@@ -106,7 +107,7 @@ func (p *peer) enqueue(lane link.Lane, message []byte) bool {
 	c := p.classOf(lane)
 	s := p.current[c]
 	if s != nil {
-		signal(s.wake)
+		task.Notify(s.wake)
 	}
 	if s == nil || s.isOutdated() {
 		p.call(c)
@@ -121,14 +122,6 @@ func (p *peer) enqueue(lane link.Lane, message []byte) bool {
 		}
 	}
 	return queued
-}
-
-func (p *peer) cut() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for lane := range p.queues {
-		p.queues[lane].clear()
-	}
 }
 
 // hasQueued reports whether any message is waiting for a session of the class.
@@ -187,14 +180,14 @@ func (p *peer) choose() {
 		case s == nil:
 			p.call(class(c))
 		default:
-			signal(s.wake)
+			task.Notify(s.wake)
 		}
 	}
 }
 
 func (p *peer) use(c class, s *session) {
 	if s != nil && s != p.current[c] {
-		signal(p.calls[c].answered)
+		task.Notify(p.calls[c].answered)
 	}
 	p.current[c] = s
 }

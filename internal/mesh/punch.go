@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/mesh/meshpb"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // The caller of a relayed session offers its addresses, and dials the callee's as soon as the answer comes. The callee
@@ -72,7 +73,7 @@ func (p *peer) punchWhenDue(next *earliest) {
 		if state.failures++; worked {
 			state.failures = 0
 		}
-		state.notBefore = time.Now().Add(jitter(doubled(250*time.Millisecond, 2*state.failures-2, maxPunchBackoff)))
+		state.notBefore = time.Now().Add(jitter(task.Backoff(2*state.failures-1, 250*time.Millisecond, maxPunchBackoff)))
 		if s := p.current[live]; s != nil {
 			s.arm(state.notBefore)
 		}

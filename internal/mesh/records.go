@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -49,7 +50,7 @@ func (st *station) fileWhenDue(next *earliest, relays int) {
 		st.up.mu.Lock()
 		defer st.up.mu.Unlock()
 		if err != nil {
-			*f = filing{failures: f.failures + 1, notBefore: time.Now().Add(jitter(doubled(time.Second, f.failures, maxHomeBackoff)))}
+			*f = filing{failures: f.failures + 1, notBefore: time.Now().Add(jitter(task.Backoff(f.failures+1, time.Second, maxHomeBackoff)))}
 		} else {
 			*f = filing{}
 		}

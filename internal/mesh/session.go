@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/mesh/meshpb"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // A session that receives data answers within ackDelay, with data or an empty record. So a sender that hears nothing
@@ -194,7 +195,7 @@ func (s *session) doubt(now time.Time) {
 	if !s.suspect {
 		s.suspect, s.pingWanted = true, true
 		s.expectAnswer(now)
-		signal(s.wake)
+		task.Notify(s.wake)
 	}
 }
 
@@ -213,7 +214,7 @@ func (s *session) finish() {
 	if !s.finishing {
 		s.finishing = true
 		s.expectAnswer(time.Now())
-		signal(s.wake)
+		task.Notify(s.wake)
 	}
 }
 
@@ -225,7 +226,7 @@ func (s *session) end() {
 	p, up := s.peer, s.peer.up
 	s.ended, s.finishing = true, true
 	s.timer.Stop()
-	signal(s.wake)
+	task.Notify(s.wake)
 	p.sessions = slices.DeleteFunc(p.sessions, func(other *session) bool { return other == s })
 	p.used = time.Now()
 	up.metrics.sessions(s.route).Add(-1)
@@ -267,7 +268,7 @@ func (s *session) tick() {
 		p.up.strangerSessions.Add(-1)
 	}
 	if !s.ackDue.IsZero() && next.reached(s.ackDue) {
-		signal(s.wake)
+		task.Notify(s.wake)
 	}
 	if !s.owed.IsZero() {
 		s.watchSilence(&next)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // A lost packet costs whoever waits on it more than a round trip. So a device whose link loses packets opens a mirror
@@ -66,7 +67,7 @@ func (p *peer) appendTwins(record []byte, lane link.Lane) []byte {
 	const room = liveRecord - maxTwin - maxFrameHeader
 	for !q.isEmpty() && len(q.waiting()[0]) <= maxTwin && max(len(record), len(m.frames)) < room && m.pace.Allow() {
 		if len(m.frames) == 0 {
-			time.AfterFunc(twinDelay, func() { signal(s.wake) })
+			time.AfterFunc(twinDelay, func() { task.Notify(s.wake) })
 		}
 		start := len(record)
 		record = appendTwin(record, lane, p.up.twins.Add(1), q.waiting()[0])

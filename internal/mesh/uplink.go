@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -81,14 +82,7 @@ func newUplink(m *Mesh, port leg.Port) (up *uplink, err error) {
 // kick makes run look at the stations soon. A nil uplink ignores it.
 func (up *uplink) kick() {
 	if up != nil {
-		signal(up.kicked)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		task.Notify(up.kicked)
 	}
 }
 
@@ -284,8 +278,3 @@ func (up *uplink) flush() {
 
 // jitter returns between half and one and a half times d.
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
-
-// doubled returns first doubled n times, but no more than limit.
-func doubled(first time.Duration, n int, limit time.Duration) time.Duration {
-	return min(first<<min(max(n, 0), 20), limit)
-}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/secretfile"
 )
 
 const secretPrefix = "strandline-1:"
@@ -40,7 +41,7 @@ func loadSecret(path string, size int) ([]byte, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		secret := make([]byte, size)
 		rand.Read(secret)
-		return secret, writeWhole(path, secretPrefix+ids.Encoding.EncodeToString(secret)+"\n")
+		return secret, secretfile.Write(path, secretPrefix+ids.Encoding.EncodeToString(secret))
 	}
 	if err != nil {
 		return nil, err
@@ -51,25 +52,4 @@ func loadSecret(path string, size int) ([]byte, error) {
 		return nil, fmt.Errorf("%s is damaged; restore it, or delete it and hand out the relay's new address", path)
 	}
 	return secret, nil
-}
-
-// writeWhole leaves either no file or all of it, whenever the power fails.
-func writeWhole(path, text string) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(f.Name()) }()
-	_, err = f.WriteString(text)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	if dir, err := os.Open(filepath.Dir(path)); err == nil {
-		_ = dir.Sync() // Windows can't sync a folder
-		_ = dir.Close()
-	}
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -86,10 +87,7 @@ func (s *shaper) await(f flow, bytes int) error {
 	}
 	t := queue.join(f.device, bytes)
 	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	task.Notify(s.wake)
 	select {
 	case <-t.granted:
 		return nil

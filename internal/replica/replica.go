@@ -104,7 +104,7 @@ type Replica struct {
 
 // Open loads a replica and replays its log. The replica of a strand that was never stored is empty.
 func Open(o Options) (*Replica, error) {
-	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{AnyTable}}
+	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{engine.AnyTable}}
 	r.upkeep, r.securing = task.NewWorker(r.tidy), task.NewWorker(r.secureHead)
 	r.restTimer = time.AfterFunc(math.MaxInt64, r.upkeep.Kick)
 	r.restTimer.Stop()
@@ -151,7 +151,7 @@ func (r *Replica) Reload() error {
 	commit := r.log.State().GetCommit()
 	next.Damaged = next.Index < commit
 	r.checkpointed.Store(next.Index)
-	r.tables = []string{AnyTable}
+	r.tables = []string{engine.AnyTable}
 	r.publish(next, nil, r.tables)
 	for r.State().Index < commit {
 		entries, err := r.log.Entries(r.State().Index+1, commit+1, tailBytes)

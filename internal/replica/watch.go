@@ -7,10 +7,8 @@ import (
 	"github.com/strandline/strandline/internal/task"
 )
 
-// AnyTable stands for all tables, after a change of schema or a jump over the log.
-const AnyTable = "*"
-
 // Watcher collects the names of the tables that commits change.
+// After a change of schema or a jump over the log, that is [engine.AnyTable].
 type Watcher struct {
 	// C holds a token when there is something to collect.
 	C <-chan struct{}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
@@ -195,7 +196,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 		verdict, err = h.runOp(j)
 	default:
 		if verdict, err = h.runProgram(j, env); verdict.GetFailure() != nil {
-			verdict.Position = h.position
+			verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
 		}
 	}
 	if err == nil && keyed && !verdict.GetFailure().Is(failure.Conflict) {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -47,7 +46,7 @@ func CreateTables(s engine.System) error {
 func applicationTables(changed []string) []string {
 	var tables []string
 	for _, name := range changed {
-		if !strings.HasPrefix(name, "strand_private_") {
+		if !engine.IsPrivate(name) {
 			tables = append(tables, wire.Text(name))
 		}
 	}

@@ -14,7 +14,8 @@ import (
 type trial struct {
 	took time.Duration
 	// failure is the program's verdict. It changes nothing, so it may rest on any state since the program's turn came.
-	failure error
+	failure  error
+	position uint64 // of that state
 }
 
 // startTrial runs a slow program on the committed state, while other members go on. Only its own member waits.
@@ -46,7 +47,7 @@ func (s *Sequencer) try(j *job, env engine.Env) *trial {
 	began := time.Now()
 	env.Position = committed.Position
 	err = s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, Budget(MaxTime)).Err
-	result := &trial{took: time.Since(began)}
+	result := &trial{took: time.Since(began), position: committed.Position}
 	if errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) {
 		result.failure = err
 	}
@@ -56,7 +57,7 @@ func (s *Sequencer) try(j *job, env engine.Env) *trial {
 // runTried gives a program that has been on trial its verdict.
 func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried.failure != nil {
-		return h.conclude(engine.Outcome{Err: j.tried.failure})
+		return &wire.Verdict{Failure: wire.FailureOf(j.tried.failure), Position: j.tried.position}, nil
 	}
 	budget := min(MaxTime, 4*(j.tried.took+firstBudget))
 	outcome := h.writer.Run(env, j.tx.GetProgram(), Budget(budget))

@@ -293,7 +293,7 @@ func TestDropPages(t *testing.T) {
 	s, p := openStrand(t, vfs.NewMem())
 	m := model{}.advance(p, rand.New(rand.NewPCG(6, 0)), 3, 3)
 	checkpoint(t, p)
-	if listed, err := s.Strands(); err != nil || !slices.Equal(listed, []ids.Strand{strand}) {
+	if listed, err := s.folder.sub(pagesFolder).list(); err != nil || !slices.Equal(listed, []string{strand.String()}) {
 		t.Fatalf("listed %v, error %v", listed, err)
 	}
 	ok(t, s.DropPages(strand))
@@ -302,7 +302,7 @@ func TestDropPages(t *testing.T) {
 	}
 	p, err := s.Pages(strand)
 	ok(t, errors.Join(err, model{}.compareHead(p)))
-	if listed, _ := s.Strands(); len(listed) > 0 {
+	if listed, _ := s.folder.sub(pagesFolder).list(); len(listed) > 0 {
 		t.Errorf("still listed: %v", listed)
 	}
 }

@@ -140,18 +140,6 @@ func (s *Store) Pages(strand ids.Strand) (*Pages, error) {
 	return p, nil
 }
 
-// Strands lists the strands that have pages on disk. Pages outlive a damaged key-value space.
-func (s *Store) Strands() ([]ids.Strand, error) {
-	names, err := s.folder.sub(pagesFolder).list()
-	var strands []ids.Strand
-	for _, name := range names {
-		if strand, err := ids.ParseStrand(name); err == nil {
-			strands = append(strands, strand)
-		}
-	}
-	return strands, err
-}
-
 // DropPages deletes a strand's pages. Its snapshots stop working.
 func (s *Store) DropPages(strand ids.Strand) error {
 	p, err := s.Pages(strand)

@@ -179,7 +179,6 @@ func (p *port) Suspend()     { p.suspend(true) }
 func (p *port) Resume()      { p.suspend(false) }
 func (p *port) Close() error { p.suspend(true); return nil }
 
-func (*port) Cut(ids.Device)                    {}
 func (*port) SetCircle(ids.Strand, link.Circle) {}
 func (*port) DropCircle(ids.Strand)             {}
 func (*port) Changed()                          {}
