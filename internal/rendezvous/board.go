@@ -15,7 +15,7 @@ const (
 	MaxPerTag = 32
 
 	boardBytes     = 512 << 20
-	publisherBytes = 32 << 20
+	publisherBytes = 128 << 20
 	// entryOverhead is about what a record costs in memory beyond its own bytes.
 	entryOverhead = 160
 )
