@@ -111,9 +111,10 @@ func TestJoiningAgainFromALaggingDonorIsNotUndone(t *testing.T) {
 		c.eventually("the phone hears", func() bool { _, err := phone.exec(increment); return errors.Is(err, failure.Removed) })
 		invitation := admin.invite("write")
 		// Only the lagging voter gives pages, and the restart forgets how far the join had got.
+		phoneID := phone.id // a restart writes it again
 		c.net.SetFate(func(from, to ids.Device, lane link.Lane, _ []byte) (time.Duration, bool) {
 			if from == lagging.id || to == lagging.id {
-				return oneWay, from != phone.id && to != phone.id
+				return oneWay, from != phoneID && to != phoneID
 			}
 			return oneWay, lane == link.Bulk
 		})
