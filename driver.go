@@ -6,6 +6,7 @@ import (
 	"database/sql/driver"
 	"io"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 
@@ -38,6 +39,9 @@ func (sqlDriver) OpenConnector(dsn string) (driver.Connector, error) {
 	opts, known := map[string][]Option{"": nil, "fresh": nil, "stale": {Stale()}, "remote": {Remote()}}[params.Get("read")]
 	if err != nil || !known || params.Get("strand") == "" {
 		return nil, failure.New(ErrInvalid, "the data source %q should look like DIR?strand=NAME[&read=fresh|stale|remote]", dsn)
+	}
+	if _, err := os.Stat(dir); err != nil { // Open would make a new device there, which is in no strand
+		return nil, failure.New(ErrNotFound, "the data source names no data folder: %v", err)
 	}
 	node, err := Open(Config{Dir: dir})
 	if err != nil {
@@ -126,7 +130,7 @@ func (c *conn) QueryContext(ctx context.Context, text string, args []driver.Name
 func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (last *Result, err error) {
 	statements := []Statement{SQL(text, convert(args, argument)...)}
 	if len(args) == 0 {
-		if statements, err = Script(text); err != nil || len(statements) == 0 {
+		if statements, err = split(text); err != nil || len(statements) == 0 {
 			return &Result{}, err
 		}
 	}
@@ -135,7 +139,7 @@ func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (
 		return &Result{}, nil
 	}
 	if c.tx == nil {
-		return lastResult(c.strand.Run(ctx, statements, c.options()...))
+		return lastResult(c.strand.Run(ctx, unwrap(statements), c.options()...))
 	}
 	last = &Result{}
 	for _, s := range statements {

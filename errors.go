@@ -1,6 +1,9 @@
 package strandline
 
-import "github.com/strandline/strandline/internal/failure"
+import (
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/strand"
+)
 
 // Error is a failure with its code and explanation. Its ID is set for [ErrUnknownOutcome].
 type Error = failure.Error
@@ -25,5 +28,8 @@ const (
 	ErrOverloaded     = failure.Overloaded     // certainly not committed; try again later
 	ErrDiskFull       = failure.DiskFull       // the node's disk has too little space
 	ErrNotFound       = failure.NotFound       // no such strand, member, invitation or queued write
-	ErrInvalid        = failure.Invalid        // a malformed argument, or a use after Close, Commit or Rollback
+	ErrInvalid        = failure.Invalid        // a malformed argument, or a use after Commit or Rollback
 )
+
+// ErrClosed is the error of a call that [Node.Close] ended, or that came after it.
+var ErrClosed = strand.ErrClosed

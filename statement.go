@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -25,10 +26,36 @@ type Statement struct {
 // SQL makes a [Statement]. An argument made by sql.Named binds by name.
 func SQL(text string, args ...any) Statement { return Statement{SQL: text, Args: args} }
 
-// Script splits text into statements, keeping triggers whole.
+// Script splits text into the statements of one transaction, keeping triggers whole. It may be wrapped in BEGIN and COMMIT.
 func Script(text string) ([]Statement, error) {
+	statements, err := split(text)
+	return unwrap(statements), err
+}
+
+func split(text string) ([]Statement, error) {
 	texts, err := engine.Split(text)
 	return convert(texts, func(text string) Statement { return SQL(text) }), err
+}
+
+// unwrap takes off the BEGIN and COMMIT around a script, which is one transaction anyway. Dumps and migrations have
+// them, with foreign key pragmas outside. The rest keep their numbers, by which errors name them.
+func unwrap(script []Statement) []Statement {
+	kinds := convert(script, func(s Statement) engine.Kind { return engine.Classify(s.SQL) })
+	first, last := 0, len(script)-1
+	for first < last && kinds[first] == engine.ForeignKeysOff {
+		first++
+	}
+	for first < last && kinds[last] == engine.ForeignKeysOn {
+		last--
+	}
+	if first >= last || !kinds[first].IsBegin() || kinds[last] != engine.Commit {
+		return script
+	}
+	if kinds[first] == engine.BeginReadOnly && slices.ContainsFunc(script, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+		return script // to be refused
+	}
+	script[first].SQL = "-- BEGIN"
+	return script[:last]
 }
 
 // bind reduces the arguments to SQLite's five types.

@@ -1,6 +1,8 @@
 package strandline_test
 
 import (
+	"database/sql"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -79,4 +81,26 @@ func TestAnImportThatCrashedIsClearedAway(t *testing.T) {
 	n.is(os.MkdirAll(left, 0o700), nil)
 	n.root.restart()
 	n.is(errOf(os.Stat(left)), fs.ErrNotExist)
+}
+
+func TestAClosedNodeSaysSo(t *testing.T) {
+	n := newNetwork(t)
+	n.is(n.root.node.Close(), nil)
+	n.is(errOf(n.root.Exec(n.ctx, "SELECT 1")), strandline.ErrClosed)
+	n.is(errOf(n.root.Queue(n.ctx, statements("SELECT 1"))), strandline.ErrClosed)
+}
+
+func TestTheDriverTakesAWrappedScript(t *testing.T) {
+	n := newNetwork(t)
+	db := n.root.DB()
+	defer db.Close()
+	must(db.ExecContext(n.ctx, "BEGIN; DELETE FROM accounts WHERE id = 1; COMMIT;"))
+	n.shows(n.root, "SELECT count(*) FROM accounts", "[[2]]")
+}
+
+func TestAMistypedDataSourceMakesNoDevice(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "typo")
+	if _, err := sql.Open("strandline", dir+"?strand=market"); !errors.Is(err, strandline.ErrNotFound) || errOf(os.Stat(dir)) == nil {
+		t.Fatalf("got %v, or the folder was made", err)
+	}
 }

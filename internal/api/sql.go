@@ -3,12 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -68,29 +66,8 @@ func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandlin
 		return []strandline.Statement{{SQL: t.SQL, Args: t.Args, Named: t.Named}}, opts, nil
 	default:
 		statements, err := strandline.Script(t.SQL)
-		return unwrap(statements), opts, err
+		return statements, opts, err
 	}
-}
-
-// unwrap takes off the BEGIN and COMMIT around a script, which is one transaction anyway. Dumps and migrations have
-// them, with foreign key pragmas outside. The rest keep their numbers, by which errors name them.
-func unwrap(script []strandline.Statement) []strandline.Statement {
-	kinds := each(script, func(s strandline.Statement) engine.Kind { return engine.Classify(s.SQL) })
-	first, last := 0, len(script)-1
-	for first < last && kinds[first] == engine.ForeignKeysOff {
-		first++
-	}
-	for first < last && kinds[last] == engine.ForeignKeysOn {
-		last--
-	}
-	if first >= last || !kinds[first].IsBegin() || kinds[last] != engine.Commit {
-		return script
-	}
-	if kinds[first] == engine.BeginReadOnly && slices.ContainsFunc(script, func(s strandline.Statement) bool { return engine.Writes(s.SQL) }) {
-		return script // to be refused
-	}
-	script[first].SQL = "-- BEGIN"
-	return script[:last]
 }
 
 func watchQuery(ctx context.Context, c call) (any, error) {

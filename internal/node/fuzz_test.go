@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func FuzzMessagesFromUntrustedDevices(f *testing.F) {
 		run(t, 2, 1, func(c *cluster) {
 			honest, reader, id := c.devices[:3], c.join("read"), c.devices[0].strand().ID()
 			// A later field overrides an earlier one, so this addresses whatever parses.
-			for _, m := range [][]byte{message, wire.Append(message[:len(message):len(message)], &wire.Envelope{Strand: id[:]})} {
+			for _, m := range [][]byte{message, wire.Append(slices.Clip(message), &wire.Envelope{Strand: id[:]})} {
 				for _, d := range honest {
 					for _, from := range []ids.Device{{1}, reader.id} {
 						d.node.Receive(from, link.Urgent, append([]byte(nil), m...))

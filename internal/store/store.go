@@ -22,7 +22,7 @@ var (
 	// ErrLocked means that another node has the data folder open.
 	ErrLocked error = failure.New(failure.Invalid, "another node is using the data folder; stop it, or choose another folder")
 	// ErrClosed means that the store was closed, or that the strand's pages were dropped.
-	ErrClosed = errors.New("the store is closed")
+	ErrClosed = errors.New("the node is closed")
 	// ErrDamaged means that the disk didn't return what was written to it.
 	ErrDamaged = errors.New("data on disk is damaged")
 	// ErrSnapshotExpired means that a snapshot was held while too much changed.

@@ -5,7 +5,6 @@ package strand
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -100,7 +99,7 @@ type Strand struct {
 }
 
 // ErrClosed ends whatever is waiting on a strand when its node stops.
-var ErrClosed = errors.New("the node is closed")
+var ErrClosed = store.ErrClosed
 
 // MembershipPrefix starts the key of each strand's [wire.Membership].
 const MembershipPrefix = 's'
