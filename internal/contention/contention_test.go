@@ -62,7 +62,7 @@ func TestTheLongestWaiterGoesFirst(t *testing.T) {
 		l.run(want, 1)
 	}
 	turns := slices.DeleteFunc([]byte("abcde"), func(d byte) bool { return !l.HasTurn(ids.Device{d}) })
-	if string(turns) != "ade" {
+	if string(turns) != "de" {
 		t.Errorf("after one turn was used, %s have turns", turns)
 	}
 }

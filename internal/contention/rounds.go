@@ -31,10 +31,11 @@ const (
 // The caller passes each chain to Hold. When Due says so, it runs the chains from Start in order,
 // tells Ran how each did, and calls Finish.
 type Rounds[T any] struct {
-	places  map[ids.Device]*place
-	held    []heldChain[T]
-	running []*place
-	tickets uint64
+	places   map[ids.Device]*place
+	held     []heldChain[T]
+	running  []*place
+	tickets  uint64
+	finished time.Time // the last round
 
 	hushUntil, nextHush time.Time
 }
@@ -93,7 +94,8 @@ func (r *Rounds[T]) Due(now time.Time) (time.Duration, bool) {
 	allBack := now
 	for _, p := range r.places {
 		away := p.arrived.IsZero()
-		if !p.awaited || away && !now.Before(p.deadline()) {
+		// A device that missed the last round has built on the state before it, so waiting for it would be in vain.
+		if !p.awaited || !p.answered.Equal(r.finished) || away && !now.Before(p.deadline()) {
 			continue
 		}
 		if usual := p.answered.Add(p.usualTrip() + p.grace()); away && usual.After(allBack) {
@@ -147,7 +149,7 @@ func (r *Rounds[T]) Ran(from ids.Device, conflict bool) {
 // Finish ends the round, and hands out the turns for the next.
 func (r *Rounds[T]) Finish(now time.Time) {
 	turnsUsed := 0
-	r.hushUntil = time.Time{}
+	r.finished, r.hushUntil = now, time.Time{}
 	for i, p := range r.running {
 		if p.lost && p.turn && i == 0 {
 			p.wasted++
@@ -168,7 +170,7 @@ func (r *Rounds[T]) Finish(now time.Time) {
 	// Offering twice the turns that were just used finds how many chains fit in a round, at the cost of as many again.
 	slices.SortFunc(r.running, byTicket)
 	for i, p := range r.running {
-		p.turn = i <= 2*turnsUsed
+		p.turn = i < max(2*turnsUsed, 2)
 	}
 	r.running = nil
 	maps.DeleteFunc(r.places, func(_ ids.Device, p *place) bool { return p.arrived.IsZero() && now.Sub(p.answered) > forgetAfter })

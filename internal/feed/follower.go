@@ -25,6 +25,8 @@ const (
 	lastRetry = 3 * time.Second
 	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
 	eagerMoves = 4
+	// preferEvery keeps a preferred source that fails from being tried over and over.
+	preferEvery = 10 * time.Second
 	// maxInbox bounds the messages that wait to be applied. A source that keeps to its window never fills it.
 	maxInbox = 4096
 )
@@ -57,6 +59,7 @@ type Follower struct {
 	heard    time.Time
 	asked    time.Time // zero unless an answer is awaited
 	used     time.Time
+	switched time.Time // by Prefer
 	failures int
 	paused   bool
 }
@@ -103,6 +106,36 @@ func (f *Follower) Poke() {
 	}
 }
 
+// Prefer moves a working subscription to another voter, where it stays until that one fails.
+func (f *Follower) Prefer(source ids.Device) {
+	f.mu.Lock()
+	previous := f.source
+	move := !previous.IsZero() && !source.IsZero() && source != previous && time.Since(f.switched) > preferEvery
+	if move {
+		f.retire()
+		f.source, f.switched, f.asked = source, time.Now(), time.Now()
+	}
+	f.mu.Unlock()
+	if move {
+		f.send(source, &wire.Follow{Applied: f.Replica.State().Index, Restart: true})
+		f.send(previous, &wire.Follow{Stop: true})
+		f.worker.Kick()
+	}
+}
+
+func (f *Follower) send(to ids.Device, m *wire.Follow) {
+	f.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: m}})
+}
+
+// retire makes the present source a former one, and returns it.
+func (f *Follower) retire() (previous ids.Device) {
+	if previous, f.source = f.source, (ids.Device{}); !previous.IsZero() {
+		copy(f.former[1:], f.former[:])
+		f.former[0] = previous
+	}
+	return previous
+}
+
 // Pause stops all traffic, or with false subscribes afresh.
 func (f *Follower) Pause(paused bool) {
 	f.mu.Lock()
@@ -111,7 +144,7 @@ func (f *Follower) Pause(paused bool) {
 	clear(f.former[:])
 	f.mu.Unlock()
 	if paused && !source.IsZero() { // or else the source would search every relay for this device
-		f.Send(source, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Stop: true}}})
+		f.send(source, &wire.Follow{Stop: true})
 	}
 	f.worker.Kick()
 }
@@ -153,8 +186,7 @@ func (f *Follower) work() {
 		source = f.choose(step == moveOn)
 	}
 	if step != wait && !source.IsZero() {
-		follow := &wire.Follow{Applied: f.Replica.State().Index, Restart: step != acknowledge}
-		f.Send(source, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: follow}})
+		f.send(source, &wire.Follow{Applied: f.Replica.State().Index, Restart: step != acknowledge})
 	}
 }
 
@@ -254,12 +286,7 @@ func (f *Follower) choose(failed bool) ids.Device {
 	sources := f.Sources(failed)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	previous := f.source
-	if !previous.IsZero() {
-		copy(f.former[1:], f.former[:])
-		f.former[0] = previous
-	}
-	f.source = ids.Device{}
+	previous := f.retire()
 	for i := range sources {
 		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {
 			f.source = candidate

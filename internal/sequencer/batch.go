@@ -99,6 +99,8 @@ func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
 		return idleAfter, true // a landing wakes the sequencer
 	case h.open.full(h.writer):
 		return 0, true
+	case h.round.left > 0: // a round in one entry reaches its devices soonest
+		return maxSpacing - time.Since(h.open.opened), true
 	case busy:
 		return max(spacing, minSpacing/2) - time.Since(h.open.opened), true
 	case flying == 0 || spacing < minSpacing && flying < 2:

@@ -190,5 +190,8 @@ func (s *Strand) sendChain(c *chain) error {
 	if c.err != nil {
 		return c.err
 	}
+	if f := s.follower.Load(); f != nil && conflicts > 0 {
+		f.Prefer(s.courier.Leader()) // the next chain needs the round's pages, which other voters get half a round trip later
+	}
 	return s.WaitApplied(s.ctx, index)
 }
