@@ -2,8 +2,11 @@ package node_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -56,5 +59,27 @@ func TestAnswersHeldUpOnTheWayDontHideALostMajority(t *testing.T) {
 		if _, err := phone.exec(increment); !errors.Is(err, failure.NoQuorum) {
 			c.Fatal("got", err)
 		}
+	})
+}
+
+func TestStatusTellsOfSalvagedRecords(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		warned := func() bool {
+			return strings.Contains(strings.Join(phone.strand().Status().Warnings, " "), "found damaged")
+		}
+		if warned() {
+			c.Fatal("a sound device warns of damage")
+		}
+		phone.stop()
+		flag, err := phone.fs.Create("/data/kv.is-damaged", vfs.WriteCategoryUnspecified)
+		c.must(errors.Join(err, flag.Close()))
+		phone.start()
+		phone.stop()
+		phone.start()
+		if !warned() {
+			c.Fatal("no warning in", phone.strand().Status().Warnings)
+		}
+		phone.mustExec(increment)
 	})
 }

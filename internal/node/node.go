@@ -126,6 +126,12 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	for id, s := range n.slots {
+		if d.Disk.Rebuilt() {
+			s.membership.SalvagedMs = d.Now().UnixMilli()
+			if err := strand.SaveMembership(d.Disk, id, s.membership); err != nil {
+				return errors.Join(err, d.Network.Close())
+			}
+		}
 		d.Network.SetCircle(id, strand.CircleOf(s.membership, d.Self))
 	}
 	close(n.ready)

@@ -16,6 +16,9 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 )
 
+// salvageNotice is how long the status tells of damage that may have cost queued writes.
+const salvageNotice = 30 * 24 * time.Hour
+
 // Status is a strand as this device sees it.
 type Status struct {
 	// Ready says that the replica can be read.
@@ -76,6 +79,14 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"has caught up with a majority of the storage members. If they are gone for good, an admin can run `strandline recover`")
 	warn(state.Roster != nil && state.Roster.Devices[s.device.Self].Storage && !seatIn(state, s.seat()).GetVoting(),
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
+	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
+	warn(s.device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
+		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))
+	select {
+	case <-s.device.Disk.Damaged():
+		warn(true, "this device's records are damaged. Restart the application, and it will mend itself")
+	default:
+	}
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
 	warn(s.device.Quota.Over(s.id), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+

@@ -453,7 +453,9 @@ type Membership struct {
 	AbandonedCopy string `protobuf:"bytes,12,opt,name=abandoned_copy,json=abandonedCopy,proto3" json:"abandoned_copy,omitempty"`
 	Member        string `protobuf:"bytes,13,opt,name=member,proto3" json:"member,omitempty"`
 	// The log index from which a recovery went on, until this replica has followed it.
-	Adopted       uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	Adopted uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// When the node's records were last found damaged, and queued writes may have been lost.
+	SalvagedMs    int64 `protobuf:"varint,15,opt,name=salvaged_ms,json=salvagedMs,proto3" json:"salvaged_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +584,13 @@ func (x *Membership) GetMember() string {
 func (x *Membership) GetAdopted() uint64 {
 	if x != nil {
 		return x.Adopted
+	}
+	return 0
+}
+
+func (x *Membership) GetSalvagedMs() int64 {
+	if x != nil {
+		return x.SalvagedMs
 	}
 	return 0
 }
@@ -838,7 +847,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\xa5\x03\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\xc6\x03\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -856,7 +865,9 @@ const file_records_proto_rawDesc = "" +
 	"\tforgotten\x18\v \x01(\bR\tforgotten\x12%\n" +
 	"\x0eabandoned_copy\x18\f \x01(\tR\rabandonedCopy\x12\x16\n" +
 	"\x06member\x18\r \x01(\tR\x06member\x12\x18\n" +
-	"\aadopted\x18\x0e \x01(\x04R\aadopted\"o\n" +
+	"\aadopted\x18\x0e \x01(\x04R\aadopted\x12\x1f\n" +
+	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
+	"salvagedMs\"o\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
