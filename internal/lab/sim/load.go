@@ -23,7 +23,7 @@ type client struct {
 }
 
 var requests = []func(client){
-	client.pay, client.pay, client.pay, client.payWithKey, client.payInteractively, client.payInteractively,
+	client.pay, client.pay, client.pay, client.payWithKey, client.payInteractively, client.contend,
 	client.queue, client.queue, client.collectVerdicts, client.addBallast,
 	func(c client) { c.read(check.Fresh) }, func(c client) { c.read(check.Fresh) },
 	func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Remote) },
@@ -42,7 +42,7 @@ func (l *life) offerLoad() {
 				continue
 			}
 		}
-		if s, err := l.node.Strand(strandName); err == nil && l.machine.life.Load() == l && (l.member.Load() || l.removed.Load()) {
+		if s, err := l.node.Strand(strandName); err == nil && l.life.Load() == l && (l.member.Load() || l.removed.Load()) {
 			request := oneOf(l.world.dice, requests...)
 			l.requests.Go(func() { request(client{l, s}) })
 		}
@@ -52,7 +52,7 @@ func (l *life) offerLoad() {
 // ask records a request, which do fills in, and returns it.
 func (l *life) ask(op check.Op, do func(ctx context.Context, op *check.Op) error) check.Op {
 	op.Node, op.Device, op.Start = l.name, l.id.String(), l.world.now()
-	if l.machine.life.Load() != l {
+	if l.life.Load() != l {
 		op.Code = check.NotSent
 		return op
 	}
@@ -60,8 +60,6 @@ func (l *life) ask(op check.Op, do func(ctx context.Context, op *check.Op) error
 	defer cancel()
 	err := failure.From(do(ctx, &op))
 	switch op.End = l.world.now(); {
-	case op.Code == check.NotSent:
-		op.Message = err.Message
 	case l.crashed.Load():
 		op.Code, op.Position, op.Ticket = check.NoReply, 0, ""
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
@@ -133,7 +131,7 @@ func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*
 		return err
 	}
 	defer reading.Release()
-	tx, err := c.node.Pool().Begin(reading.Base, reading.Env, level == strand.Optimistic)
+	tx, err := c.node.Pool().Begin(reading.Base, reading.Env, false)
 	if err != nil {
 		return err
 	}
@@ -149,23 +147,47 @@ func query(ctx context.Context, tx *engine.Tx, sql string, args ...any) ([][]any
 	return result.Rows, nil
 }
 
-// payInteractively decides in the application, from balances that may be old.
-func (c client) payInteractively() {
-	c.ask(check.Op{Kind: check.Pay, Transfer: c.world.newTransfer()}, func(ctx context.Context, op *check.Op) error {
-		var request strand.Request
-		err := c.inTransaction(ctx, strand.Optimistic, func(_ *strand.Reading, tx *engine.Tx) error {
-			err := decide(ctx, tx, op)
-			request = strand.Request{Program: tx.Program(op.Kind == check.Pay), Harmless: op.Kind != check.Pay}
+func (c client) payInteractively() { c.attempt(c.world.newTransfer()) }
+
+// contend makes several payments from one account at once, and repeats those that conflict, which forms chains.
+func (c client) contend() {
+	for range 3 {
+		c.requests.Go(func() {
+			for range 3 {
+				t := c.world.newTransfer()
+				t.Payer, t.Payee, t.Amount = 0, max(t.Payee, 1), 1+t.Amount/20
+				if c.attempt(t) != failure.Conflict {
+					return
+				}
+			}
+		})
+	}
+}
+
+// attempt decides in the application, from balances that may be old or provisional. Its request begins with the commit.
+func (c client) attempt(t check.Transfer) failure.Code {
+	reading, err := c.strand.Read(c.ctx, strand.Optimistic)
+	if err != nil {
+		return check.NotSent
+	}
+	tx, err := c.node.Pool().Begin(reading.Base, reading.Env, true)
+	if err != nil {
+		reading.Release()
+		return check.NotSent
+	}
+	op, ended := check.Op{Kind: check.Pay, Transfer: t}, false
+	if decide(c.ctx, tx, &op) == nil {
+		op = c.ask(op, func(ctx context.Context, op *check.Op) error {
+			receipt, err := c.strand.Commit(ctx, reading, tx, op.Kind == check.Pay)
+			op.Position, ended = receipt.Position, true
 			return err
 		})
-		if err != nil {
-			op.Code = check.NotSent
-			return err
-		}
-		receipt, err := c.strand.Submit(ctx, request)
-		op.Position = receipt.Position
-		return err
-	})
+	}
+	if !ended {
+		tx.Close()
+		reading.Release()
+	}
+	return op.Code
 }
 
 func decide(ctx context.Context, tx *engine.Tx, op *check.Op) error {

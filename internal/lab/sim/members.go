@@ -55,7 +55,10 @@ func (w *world) changeMembers() {
 	changes := []func() bool{w.inviteOne, w.raceInvitation, w.removeOne, w.removeOne, w.grantStorage, w.withdrawStorage,
 		w.restoreDisk, w.restoreDisk, w.rollDiskBack, w.emptyDisk, w.outlast, w.outlast}
 	gap := oneOf(w.dice, 2*time.Second, 10*time.Second, time.Minute)
-	for w.wait(0, gap) && (w.idle.Load() && !w.oneIn(4) || oneOf(w.dice, changes...)()) { //nolint:revive // the condition is the work
+	for w.wait(0, gap) {
+		if (!w.idle.Load() || w.oneIn(4)) && !oneOf(w.dice, changes...)() {
+			return // a violation has been reported
+		}
 	}
 }
 
