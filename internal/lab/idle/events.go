@@ -22,7 +22,7 @@ const (
 
 // Event is what the busy strand's payers saw, and what the servers spent.
 type Event struct {
-	load.Summary
+	load.Beside
 	// ServingMs runs from the start of the new process until it has committed to an idle strand and read it afresh.
 	ServingMs int64 `json:"serving_ms,omitempty"`
 	// StoppingMs is how long a clean stop took.
@@ -40,7 +40,7 @@ func (r *run) event(ctx context.Context, name string) error {
 		victim = leader
 	}
 	e, meters := Event{Costs: map[string]rig.Cost{}}, map[string]func() rig.Cost{"leader": rig.Meter(leader.PID())}
-	e.Summary, err = r.busy.During(ctx, r.Watch, func() error {
+	e.Beside, err = r.busy.During(ctx, r.Watch, func() error {
 		meters["victim"] = rig.Meter(victim.PID())
 		load.SleepUntil(ctx, time.Now().Add(r.Watch/10))
 		switch name {
@@ -72,7 +72,7 @@ func (r *run) event(ctx context.Context, name string) error {
 	for who, read := range meters {
 		e.Costs[who] = read()
 	}
-	log.Printf("%s: payments p50 %.1f, p99 %.1f, max %.0f ms; serving after %d ms; %v", name, e.P50Ms, e.P99Ms, e.MaxMs, e.ServingMs, e.Costs)
+	log.Printf("%s: payments p50 %.1f, p99 %.1f, max %.0f ms; worst sync %d ms; serving after %d ms; %v", name, e.P50Ms, e.P99Ms, e.MaxMs, e.WorstSyncMs, e.ServingMs, e.Costs)
 	r.result.Events[name], r.result.ServingMs = e, max(r.result.ServingMs, e.ServingMs)
 	return err
 }

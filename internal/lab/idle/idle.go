@@ -78,6 +78,7 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (_ Result, err error) {
 		Scenario: *s, env: env, bed: bed, servers: bed.Processes(devnet.Storage),
 		busy: &load.Bystanders{
 			Economy: load.Economy{Accounts: 60, Members: 40}, Rate: s.Rate, Random: env.Random(1), Devices: bed.DBs(bed.Processes(devnet.Device)...),
+			Dir: o.Dir,
 		},
 		result: Result{Strands: s.Strands, Profile: s.Profile.Name, Events: map[string]Event{}},
 	}

@@ -38,7 +38,7 @@ type Chore struct {
 	Ms int64 `json:"ms"`
 	// Refusal is the stated limit that stopped it.
 	Refusal string `json:"refusal,omitempty"`
-	load.Summary
+	load.Beside
 	// VoterCPUUs is the three voters' CPU time for each payment.
 	VoterCPUUs     float64 `json:"voter_cpu_us"`
 	LeaderMemoryMB int64   `json:"leader_memory_mb"`
@@ -247,7 +247,7 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	}
 	t, spent := r.task(name), r.voterCPU()
 	defer r.profile(ctx, leader, name)()
-	c.Summary, err = r.payers.During(ctx, r.Watch, func() error {
+	c.Beside, err = r.payers.During(ctx, r.Watch, func() error {
 		load.SleepUntil(ctx, time.Now().Add(r.Watch/10))
 		began := time.Now()
 		err := t.work(ctx)
@@ -261,8 +261,8 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	} else if err == nil {
 		err = t.check(ctx)
 	}
-	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; leader's peak %d MB %s",
-		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.LeaderMemoryMB, c.Refusal)
+	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; worst sync %d ms; leader's peak %d MB %s",
+		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.WorstSyncMs, c.LeaderMemoryMB, c.Refusal)
 	return c, err
 }
 

@@ -195,7 +195,7 @@ func (r *run) grow(ctx context.Context) error {
 		return err
 	}
 	r.embedded = dbs[0].(load.Embedded).Strand
-	r.payers = &load.Bystanders{Economy: economy, Rate: r.Rate, Random: r.env.Random(2), Devices: dbs}
+	r.payers = &load.Bystanders{Economy: economy, Rate: r.Rate, Random: r.env.Random(2), Devices: dbs, Dir: r.env.Dir}
 	status, err := r.embedded.Status(ctx)
 	r.Strand.Megabytes = status.Bytes / 1e6
 	return err
