@@ -168,8 +168,14 @@ func TestBusyStrand(t *testing.T) {
 			t.Run(fmt.Sprintf("%s-%s-%d-%.0f-%v", shape, r.name, r.members, r.rate, r.think), func(t *testing.T) {
 				economy := load.Economy{Accounts: r.members * 3 / 2, Members: r.members, Numbered: shape == load.RowID}
 				simulate(t, r.profile, economy, func(b *busyStrand) {
-					if s, worst := b.offer(shape, r.rate, r.think, 6*time.Second, r.length); s.CommitsPerS < r.atLeast[i] || worst < 0.5 {
-						b.Errorf("want %.0f commits a second, and half the mean for each member", r.atLeast[i])
+					s, worst := b.offer(shape, r.rate, r.think, 6*time.Second, r.length)
+					if s.CommitsPerS < r.atLeast[i] {
+						b.Errorf("want %.0f commits a second", r.atLeast[i])
+					}
+					// In a short run, a member at its credit limit can be rightly declined for over half its payments.
+					// So there every payment must be answered, and the audit checks each decline.
+					if short := r.length < 20*time.Second; short && len(s.Misses) > 0 || !short && worst < 0.5 {
+						b.Error("a member was starved")
 					}
 				})
 			})
