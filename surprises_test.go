@@ -104,3 +104,15 @@ func TestAMistypedDataSourceMakesNoDevice(t *testing.T) {
 		t.Fatalf("got %v, or the folder was made", err)
 	}
 }
+
+func TestRunawayRemoteReadsWaitBehindTheirOwn(t *testing.T) {
+	n := newNetwork(t)
+	ada, ben := n.join("ada", "read"), n.join("ben", "read")
+	const endless = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n"
+	outcomes := make(chan error, 10)
+	for range cap(outcomes) {
+		go func() { outcomes <- errOf(ada.Query(n.ctx, strandline.SQL(endless), strandline.Remote())) }()
+	}
+	n.is(<-outcomes, strandline.ErrOverloaded)
+	n.shows(ben, "SELECT count(*) FROM accounts", "[[3]]", strandline.Remote())
+}

@@ -20,6 +20,8 @@ import (
 const (
 	// remoteTimeout covers a remote read's wait for a quorum and its run.
 	remoteTimeout = courier.GiveUpAfter + sequencer.MaxTime
+	// turnTimeout is how long a remote read waits to be run, so that its sender hears why in time.
+	turnTimeout = 3 * time.Second
 	// hedgeAfter is when a remote read also asks the next storage member.
 	hedgeAfter = time.Second
 	// slowLinkBytesPerS gives a large result time to arrive.
@@ -116,9 +118,9 @@ func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byt
 	if _, err := s.catchUp(ctx); err != nil {
 		return nil, failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, remoteTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+	waiting, cancel := context.WithTimeoutCause(ctx, turnTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
 	defer cancel()
-	err = s.device.RemoteReads.Do(ctx, from, func() (err error) {
+	err = s.device.RemoteReads.Do(waiting, from, func() (err error) {
 		reply, err = s.runRemote(ctx, from, program, promise)
 		return err
 	})
