@@ -71,6 +71,7 @@ type Courier struct {
 	born    time.Time
 	mark    uint64
 	clock   atomic.Pointer[reading]
+	fed     atomic.Pointer[time.Time]
 	changed task.Signal // of the route
 
 	mu        sync.Mutex
@@ -151,6 +152,10 @@ func (c *Courier) Forget() {
 	c.clock.Store(nil)
 	c.heard, c.vouched, c.searching, c.probed = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 }
+
+// Fed says that a commit has just come by the feed. That shows a quorum as well as the leader's own word does,
+// so a member of a busy strand who pays only now and then needs no probe first.
+func (c *Courier) Fed() { c.fed.Store(new(time.Now())) }
 
 // Leader returns the device last known to lead, or zero.
 func (c *Courier) Leader() ids.Device {

@@ -233,6 +233,9 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 ) error {
 	began := time.Now()
 	deadline, waitingSince := began.Add(GiveUpAfter), began
+	if fed := c.fed.Load(); fed != nil && began.Sub(*fed) < freshFor {
+		heardWithin = trustedFor
+	}
 	for attempt := 1; ; attempt++ {
 		r, err := c.findRoute(ctx, heardWithin, deadline)
 		if err != nil {
