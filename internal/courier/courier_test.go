@@ -2,9 +2,11 @@ package courier
 
 import (
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -37,5 +39,23 @@ func TestVerdictThatNobodyAwaitsIsNoSignOfLife(t *testing.T) {
 	c.Verdicts(c.route.leader, &wire.Verdicts{Index: 9, Verdicts: []*wire.Verdict{{Sequence: 1}}})
 	if !c.heard.IsZero() {
 		t.Fatal("the leader counts as heard")
+	}
+}
+
+func TestOnlyARecentFeedSparesTheProbe(t *testing.T) {
+	for age, spared := range map[time.Duration]bool{0: true, 2 * freshFor: false} {
+		voter := ids.Device{1}
+		probes := 0
+		var c *Courier
+		c = New(Options{Council: council.New(0, 0, voter), Heard: func(ids.Device, *wire.Standing) {}, Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
+			probes++
+			c.Standing(voter, &wire.Standing{Term: 1, Voting: true, Leading: true, ProbeSent: e.GetProbe().GetSent()})
+		}})
+		c.route, c.heard, c.vouched = route{voter, 1}, time.Now().Add(-5*freshFor), time.Now().Add(-5*freshFor)
+		c.fed.Store(new(time.Now().Add(-age)))
+		err := c.insist(t.Context(), nil, func(ids.Device) int { return 0 }, func() (bool, error) { return true, nil })
+		if err != nil || (probes == 0) != spared {
+			t.Errorf("fed %v ago: %d probes, %v", age, probes, err)
+		}
 	}
 }
