@@ -118,9 +118,7 @@ func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
 
 // makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
 func (n *Node) makeRoom(id ids.Strand, bytes int64) error {
-	if n.config.Host.MaxBytes > 0 {
-		n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
-	}
+	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
 	if !n.device.Disk.Full() && n.device.Quota.Reserve(id, bytes) == nil {
 		return nil
 	}
