@@ -1,7 +1,7 @@
 # An audit of the finished system
 
 A model that had written none of the code tried each documented interface as a new user, through real processes, and read the
-product's packages, except `consensus` and `witness`, which the [simulation](simulation.md) covers. The tests were passing, so this is what they had missed.
+product's packages, except `consensus`, `witness`, the codecs of deltas and Hrana, and most of the command line. The tests were passing, so this is what they had missed.
 
 ## What it found, worst first
 
@@ -39,12 +39,12 @@ device, another's remote reads took 24 ms at the median and 45 ms at worst, and 
 A payment goes `Update` → `engine.Tx` → `strand.Commit` → `courier` → `sequencer` → `consensus` → `replica`, and its verdict comes back through the
 courier. A join goes `invite.Parse` → `node.Join` → `strand.Redeem` → `catchup.Fetch` → `feed`. No step only forwards. No file of the product is over 400 lines.
 
-The table of layers was wrong in one place and lacked eight packages, so a test now reads it and checks every import. A search for repeated runs of
+The table of layers was wrong in one place and lacked seven packages, so a test now reads it and checks every import. A search for repeated runs of
 lines found none that mattered. Reading found small helpers written two or three times, which are now written once, and four methods that nothing called.
 
 Left as they are:
 
-- `strand` imports 21 of our packages. Wiring them together is its job, but it is the hardest package to read.
+- `strand` imports 22 of our packages. Wiring them together is its job, but it is the hardest package to read.
 - `node.Unwrap` is a global through which the lab looks beneath the public API. The other way was to export what only the lab needs.
 - `Staging.Discard` and `Store.Rebuilt` serve only tests of crashes and damage.
 - The engine finds SQLite's clock by a symbol's name, and the store checks Pebble's blocks itself. Recheck both at each upgrade.
