@@ -60,6 +60,9 @@ Messages in flight are not sent again: every protocol above already retries.
 Each slow voter sent its callers through every relay, each lookup dialled all twelve, and each slow dial started TCP too. Since c78dba3 a search asks three working relays at most,
 a lookup stops at the first with records, and TCP waits 1.5 s once QUIC has worked. Waits also stretch by four times the lateness of the process's own timers.
 
+At fifteen times its cores, 3,156 devices collapsed again, and sent 147 Mbit/s. The likely cause: once every relay has failed, each device dials them all, over and over.
+Now at most two failed relays are dialled at once. A simulated phone on a dead link holds that bound. Whether a starved network always recovers under load is not known.
+
 ## Tests on a simulated clock
 
 Tests with limits of 0.5 to 3 s failed under the race detector on a busy machine. Longer limits would have proved nothing. quic-go runs well under `testing/synctest`, so the same tests,

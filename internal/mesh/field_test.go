@@ -367,3 +367,33 @@ func TestSlowStorageDoesNotSendCallersToEveryRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestDeviceOnADeadLinkDialsFewRelaysAtOnceAndRecovers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 12)
+		var wires []*wire
+		var far []string
+		for _, r := range relays {
+			w := startWire(t, r)
+			wires, far = append(wires, w), append(far, w.address)
+		}
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, "phone").awaitHomes(t, 2)
+		phone := startDevice(t, "phone", relayedOnly).join(far, false, "storage").awaitHomes(t, 1)
+		phone.reach(t, storage.id, time.Second)
+		for _, w := range wires {
+			w.silence(true)
+		}
+		for range 600 {
+			phone.Send(storage.id, link.Early, []byte("?"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		// Each relay once, and then two at a time, for 5 s each.
+		if dials := phone.metrics.relayDials.Load(); dials > 12+2+maxRedials*60/5 {
+			t.Errorf("%d dials in a minute", dials)
+		}
+		for _, w := range wires {
+			w.silence(false)
+		}
+		phone.reach(t, storage.id, 10*time.Second)
+	})
+}

@@ -111,7 +111,7 @@ func (st *station) pursue(next *earliest) {
 		}
 		if st.client != nil {
 			st.ask(true)
-		} else if st.dialing == nil {
+		} else {
 			st.dial(true)
 		}
 	case st.client != nil && st.users == 0 && next.now.Sub(st.used) > spareConnection:

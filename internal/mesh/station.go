@@ -33,8 +33,10 @@ var (
 const (
 	// stalledRelay is when a relay that acknowledges packets but answers nothing is given up.
 	stalledRelay = 12 * time.Second
-	// redialGap is the least time between dials made for calls' sake.
-	redialGap = 500 * time.Millisecond
+	// A relay that has failed is dialled for a call's sake no sooner than half its outage, within these limits.
+	minRedialGap, maxRedialGap = 500 * time.Millisecond, 5 * time.Second
+	// maxRedials bounds dials in progress to relays that have failed. When every relay fails, the device's own link is likely congested.
+	maxRedials = 2
 )
 
 var (
@@ -92,7 +94,8 @@ func (st *station) acquire(ctx context.Context) (*relay.Client, error) {
 	st.up.mu.Lock()
 	defer st.up.mu.Unlock()
 	st.used = time.Now()
-	if st.client == nil && st.dialing == nil && time.Since(st.failedAt) > redialGap {
+	gap := min(max(st.failedAt.Sub(st.failingSince)/2, minRedialGap), maxRedialGap)
+	if st.client == nil && time.Since(st.failedAt) > gap {
 		st.dial(false)
 	}
 	if dialing := st.dialing; dialing != nil {
@@ -126,9 +129,12 @@ func (st *station) release() {
 	st.used = time.Now()
 }
 
-// dial starts a connection, and looks after it until it ends.
+// dial starts a connection if it may, and looks after it until it ends.
 func (st *station) dial(reserve bool) {
 	up := st.up
+	if st.dialing != nil || (st.failure != nil && up.redials() >= maxRedials) {
+		return
+	}
 	st.dialing = make(chan struct{})
 	up.metrics.relayDials.Add(1)
 	go func() {
@@ -137,6 +143,15 @@ func (st *station) dial(reserve bool) {
 			st.disconnected(client, client.Serve(stationEvents{st, client}))
 		}
 	}()
+}
+
+func (up *uplink) redials() (n int) {
+	for _, st := range up.stations {
+		if st.dialing != nil && st.failure != nil {
+			n++
+		}
+	}
+	return n
 }
 
 func (st *station) connected(client *relay.Client, err error, reserve bool) bool {

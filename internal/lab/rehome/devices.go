@@ -124,12 +124,13 @@ func (w watcher) follow(ctx context.Context) comeback {
 		return c
 	}
 	var last load.Record
-	// A payment over the credit limit is rightly declined, and commits nothing.
 	if !until(ctx, func() bool {
-		payment := w.part.Draw(w.random, w.seat)
-		payment.Amount = 1
-		last = w.part.Pay(context.WithoutCancel(ctx), w.seat, payment, time.Now(), 0)
+		last = w.part.Pay(context.WithoutCancel(ctx), w.seat, w.part.Draw(w.random, w.seat), time.Now(), 0)
 		c.LostMembership = c.LostMembership || last.Code == failure.Removed || last.Code == failure.Forbidden
+		if last.Outcome == load.Declined { // a member with no credit left must commit something else
+			_, err := w.seat.Strand.Exec(ctx, "UPDATE account SET balance = balance WHERE id = ?", w.seat.Member)
+			return err == nil
+		}
 		return last.Outcome == load.Committed
 	}) {
 		c.Problem = fmt.Sprintf("it can't commit: %v %s", last.Outcome, last.Code)
