@@ -40,8 +40,8 @@ type FollowerOptions struct {
 	Sources func(failed bool) []ids.Device
 	// Applied is called after entries have been applied.
 	Applied func()
-	// TooFarBehind is called when the gap is one for package catchup to fill.
-	TooFarBehind func()
+	// TooFarBehind is called when the gap is one for package catchup to fill, with how far the source has got.
+	TooFarBehind func(applied uint64)
 }
 
 // Follower keeps a replica current from a voter's feed. It is safe for concurrent use.
@@ -175,7 +175,7 @@ func (f *Follower) work() {
 	f.mu.Unlock()
 	r := f.absorb(inbox)
 	if r.tooFar {
-		f.TooFarBehind()
+		f.TooFarBehind(r.sourceApplied)
 		return
 	}
 	f.mu.Lock()

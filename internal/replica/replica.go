@@ -261,7 +261,10 @@ func (r *Replica) Close() error {
 	r.setSafe(Snapshot{})
 	r.restTimer.Stop()
 	r.Pool.Rest(r.Strand)
-	return r.checkpoint()
+	if err := r.checkpoint(); !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	return nil // the log keeps the commits
 }
 
 // Erase deletes a closed replica from the disk.

@@ -85,7 +85,7 @@ func (s *Strand) Repair() { _ = s.replica.Damage(store.ErrDamaged) }
 // lowestAcceptable is the least index that keeps this device's positions from moving backwards.
 func (s *Strand) lowestAcceptable() uint64 {
 	state := s.replica.State()
-	lowest := max(state.Index, s.replica.Log().State().GetCommit(), s.courier.Voters().GetEpoch()<<council.EpochShift, 1)
+	lowest := max(state.Index, s.mustReach.Load(), s.replica.Log().State().GetCommit(), s.courier.Voters().GetEpoch()<<council.EpochShift, 1)
 	if state.Roster == nil {
 		lowest = max(lowest, s.acknowledged.Load()) // its own redemption
 	}

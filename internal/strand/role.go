@@ -162,7 +162,9 @@ func (s *Strand) follow() {
 	f.Pause(s.device.Suspended.Load())
 }
 
-func (s *Strand) fellBehind() {
+// fellBehind starts a copy that must gain something, or a voter that lags too could answer it again and again.
+func (s *Strand) fellBehind(committed uint64) {
+	s.mustReach.Store(min(committed, s.replica.State().Index+1))
 	s.mustCopy.Store(true)
 	s.steward.Kick()
 }

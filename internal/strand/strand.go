@@ -84,6 +84,7 @@ type Strand struct {
 	copying   atomic.Pointer[catchup.Progress]
 	opened    atomic.Bool
 	mustCopy  atomic.Bool
+	mustReach atomic.Uint64
 	redeeming atomic.Int32
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
 	exclusive sync.Mutex

@@ -64,7 +64,7 @@ func (s *Strand) recoverFrom(v *voter) {
 	case h.unseated:
 		_ = s.remember(func(m *wire.Membership) { m.Seat = 0 }) // if this fails, the group ignores the seat anyway
 	case h.trouble == consensus.Behind:
-		s.mustCopy.Store(true)
+		s.fellBehind(s.replica.State().Index + 1)
 	case h.trouble == consensus.Forgetful:
 		s.log.Error("this device has lost commits that it had stored; it will catch up before it votes again", "cause", h.err)
 		_ = s.remember(func(m *wire.Membership) { m.Seat, m.VerifiedDisk = 0, 0 }) // if this fails, the next heartbeat finds it again
