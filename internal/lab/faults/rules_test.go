@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"sync"
@@ -119,6 +120,32 @@ func TestSleeperIgnoresFormerVoters(t *testing.T) {
 	s.load(former.node, 100)
 	defer former.stopLoad()
 	s.commit(sleeper)
+}
+
+// The proof of who the voters are grows with every change, and an emptied node takes only short messages from the
+// strangers that its fellows have become.
+func TestEmptiedVoterRejoinsAfterManyChanges(t *testing.T) {
+	s := newStage(t, true)
+	extra := s.devices[1]
+	for change := range 220 {
+		can, voters := "storage", 4
+		if change%2 == 1 {
+			can, voters = "admin", 3
+		}
+		s.await(s.ctx, check.Converges, "a grant", func(ctx context.Context) error {
+			_, err := s.admin().strand.Grant(ctx, extra.device, can)
+			return err
+		})
+		for deadline := time.Now().Add(recoveryLimit); ; time.Sleep(10 * time.Millisecond) {
+			status, err := s.voters[0].strand.Status(s.ctx)
+			if s.must(err); len(status.Storage) == voters {
+				break
+			} else if time.Now().After(deadline) {
+				t.Fatalf("after change %d the voters are %v", change, status.Storage)
+			}
+		}
+	}
+	s.must(s.harmDisk(s.voters[1], empty))
 }
 
 // Recovery keeps all that any replica within reach holds, and old voters that return don't carry on by themselves.
