@@ -182,8 +182,23 @@ func (r *Replica) publish(next *State, changes *pages.Changes, tables []string) 
 
 // AdoptLog applies the entries that are stored but not known to be committed. Only a recovery may, since it starts a
 // new epoch: the leader that is gone may have acknowledged them.
-func (r *Replica) AdoptLog() error {
-	for last := r.log.State().GetLastIndex(); r.State().Index < last; {
+func (r *Replica) AdoptLog() error { return r.ApplyLog(r.log.State().GetLastIndex()) }
+
+// NextHandOver returns the index of the first stored entry that changes the voters and is not yet applied, or 0.
+func (r *Replica) NextHandOver() (index uint64) {
+	state := r.State()
+	_ = r.log.scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool { // unreadable counts as none
+		if next := *state; e.GetType() == raftpb.EntryConfChange && changeSeats(&next, e.GetData()) == nil && next.Council() != state.Council() {
+			index = e.GetIndex()
+		}
+		return index == 0
+	})
+	return index
+}
+
+// ApplyLog applies the stored entries up to last, which the caller knows to be committed.
+func (r *Replica) ApplyLog(last uint64) error {
+	for r.State().Index < last {
 		entries, err := r.log.Entries(r.State().Index+1, last+1, tailBytes)
 		if err == nil {
 			err = r.Apply(entries)

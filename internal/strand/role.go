@@ -111,6 +111,7 @@ func seatIn(state *replica.State, id uint64) *wire.Seat {
 
 // takeRole starts or stops voting or following. The caller holds s.exclusive.
 func (s *Strand) takeRole() {
+	s.inherit()
 	v := s.voter.Load()
 	if v != nil && v.halted.Load() != nil {
 		s.dropRole()
@@ -132,6 +133,22 @@ func (s *Strand) takeRole() {
 		s.vote(seat)
 	default:
 		v.group.SetStorage(storageSeats(state.Roster))
+	}
+}
+
+// inherit finishes a change from two voters to this one alone, when others have proof that it committed. The other
+// voter has then left, and would never give this one the vote that it needs to find that out through Raft.
+// Nothing commits among two without both, so the entry is in this log.
+func (s *Strand) inherit() {
+	state, proved := s.replica.State(), s.courier.Voters()
+	pair := state.Council()
+	if len(pair.GetDevices()) != 2 || len(proved.GetDevices()) != 1 || !council.Has(proved, s.device.Self) ||
+		!state.Usable() || !seatIn(state, s.seat()).GetVoting() || !council.HandsOver(s.id, pair, proved) {
+		return
+	}
+	s.dropRole()
+	if s.replica.State().Council() == pair {
+		_ = s.replica.ApplyLog(s.replica.NextHandOver()) // a failure damages the replica, which says so
 	}
 }
 
