@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -81,6 +83,20 @@ func After(chain []*wire.Council, known *wire.Council) []*wire.Council {
 		first--
 	}
 	return chain[first:]
+}
+
+// pageBytes keeps a message with councils small enough to be taken from a stranger.
+const pageBytes = 24 << 10
+
+// Page returns as much of the start of chain as one message carries. The receiver probes again for the rest.
+func Page(chain []*wire.Council) []*wire.Council {
+	size := 0
+	for i, c := range chain {
+		if size += proto.Size(c); size > pageBytes && i > 0 {
+			return chain[:i]
+		}
+	}
+	return chain
 }
 
 func statement(strand ids.Strand, c *wire.Council) []byte {

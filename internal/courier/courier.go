@@ -257,6 +257,9 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	if learned {
 		c.Learned(newest, s.GetCouncils())
 		c.Probe(false)
+		if !voter {
+			c.Introduce(from) // it may know of later councils than fitted in its answer
+		}
 	}
 	if voter {
 		c.Heard(from, s)

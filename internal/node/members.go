@@ -166,20 +166,32 @@ func (n *Node) drop(s *strand.Strand) error {
 // restore takes back a strand that this device joined before it lost its disk. Its own signature proves that it did.
 func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 	voters := council.FromIdentity(id, t.GetCouncils())
-	if !council.Has(voters, from) || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
+	if voters == nil || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
 		return
 	}
+	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: t.GetRelays(), Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
+	if err != nil {
+		n.device.Logger.Error("the strand could not be restored", "error", err)
+	}
+	if s != nil && !s.Status().Ready {
+		s.Hint(from, t.GetRelays()) // the ticket may hold only the oldest councils
+	}
+}
+
+// restored returns a strand, adding it if need be, or nil if this device has left it.
+func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	n.mu.RLock()
-	known := n.slots[id] != nil || n.left[id]
+	slot, left := n.slots[id], n.left[id]
 	n.mu.RUnlock()
-	if known {
-		return
+	switch {
+	case left:
+		return nil, nil //nolint:nilnil // leaving is no error
+	case slot != nil:
+		return n.open(slot)
 	}
-	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", t.GetName())
-	m := &wire.Membership{Name: n.freeName(t.GetName()), Relays: t.GetRelays(), Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)}
-	if _, err := n.add(id, m); err != nil {
-		n.device.Logger.Error("the strand could not be restored", "error", err)
-	}
+	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
+	m.Name = n.freeName(m.GetName())
+	return n.add(id, m)
 }

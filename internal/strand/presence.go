@@ -150,10 +150,16 @@ func (s *Strand) lookUp() {
 	})
 }
 
-// found follows a rendezvous record. It is only a hint: the publisher must still prove that it descends from the voters.
+// found follows a rendezvous record.
 func (s *Strand) found(publisher ids.Device, record []byte) {
-	where := new(wire.Whereabouts)
-	if wire.Unmarshal(record, where) != nil || publisher == s.device.Self || len(where.GetRelays()) > maxHints {
+	if where := new(wire.Whereabouts); wire.Unmarshal(record, where) == nil {
+		s.Hint(publisher, where.GetRelays())
+	}
+}
+
+// Hint says that a device at these relays may store the strand. It must still prove that it descends from the voters.
+func (s *Strand) Hint(publisher ids.Device, relays []string) {
+	if publisher == s.device.Self || len(relays) > maxHints {
 		return
 	}
 	s.mu.Lock()
@@ -162,7 +168,7 @@ func (s *Strand) found(publisher ids.Device, record []byte) {
 	}
 	// The known relays stay, in case the record lies.
 	known := s.membership.Load().GetRelays()
-	s.hintedRelays = append(slices.Clone(known), slices.DeleteFunc(where.GetRelays(), func(a string) bool { return slices.Contains(known, a) })...)
+	s.hintedRelays = append(slices.Clone(known), slices.DeleteFunc(slices.Clone(relays), func(a string) bool { return slices.Contains(known, a) })...)
 	s.mu.Unlock()
 	s.steward.Kick()
 	s.courier.Introduce(publisher)

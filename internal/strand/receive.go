@@ -162,7 +162,7 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	standing := &wire.Standing{
 		ProbeSent: p.GetSent(),
 		Term:      max(state.Term, known.GetEpoch()<<council.EpochShift),
-		Councils:  council.After(state.Config.GetCouncils(), &wire.Council{Epoch: p.GetEpoch(), Number: p.GetNumber()}),
+		Councils:  council.Page(council.After(state.Config.GetCouncils(), &wire.Council{Epoch: p.GetEpoch(), Number: p.GetNumber()})),
 	}
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()
@@ -247,7 +247,7 @@ func (s *Strand) SendTicket(to ids.Device) {
 	if state := s.replica.State(); state.Admits(to) && s.voter.Load() != nil {
 		s.source.Unsubscribe(to)
 		s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
-			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: state.Config.GetCouncils(),
+			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: council.Page(state.Config.GetCouncils()),
 			Consent: state.Roster.Devices[to].Consent, JoinedAt: state.Roster.Devices[to].Since,
 		}}})
 	}

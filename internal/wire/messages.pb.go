@@ -607,7 +607,7 @@ type Standing struct {
 	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Leading bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	Voting  bool                   `protobuf:"varint,3,opt,name=voting,proto3" json:"voting,omitempty"`
-	// The councils after the one in the Probe.
+	// The councils after the one in the Probe, as many as fit.
 	Councils []*Council `protobuf:"bytes,4,rep,name=councils,proto3" json:"councils,omitempty"`
 	TimeMs   int64      `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The position at which the asker was removed. It is then told nothing of the strand's progress.
@@ -1949,7 +1949,7 @@ type Ticket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Relays []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
-	// Every council since the first.
+	// The councils from the first on, as many as fit.
 	Councils []*Council `protobuf:"bytes,3,rep,name=councils,proto3" json:"councils,omitempty"`
 	// The device's own signature, made when it joined.
 	Consent       []byte `protobuf:"bytes,4,opt,name=consent,proto3" json:"consent,omitempty"`
