@@ -12,6 +12,7 @@ product's packages, except `consensus`, `witness`, the codecs of deltas and Hran
 | **A dead link cost a removed device its copy.** `join` deleted the replica before it tried the link, and then said that the copy stayed readable | Typing `join` twice | The link is redeemed first |
 | **One reader could exhaust a voter,** with 256 remote reads of 256 MiB each | Multiplying two limits | 8 run at once, 2 for a device |
 | **A recovery took any member's pages on trust,** and said nothing | Reading | It prefers a storage device, and otherwise names the member |
+| **A write got `unknown_outcome` 4 s after the majority was lost.** A new commit in the feed spares the probe, and the last voter's backlog passed for one | `strandlab faults --seed 81413` | The source says whether a commit is new, and failing probes overrule it |
 | `export` replaced any file, such as `device.key` | Typing it twice | It replaces only a database |
 | A host had no limit on bytes unless given one | Rereading the defaults | Half the disk |
 | Times didn't sort: `RFC3339Nano` puts `:05Z` after `:05.5Z` | Reading | Nine decimals always |

@@ -154,8 +154,15 @@ func (c *Courier) Forget() {
 }
 
 // Fed says that a commit has just come by the feed. That shows a quorum as well as the leader's own word does,
-// so a member of a busy strand who pays only now and then needs no probe first.
-func (c *Courier) Fed() { c.fed.Store(new(time.Now())) }
+// so a member of a busy strand who pays only now and then needs no probe first. While probes find no majority,
+// it is likelier a message that was long on its way.
+func (c *Courier) Fed() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.searching.IsZero() || time.Since(c.searching) < promptAnswer {
+		c.fed.Store(new(time.Now()))
+	}
+}
 
 // Leader returns the device last known to lead, or zero.
 func (c *Courier) Leader() ids.Device {

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// newsFor is how long a commit shows that there is a quorum. After that it is a backlog, though it may be the latest.
+	newsFor = 250 * time.Millisecond
 	// pace is the least time between two messages to a subscriber. It bounds a busy strand's cost at the relays.
 	pace         = 10 * time.Millisecond
 	messageBytes = 128 << 10
@@ -40,6 +42,7 @@ type horizon struct {
 	index      uint64 // entries up to here are old
 	next, last uint64 // the replica's index at since, and when last seen
 	since      time.Time
+	advanced   time.Time // when last changed
 }
 
 // observe must be called whenever the replica has advanced.
@@ -50,7 +53,9 @@ func (h *horizon) observe(index uint64, now time.Time) {
 		}
 		h.next, h.since = h.last, now
 	}
-	h.last = index
+	if index != h.last {
+		h.last, h.advanced = index, now
+	}
 }
 
 // NewSource returns a Source with no subscribers. It declines them unless current says that Raft keeps the replica so:
@@ -146,6 +151,7 @@ func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64, now time.Time) {
 	m := sub.take(c.entries, now)
 	m.Applied = applied
+	m.News = len(m.GetEntries()) > 0 && sub.sent == applied && now.Sub(s.horizon.advanced) < newsFor
 	s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	if sub.sent < applied {
 		s.pump.Kick()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,3 +164,36 @@ func TestASleeperIgnoresAnExVotersRecovery(t *testing.T) {
 type deaf struct{}
 
 func (deaf) Receive(ids.Device, link.Lane, []byte) {}
+
+func TestAnOldCommitInTheFeedIsNoSignOfAQuorum(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, leader := c.devices[3], c.leader()
+		phone.wantCount(strand.Fresh, 0)
+		c.isolate(phone)
+		leader.mustExec(increment)
+		time.Sleep(500 * time.Millisecond)
+		others := slices.DeleteFunc(slices.Clone(c.devices[:3]), func(d *device) bool { return d == leader })
+		leader.crash()
+		others[0].crash()
+		time.Sleep(3 * time.Second)
+		c.net.SetFate(healthy)
+		c.eventually("the survivor feeds the phone", func() bool { n, _ := phone.count(strand.Stale); return n == 1 })
+		if _, err := phone.exec(increment); !errors.Is(err, failure.NoQuorum) {
+			c.Fatal("long after the majority was lost, a write gave", err)
+		}
+	})
+}
+
+func TestANewCommitInTheFeedSparesTheProbe(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.wantCount(strand.Fresh, 0)
+		time.Sleep(3 * time.Second)
+		c.leader().mustExec(increment)
+		time.Sleep(5 * oneWay)
+		began := time.Now()
+		if phone.mustExec(increment); time.Since(began) >= 6*oneWay {
+			c.Fatal("a commit took", time.Since(began))
+		}
+	})
+}

@@ -45,7 +45,7 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Verdicts:
 		s.courier.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Feed:
-		if f := s.follower.Load(); f != nil && f.Feed(from, body.Feed) && isNews(body.Feed) {
+		if f := s.follower.Load(); f != nil && f.Feed(from, body.Feed) && body.Feed.GetNews() {
 			s.courier.Fed()
 		}
 	case *wire.Envelope_Follow:
@@ -116,12 +116,6 @@ func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
 	default:
 		q.Submit(from, m)
 	}
-}
-
-// isNews reports whether a message carries its source's latest commit, as opposed to a backlog.
-func isNews(m *wire.Feed) bool {
-	entries := m.GetEntries()
-	return len(entries) > 0 && entries[len(entries)-1].GetIndex() == m.GetApplied()
 }
 
 func (s *Strand) receiveProbe(from ids.Device, p *wire.Probe) {

@@ -1286,7 +1286,9 @@ type Feed struct {
 	// The subscriber is too far behind for the live feed, and must catch up.
 	TooFarBehind bool `protobuf:"varint,4,opt,name=too_far_behind,json=tooFarBehind,proto3" json:"too_far_behind,omitempty"`
 	// The sender can't feed this subscriber.
-	Declined      bool `protobuf:"varint,5,opt,name=declined,proto3" json:"declined,omitempty"`
+	Declined bool `protobuf:"varint,5,opt,name=declined,proto3" json:"declined,omitempty"`
+	// The last entry was committed a moment ago, so there was a quorum then.
+	News          bool `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1352,6 +1354,13 @@ func (x *Feed) GetTooFarBehind() bool {
 func (x *Feed) GetDeclined() bool {
 	if x != nil {
 		return x.Declined
+	}
+	return false
+}
+
+func (x *Feed) GetNews() bool {
+	if x != nil {
+		return x.News
 	}
 	return false
 }
@@ -2169,13 +2178,14 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
-	"\x04stop\x18\x03 \x01(\bR\x04stop\"\xb6\x01\n" +
+	"\x04stop\x18\x03 \x01(\bR\x04stop\"\xca\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12 \n" +
 	"\vacknowledge\x18\x03 \x01(\bR\vacknowledge\x12$\n" +
 	"\x0etoo_far_behind\x18\x04 \x01(\bR\ftooFarBehind\x12\x1a\n" +
-	"\bdeclined\x18\x05 \x01(\bR\bdeclined\"Y\n" +
+	"\bdeclined\x18\x05 \x01(\bR\bdeclined\x12\x12\n" +
+	"\x04news\x18\x06 \x01(\bR\x04news\"Y\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
