@@ -230,7 +230,10 @@ func (n *Node) Close() error {
 	d.Disk.StopWaiting()
 	var open []*strand.Strand
 	resigned := false
-	for _, slot := range n.allSlots() {
+	n.changing.Lock() // a strand that is being added must be among them
+	slots := n.allSlots()
+	n.changing.Unlock()
+	for _, slot := range slots {
 		if s := slot.shut(); s != nil {
 			open, resigned = append(open, s), s.Resign() || resigned
 		}
