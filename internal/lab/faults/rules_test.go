@@ -122,6 +122,13 @@ func TestSleeperIgnoresFormerVoters(t *testing.T) {
 	s.commit(sleeper)
 }
 
+func TestFlippedVersionIsDamageNotALaterFormat(t *testing.T) {
+	s := newStage(t, true)
+	s.must(s.harmDisk(s.voters[1], func(m *machine) error {
+		return replaceInFiles(m.process.Data, "data folder, format 1", "data folder, format 3")
+	}))
+}
+
 // The proof of who the voters are grows with every change, and an emptied node takes only short messages from the
 // strangers that its fellows have become.
 func TestEmptiedVoterRejoinsAfterManyChanges(t *testing.T) {
