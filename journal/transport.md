@@ -61,7 +61,9 @@ Each slow voter sent its callers through every relay, each lookup dialled all tw
 a lookup stops at the first with records, and TCP waits 1.5 s once QUIC has worked. Waits also stretch by four times the lateness of the process's own timers.
 
 At fifteen times its cores, 3,156 devices collapsed again, and sent 147 Mbit/s. The likely cause: once every relay has failed, each device dials them all, over and over.
-Now at most two failed relays are dialled at once. A simulated phone on a dead link holds that bound. Whether a starved network always recovers under load is not known.
+Now at most two failed relays are dialled at once. A simulated phone on a dead link holds that bound. That was not enough. On the same starved machine, where half of all payments were already missed before the fault, the run still fell to 5 to 8% answered until the load ended.
+A profile showed devices with eight connections each, and about a quarter of their time in handshakes. So a peer that proves slow rather than gone now gets more patience, and lookups
+ask two relays and verify each record once. How the network behaves when it is offered more than its processors can do is still the open question.
 
 ## Tests on a simulated clock
 

@@ -397,3 +397,22 @@ func TestDeviceOnADeadLinkDialsFewRelaysAtOnceAndRecovers(t *testing.T) {
 		phone.reach(t, storage.id, 10*time.Second)
 	})
 }
+
+func TestSlowPeerIsNotCalledAgainAndAgain(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		w := startWire(t, relays[0])
+		b := startDevice(t, "b", relayedOnly).join([]string{w.address}, true, "a").awaitHomes(t, 1)
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
+		a.reach(t, b.id, time.Second)
+		// It is slow every other time, so that a new session's handshake says nothing of the next delay.
+		for i := range 12 {
+			w.set(func(w *wire) { w.delay = time.Duration(i%2) * 500 * time.Millisecond })
+			a.Send(b.id, link.Urgent, []byte("?"))
+			time.Sleep(1500 * time.Millisecond)
+		}
+		if stalls := a.metrics.stalls.Load(); stalls > 1 {
+			t.Errorf("%d stalls", stalls)
+		}
+	})
+}

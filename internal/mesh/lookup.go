@@ -13,6 +13,9 @@ import (
 	"github.com/strandline/strandline/internal/rendezvous"
 )
 
+// firstAsked is how many relays are asked at once.
+const firstAsked = 2
+
 // wideLookups is how rarely a lookup that has found records asks one relay more, in case those were out of date.
 const wideLookups = 8
 
@@ -24,7 +27,7 @@ type lookupAnswer struct {
 // Lookup implements [link.Network]. It fails only if no relay answered.
 //
 // Every relay should hold every record, and devices look when storage is slow to answer, which is the worst time for
-// each to make a dozen connections. So it asks the relays that are connected, and others in turn only until one has
+// each to make a dozen connections. So it asks connected relays first, and others in turn only until one has
 // had something.
 func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
 	up := m.awake.Load()
@@ -44,7 +47,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 			go func() { answers <- st.find(ctx, tags) }()
 		}
 	}
-	if connected == 0 || rand.N(wideLookups) == 0 {
+	if connected = min(connected, firstAsked); connected == 0 || rand.N(wideLookups) == 0 {
 		connected++
 	}
 	var failures []error

@@ -71,6 +71,8 @@ type peer struct {
 	filter   *twinFilter // that run's
 	calls    [classes]calling
 	punch    punching
+	slowness time.Duration
+	slowAt   time.Time
 	problem  error
 	allowed  *rate.Limiter // of a stranger's messages
 	used     time.Time

@@ -18,6 +18,9 @@ const (
 	livePatience = 600 * time.Millisecond
 	// bulkPatience allows for queues at a relay's cap.
 	bulkPatience = 5 * time.Second
+	// A peer that proves to have been slow, not gone, gets that much more patience for a while. New sessions would only
+	// make it slower.
+	maxSlowness, slownessMemory = 4 * time.Second, 20 * time.Second
 	// A silent session is kept this much longer, in case it was only slow.
 	relayedGrace = 10 * time.Second
 	directGrace  = 3 * time.Second
@@ -147,7 +150,11 @@ func (s *session) patience() time.Duration {
 	if s.class == bulk {
 		return bulkPatience
 	}
-	return livePatience + 3*min(s.roundTrip, time.Second)
+	patience := livePatience + 3*min(s.roundTrip, time.Second)
+	if p := s.peer; p.slowness > 0 && time.Since(p.slowAt) < slownessMemory {
+		patience += p.slowness
+	}
+	return patience
 }
 
 // expectAnswer notes a write that the other end must acknowledge.
@@ -163,6 +170,9 @@ func (s *session) hear(now time.Time, data bool, messages int) {
 	p := s.peer
 	if s.roundTrip == 0 && !s.owed.IsZero() { // the caller's first record, which answers the handshake
 		s.roundTrip = now.Sub(s.owed)
+	}
+	if waited := now.Sub(s.owed); s.suspect && s.class != bulk && waited > s.patience() {
+		p.slowness, p.slowAt = min(waited, maxSlowness), now
 	}
 	s.heard, s.owed = now, time.Time{}
 	if s.writing || s.finishing {

@@ -87,7 +87,8 @@ type Record struct {
 	stamp     int64
 }
 
-func (s Secret) open(f Filing) (Record, bool) {
+// open returns a genuine record, if it is wanted. Wanted is asked first, since the signature is costly to check.
+func (s Secret) open(f Filing, wanted func(Record) bool) (Record, bool) {
 	const header = 1 + chacha20poly1305.NonceSizeX
 	if len(f.Sealed) < header || f.Sealed[0] != version {
 		return Record{}, false
@@ -99,7 +100,7 @@ func (s Secret) open(f Filing) (Record, bool) {
 	signature, body := signed[:ed25519.SignatureSize], signed[ed25519.SignatureSize:]
 	r := Record{Publisher: ids.Device(body), Content: signed[signedHeader:]}
 	r.stamp = int64(binary.BigEndian.Uint64(body[len(r.Publisher):]))
-	return r, r.Publisher.Verify(s.statement(body), signature)
+	return r, wanted(r) && r.Publisher.Verify(s.statement(body), signature)
 }
 
 // Search sifts the answers of several relays. It is not safe for concurrent use.
@@ -119,11 +120,15 @@ func (s *Search) Tags(relay ids.Device, now time.Time) []Tag {
 // Sift returns the records that are genuine, and newer than any seen so far from their publishers.
 func (s *Search) Sift(answer []Filing) (news []Record) {
 	for _, f := range answer {
-		r, ok := s.secret.open(f)
-		if newest, seen := s.newest[r.Publisher]; ok && (!seen || r.stamp > newest) {
+		if r, ok := s.secret.open(f, s.isNews); ok {
 			s.newest[r.Publisher] = r.stamp
 			news = append(news, r)
 		}
 	}
 	return news
+}
+
+func (s *Search) isNews(r Record) bool {
+	newest, seen := s.newest[r.Publisher]
+	return !seen || r.stamp > newest
 }

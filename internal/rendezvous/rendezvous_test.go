@@ -18,6 +18,8 @@ var (
 	relay  = ids.Device{2}
 )
 
+func always(Record) bool { return true }
+
 // world is one publisher and one relay.
 type world struct {
 	Board
@@ -127,16 +129,16 @@ func TestTagsLinkNeitherRelaysNorWeeks(t *testing.T) {
 
 func TestMemberCannotForgeOrTransplantARecord(t *testing.T) {
 	signed := secret.sign(key, epoch, []byte("here"))
-	if _, ok := secret.open(secret.seal(Tag{}, signed)); !ok {
+	if _, ok := secret.open(secret.seal(Tag{}, signed), always); !ok {
 		t.Fatal("a genuine record was rejected")
 	}
-	if _, ok := (Secret{9}).open(Secret{9}.seal(Tag{}, signed)); ok {
+	if _, ok := (Secret{9}).open(Secret{9}.seal(Tag{}, signed), always); ok {
 		t.Error("a record was moved to another secret")
 	}
 	for i := range signed {
 		altered := slices.Clone(signed)
 		altered[i] ^= 1
-		if _, ok := secret.open(secret.seal(Tag{}, altered)); ok {
+		if _, ok := secret.open(secret.seal(Tag{}, altered), always); ok {
 			t.Errorf("byte %d was altered unnoticed", i)
 		}
 	}
@@ -168,7 +170,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		// A relay chooses the sealed bytes, and a member what is inside them.
 		for _, filing := range []Filing{{Sealed: b}, secret.seal(Tag{}, b)} {
-			if r, ok := secret.open(filing); ok && r.Publisher == ids.DeviceOf(key) {
+			if r, ok := secret.open(filing, always); ok && r.Publisher == ids.DeviceOf(key) {
 				t.Error("opened a record that its publisher never made")
 			}
 		}
