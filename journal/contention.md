@@ -1,0 +1,76 @@
+# Contention
+
+**The problem.** An application that reads a raw balance and decides in its own code conflicts whenever that balance changes during
+its round trip. Forty members offer 400 payments a second, and the most popular payee is paid 84 times a second. With immediate retries, `hammer`
+committed 103 a second for `payer`, with the worst member at 3% of the mean, and 78 for `both`. The targets are 300 and 200.
+An earlier model had shown that backoff (271 and 165) and row locks held for a loser's retry (242 and 206) were not enough, least of all on mobile (170).
+
+**The opening.** The leader validates by replaying digests. So a device may speculate as it likes and the leader may reorder as it likes,
+and neither can break serializability. "One use of each value per round trip" is a limit on *devices*, not on transactions.
+
+## Designs
+
+| | On the device | On the leader |
+|---|---|---|
+| Plain | Retry at once | First come, first served |
+| Chains (`bff5f63`) | Run the waiting transactions one on top of another, and send them together | The same |
+| Rounds | One transaction at a time | Gather transactions that start from one committed state, and run the longest waiter first |
+| Chains in rounds | Both | Both |
+| With turns (`7efba27`) | Send 64 if told that it is near the front, and otherwise 2 | Offer twice as many turns as were just used |
+
+A round-level model came first. It predicted 400 a second for every shape once chains and rounds were combined, even for `rowid`, whose limit
+had been taken to be 10. All five were then built. The middle two rows are the final design with one constant changed.
+
+Real nodes on a virtual clock, where only the network takes time (`go test . -run BusyStrand -full -v`, at `7efba27`). Each cell is
+commits a second / aborts a commit / the worst member's share of the mean. Declines cap the rate near 388 and the share near 0.7.
+
+| | `payer`, broadband | `payer`, mobile | `both`, broadband | `rowid`, broadband |
+|---|---|---|---|---|
+| Chains | 375 / 2.6 / 0.16 | 352 / 3.8 / 0.17 | 142 / 69 / 0.22 | 264 / 34 / 0.64 |
+| Rounds | 211 / 0.3 / 0.57 | 110 / 0.4 / 0.55 | 97 / 1.5 / 0.67 | 8 / 20 / 0.19 |
+| Chains in rounds | 387 / 0.7 / 0.66 | 384 / 1.3 / 0.65 | 373 / 16 / 0.61 | 372 / 18 / 0.64 |
+| **With turns** | 386 / 0.7 / 0.65 | 383 / 1.2 / 0.65 | 378 / 3.3 / 0.61 | 379 / 3.4 / 0.64 |
+
+`strandlab hammer` on broadband through Go agreed on the order. These are single runs of 10 s on 32 cores shared at a load average of 185 to 420,
+so they are good for ranking only.
+
+| Commits a second / worst share | Plain | Chains | Rounds | With turns |
+|---|---|---|---|---|
+| `payer` | 103 / 0.03 | 335 / 0.40 | 92 / 0.42 | 395 / 0.72 |
+| `both` | 78 / 0.56 | 58 / 0.04 | 17 / 0.38 | 257 / 0.75 |
+
+Chains give the rate and rounds the fairness. Turns change neither, but save four fifths of the wasted work, which over HTTP is the client's.
+`peak --shape payer`, where 40 clients share one node and conflict with each other, went from 385 to 1,640 a second.
+
+**The price** is waiting. When all 40 devices need one value, each has the turn every 40 rounds, so `both` has a median wait of 2 s. The rate
+is at most one device's backlog a round. With 5 s of patience that is 50 payments, so it falls once a round takes over 125 ms. Building a chain is part of
+the round and can't overlap the one before, which is why `both` is slower over HTTP: 2 ms for each transaction gives 227 a second in the simulation.
+
+## What was wrong at first
+
+- **Chains switched on at 4 conflicts in 8.** Guarded payments at their limit flip often enough to reach that, and their p99 went from 223 to 356 ms.
+  It now takes 11 in 16.
+- **Oldest first on the device.** At saturation the oldest transaction is about to be given up, so it expired in flight: 427 unknown outcomes in 12 s.
+  Passing over those whose deadline is too near, and sending 2 rather than 4 out of turn, left 4. HTTP callers state no deadline, so after a second's wait the newest go first.
+- **Waiting for the oldest device, whatever it had seen.** One that had missed a round had built on old pages and was sure to lose. On broadband 14 to 40% of rounds
+  had no long winner, and 2 to 10% after the fix (`47e2127`). The simulation, with its even delays, had hidden this. A trace of real chains showed it.
+- **Never holding back a one-shot.** Then the most popular payee could never read its own balance and pay: 44 attempts in 5 s. Now a device that loses three turns
+  gets a hush of one round trip, for at most 1% of the leader's time. That payment took 1.8 s, and the one-shots' p99 went from 110 to 111 ms.
+
+## Also tried or weighed
+
+- **Pages with the verdict.** A device fed by a follower gets a round's pages half a round trip after its verdicts. Rather than add a second way to carry entries,
+  a contended device follows the leader. The machine was too busy to measure the gain alone; the simulated p99 of `payer` fell from 712 to 524 ms with all of `47e2127`.
+- **Compressing chains** (`78a27f6`, removed). On mobile, rounds went from 2.7 to 3.2 a second, but commits did not move: 292 and 323 without, 313 and 303 with.
+  There a round's log entry still arrives about 85 ms after its verdicts, probably because it overflows the congestion window.
+- **Readers before writers within a round** was not built. SQLite doesn't say which rows a query read, and finding out by trial takes thousands of replays a round.
+  With chains the order changes the waits more than the rate: in the model even a random order committed all 400 `payer` payments a second.
+- **Withholding a loser's verdict until its turn** needs no new message. It was not built, because callers that gave up meanwhile would get unknown outcomes.
+
+## What is left
+
+Guarded payments conflict about 3% of the time in `hammer`, with or without any of this, because a few accounts live at their limit and their guards really flip.
+Each flip costs a round trip, so their p99 is about 220 ms on broadband while p95 is 110. Speculating on a device's own pending payments would remove
+some flips, but not those caused by incoming credit. `require()` in a batch removes them all.
+
+A chain runs its transactions one at a time, so one contended node commits at most one for each of its client's request cycles: about 0.6 ms over HTTP on the loaded machine.
