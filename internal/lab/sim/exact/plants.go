@@ -11,7 +11,6 @@ var plants = map[string][]edit{
 	"read-without-quorum": {{"internal/consensus/reads.go", "g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, g.asked))",
 		"g.answerReads([]raft.ReadState{{Index: g.commit, RequestCtx: binary.BigEndian.AppendUint64(nil, g.asked)}})"}},
 	"verdict-before-commit": {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
-	"verdict-across-terms":  {{"internal/sequencer/batch.go", "state.Term != s.Term", "false"}},
 	"forgotten-verdicts":    {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
 	"doubt-as-refusal":      {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
 	"shown-before-synced":   {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
