@@ -63,7 +63,7 @@ a lookup stops at the first with records, and TCP waits 1.5 s once QUIC has work
 At fifteen times its cores, 3,156 devices collapsed again, and sent 147 Mbit/s. The likely cause: once every relay has failed, each device dials them all, over and over.
 Now at most two failed relays are dialled at once. A simulated phone on a dead link holds that bound. That was not enough. On the same starved machine, where half of all payments were already missed before the fault, the run still fell to 5 to 8% answered until the load ended.
 A profile showed devices with eight connections each, and about a quarter of their time in handshakes. So a peer that proves slow rather than gone now gets more patience, and lookups
-ask two relays and verify each record once. How the network behaves when it is offered more than its processors can do is still the open question.
+ask two relays and verify each record once. The run was no better for it: 8% answered, with about 15 cores to itself. How the network behaves when it is offered more than its processors can do is still the open question.
 
 ## Tests on a simulated clock
 
