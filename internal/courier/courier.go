@@ -30,9 +30,9 @@ const (
 	// An answer that takes longer than promptAnswer has aged on the way.
 	promptAnswer = 700 * time.Millisecond
 
-	firstProbeGap, lastProbeGap = 150 * time.Millisecond, 500 * time.Millisecond
+	firstProbeGap, lastProbeGap = 150 * time.Millisecond, time.Second
 	// lookUpAfter is how long a search runs before it also asks the relays where the voters are.
-	lookUpAfter = 700 * time.Millisecond
+	lookUpAfter = time.Second
 )
 
 // Options configure a Courier. Its callbacks are called without its lock.
@@ -213,7 +213,8 @@ func (c *Courier) Probe(passive bool) {
 		c.searching = now
 	}
 	searched := now.Sub(c.searching)
-	if now.Sub(c.probed) < min(firstProbeGap+searched/8, lastProbeGap) {
+	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
+	if now.Sub(c.probed) < min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap) {
 		c.mu.Unlock()
 		return
 	}

@@ -247,8 +247,8 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 		resendAt := sent.Add(task.Backoff(attempt-promptResends, 3*c.suspicion(), lastResend) + upload)
 		done, err := c.await(ctx, r, resendAt, signal, check)
 		c.mu.Lock()
-		if done && attempt == 1 {
-			c.trip += (min(time.Since(sent), freshFor) - c.trip) / 8
+		if done {
+			c.trip += (min(time.Since(sent), freshFor/2) - c.trip) / 8
 		}
 		if err == nil && c.heard.After(sent) {
 			deadline = c.heard.Add(GiveUpAfter) // the leader is there, and working on it
@@ -264,7 +264,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 			return failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?")
 		case time.Now().After(deadline) && err != nil:
 			return c.noQuorum()
-		case err != nil && !task.Sleep(ctx, task.Backoff(attempt, 5*time.Millisecond, lastProbeGap)):
+		case err != nil && !task.Sleep(ctx, task.Backoff(attempt, 5*time.Millisecond, lastProbeGap/2)):
 			return context.Cause(ctx)
 		}
 		heardWithin = freshFor
@@ -290,7 +290,7 @@ func (c *Courier) await(ctx context.Context, r route, resendAt time.Time, signal
 		if done || refusal != nil || moved || time.Now().After(resendAt) || silence > GiveUpAfter {
 			return done, refusal
 		}
-		if silence >= minSuspicion {
+		if silence >= c.suspicion() {
 			c.Probe(false)
 		}
 		select {

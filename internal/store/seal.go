@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -48,11 +50,17 @@ type seal struct {
 	pulse  pulse
 }
 
+// sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
+func sealText(body string) []byte {
+	return fmt.Appendf(nil, "%s%08x\n", body, crc32.ChecksumIEEE([]byte(body)))
+}
+
 // checkFormat refuses a folder from a later version, which might otherwise be set aside as damaged.
 func checkFormat(f folder) error {
+	const checksumLine = 9
 	text, err := f.read(sealFile)
-	version, ok := bytes.CutPrefix(text, []byte(sealPrefix))
-	if ok && bytes.ContainsRune(version, '\n') && !bytes.HasPrefix(version, []byte(sealVersion)) {
+	body := string(text[:max(len(text)-checksumLine, 0)])
+	if bytes.Equal(text, sealText(body)) && !strings.HasPrefix(body, sealPrefix+sealVersion) {
 		return errors.New("a newer version of Strandline made this folder; upgrade to use it")
 	}
 	return err
@@ -110,7 +118,7 @@ func (s *seal) arm(db *pebble.DB, commits uint64) error {
 
 // renew replaces the seal first, so that a crash part-way leaves it broken rather than the evidence erased.
 func (s *seal) renew(db *pebble.DB) error {
-	if err := s.folder.write(sealFile, []byte(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
+	if err := s.folder.write(sealFile, sealText(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
 		return err
 	}
 	if err := s.folder.write(pulseFile, beat{}.encode()); err != nil {
