@@ -3,6 +3,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -209,16 +210,14 @@ func (c *Courier) probe(passive bool) *wire.Envelope {
 func (c *Courier) Probe(passive bool) {
 	c.mu.Lock()
 	now := time.Now()
-	if c.searching.IsZero() {
-		c.searching = now
-	}
-	searched := now.Sub(c.searching)
+	began := cmp.Or(c.searching, now)
+	searched := now.Sub(began)
 	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
 	if now.Sub(c.probed) < min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap) {
 		c.mu.Unlock()
 		return
 	}
-	if !passive {
+	if c.searching = began; !passive {
 		c.probed = now
 	}
 	targets, probe := council.Devices(c.Council), c.probe(passive)
