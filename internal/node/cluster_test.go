@@ -61,12 +61,7 @@ func run(t *testing.T, voters, others int, test func(c *cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, net: simnet.New(healthy)}
-		defer func() {
-			for _, d := range c.devices {
-				d.stop()
-			}
-			time.Sleep(time.Minute) // for what is still in the network
-		}()
+		defer c.stop()
 		founder := c.newDevice()
 		_, err := founder.node.Create(t.Context(), "s", node.CreateOptions{})
 		c.must(err)
@@ -77,6 +72,13 @@ func run(t *testing.T, voters, others int, test func(c *cluster)) {
 		c.awaitVoters(voters, c.devices[:voters]...)
 		test(c)
 	})
+}
+
+func (c *cluster) stop() {
+	for _, d := range c.devices {
+		d.stop()
+	}
+	time.Sleep(time.Minute) // for what is still in the network
 }
 
 func (c *cluster) must(err error) {
