@@ -79,7 +79,7 @@ type Network interface {
 	// until it is called again for that secret. A nil record withdraws it. It doesn't block.
 	Publish(secret [32]byte, relays []string, record []byte)
 	// Lookup calls found with each record filed under secret, and its verified publisher, as relays answer.
-	// It returns when all have answered or ctx ends.
+	// It returns once a relay has given records, all have answered, or ctx ends.
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
 
 	// Path reports how a peer is reached now.

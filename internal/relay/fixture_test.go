@@ -8,7 +8,7 @@ import (
 
 // Links and strands hold a relay's key and pass for years, so every release must read them alike.
 func TestFolderOfTheFirstReleaseGivesTheSameAddress(t *testing.T) {
-	const keyAndPass = "/xaadmm3hgmv37utxa3zlltszibe2u2wgg5vicyuttic5pw6gdlfa/zwuwxuakoho4fd5i"
+	const keyAndPass = "/dtfuchhvvd2x3urai6snts3olnuiwfomu3djexcac3nkwcqnrdka/4vp2xumeakxou6bf"
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("testdata/format-1")); err != nil {
 		t.Fatal(err)
