@@ -15,6 +15,8 @@ const (
 	// A process that has not collected for quietAfter gives its spare memory back, if that is at least worthReturning.
 	quietAfter     = 10 * time.Second
 	worthReturning = 64 << 20
+	// It does so once more after restedAfter, when the strands that were busy have let go of theirs.
+	restedAfter = 30 * time.Second
 )
 
 // ballast is never touched, so it takes no real memory, but the collector counts it as live.
@@ -27,7 +29,13 @@ func tuneCollector() {
 		return
 	}
 	ballast = make([]byte, ballastBytes)
-	quiet := time.AfterFunc(quietAfter, returnSpareMemory)
+	rested := time.AfterFunc(restedAfter, debug.FreeOSMemory)
+	rested.Stop()
+	quiet := time.AfterFunc(quietAfter, func() {
+		if returnSpareMemory() {
+			rested.Reset(restedAfter)
+		}
+	})
 	afterEachCollection(func() {
 		percent := 100
 		if live, _ := heapBytes(); live > largeHeap+ballastBytes {
@@ -46,10 +54,12 @@ func afterEachCollection(fn func()) {
 }
 
 // returnSpareMemory undoes a burst of work. By itself the runtime keeps room for the garbage of a next one.
-func returnSpareMemory() {
-	if _, spare := heapBytes(); spare >= worthReturning {
-		debug.FreeOSMemory()
+func returnSpareMemory() (returned bool) {
+	if _, spare := heapBytes(); spare < worthReturning {
+		return false
 	}
+	debug.FreeOSMemory()
+	return true
 }
 
 // heapBytes returns what the last collection found alive, and what a new one could return to the system besides.
