@@ -2,6 +2,7 @@ package strandline_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,14 +26,29 @@ func TestAnEndlessMigrationStallsNobodyElse(t *testing.T) {
 	n.is(<-ended, strandline.ErrUnknownOutcome)
 }
 
+// slowQuery returns one that takes this machine at least three times the leader's first budget, even at its quickest.
+func slowQuery(n *network) string {
+	for rows := 5000; ; rows *= 2 {
+		query, quickest := fmt.Sprint(counting, "SELECT max(i) FROM (SELECT i FROM n LIMIT ", rows, ")"), time.Hour
+		for range 3 {
+			began := time.Now()
+			must(n.root.Query(n.ctx, strandline.SQL(query), strandline.Stale()))
+			quickest = min(quickest, time.Since(began))
+		}
+		if quickest > 150*time.Millisecond {
+			return query
+		}
+	}
+}
+
 func TestSlowWritesAreJudgedAfterTheirMembersEarlierOnes(t *testing.T) {
 	n := newNetwork(t)
 	ada := n.join("ada", "write,schema")
-	const slowly = "(" + counting + "SELECT max(i) FROM (SELECT i FROM n LIMIT 400000))"
+	slowly := slowQuery(n)
 	ada.node.Suspend()
 	must(ada.Queue(n.ctx, statements("CREATE TABLE sums(n UNIQUE)")))
-	first := must(ada.Queue(n.ctx, statements("SELECT "+slowly, "INSERT INTO sums VALUES (1)")))
-	again := must(ada.Queue(n.ctx, statements("SELECT "+slowly, "INSERT INTO sums VALUES (1)")))
+	first := must(ada.Queue(n.ctx, statements(slowly, "INSERT INTO sums VALUES (1)")))
+	again := must(ada.Queue(n.ctx, statements(slowly, "INSERT INTO sums VALUES (1)")))
 	ada.node.Resume()
 	for id, want := range map[string]strandline.WriteState{first: strandline.Committed, again: strandline.Rejected} {
 		if w, _ := ada.Await(n.ctx, id); w.State != want {
