@@ -40,6 +40,7 @@ None lost a commit or gave a wrong read. Seven stopped a strand or a device, som
 | A strand that was being added as its node closed ran on | Simulation, 1 in 6,000 | `TestCloseStopsAStrandThatIsStillBeingSaved` |
 | A full disk blocked the handler of voters' messages, under a lock that probes need | Review | `TestFullDiskDoesNotHoldUpMessages` |
 | A full disk failed a shutdown that had lost nothing | Simulation, 1 in 6,000 | `TestNodeClosesCleanlyOnAFullDisk` |
+| A shutdown just after a full disk had cleared dropped unknown outcomes that it had promised to settle | Simulation, 1 in 20,000 | `TestShutdownGivesAWaitingWriteAnotherTry` |
 | A change of seats that a later leader had overwritten held up the next one | Review | `TestChangeOfSeatsThatWasOverwrittenHoldsNothingUp` |
 | A very late verdict counted as hearing from the leader, so `no_quorum` became `unknown_outcome` | Simulation, 1 in 3,000 | `TestVerdictThatNobodyAwaitsIsNoSignOfLife` |
 

@@ -36,7 +36,8 @@ type health struct {
 func newHealth(f folder, log *slog.Logger) *health {
 	h := &health{folder: f, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
 	h.complaints.Interval = time.Minute
-	h.stop = sync.OnceFunc(func() { close(h.stopped) })
+	// Writes that are waiting get a last try, since space may just have come back.
+	h.stop = sync.OnceFunc(func() { time.AfterFunc(3*recheck, func() { close(h.stopped) }) })
 	return h
 }
 

@@ -115,6 +115,7 @@ func (s *Strand) doubt(id outbox.ID, cause error, settle bool) error {
 		s.direct.release(id)
 	} else if err := s.outbox.Settle(id); err != nil {
 		s.log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
+		e.Message = "the transaction may have committed, and the outbox can't record it: " + err.Error()
 	}
 	return e
 }
