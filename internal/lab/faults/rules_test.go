@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
@@ -120,6 +121,23 @@ func TestSleeperIgnoresFormerVoters(t *testing.T) {
 	s.load(former.node, 100)
 	defer former.stopLoad()
 	s.commit(sleeper)
+}
+
+// With one voter away there are two clocks and no median. The slow one must not keep an invitation alive.
+func TestSlowClockAdmitsNoExpiredInvitation(t *testing.T) {
+	s := newStage(t, true)
+	s.must(s.withInvitation(time.Second, func(joiner *machine, i strandline.Invitation) {
+		clock := clockFile(s.voters[0].process.Data)
+		s.must(os.WriteFile(clock, []byte("-72h"), 0o600))
+		s.without(s.voters[2:], func() {
+			time.Sleep(time.Second + check.ExpirySlack)
+			s.commit(s.devices[0])
+			if _, err := joiner.client.Join(s.ctx, i.Link, strandline.JoinOptions{NoWait: true}); err == nil {
+				t.Error("an expired invitation admitted a device")
+			}
+		})
+		s.join(joiner, i) // with a median again, it is told that it came too late
+	}))
 }
 
 func TestFlippedVersionIsDamageNotALaterFormat(t *testing.T) {
