@@ -54,8 +54,9 @@ Found and left: when a donor dies in the middle of a copy, the receiver waits ab
 
 - **That demanding convergence at the end tests liveness.** 3,000 seeds passed with the hung-disk bug in place, since every fault healed by itself.
   Leaving one voter broken until the others have committed found it at once, and two more.
-- **That the simulation's demands were right.** Three were changed after it first ran. An idle hour may hold a source's passive probes, as above.
-  An outage is judged only once nothing is on its way to the node. A device in the middle of a copy may end it before it must give a fresh read.
+- **That the simulation's demands were right.** Four were changed after it first ran. An idle hour may hold a source's passive probes, as above.
+  An outage is judged only once nothing is on its way to the node, and half a second after a full disk, which the store reports for that long.
+  A device in the middle of a copy may end it before it must give a fresh read.
 - **That a crashed copy of a disk with everything kept equals the disk.** It also brings back deleted files, so "restored" disks kept their seal.
 
 ## Planted bugs

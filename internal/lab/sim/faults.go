@@ -15,6 +15,8 @@ const (
 	// longestAbsence is long enough for the others to rest and trim their logs.
 	longestAbsence  = time.Minute
 	maxActiveFaults = 3
+	// diskRecovery is how long a store goes on calling its disk full after the last refused write.
+	diskRecovery = 500 * time.Millisecond
 )
 
 // injectFaults starts faults that leave the members and their disks' contents alone. They overlap freely.
@@ -206,8 +208,9 @@ func (w *world) isolate() {
 		defer l.role.release()
 		alone := []*machine{l.machine}
 		defer w.network.raise(&barrier{from: alone, lossOdds: 1}, &barrier{to: alone, lossOdds: 1})()
-		// A node that still hears from its leader can't know that a write is hopeless.
-		if w.network.drain(l.machine); w.wait(0, time.Second) && l.member.Load() {
+		// A node that still hears from its leader can't know that a write is hopeless,
+		// and one whose disk was full a moment ago refuses to queue for that reason.
+		if w.network.drain(l.machine); w.wait(diskRecovery, time.Second) && l.member.Load() {
 			defer w.suffer(l.machine, check.NoMajority)()
 			w.wait(longestFault, 2*longestFault)
 		}
