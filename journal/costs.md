@@ -20,6 +20,9 @@ the plain file's time, and a killed server served again in under 2 s. The faults
 | Every command took 8 ms too long | `\pL{0,63}` compiles to 2.5 MB | 23 to 28 ms | 13 to 18 ms |
 | A script of 100,000 inserts spent a quarter of its SQL time evicting statements | Each miss searched the whole cache | | A quarter of the cache goes at once |
 
+Joining 2 GB ran at 216 MB/s with all cores to choose from, and at 37 to 63 MB/s on six busy ones. The pacing of requests was suspected, wrongly: builds from before and after it
+both gave 60 to 80 MB/s on two threads a process. The receiver spends about 11 s of CPU on a gigabyte, and the donors spend theirs mostly in zstd.
+
 ## Memory of idle strands
 
 An open strand holds about 20 kB, and no line of the profile has more than a fifteenth of that, so trimming would have been a long job for little.
