@@ -85,6 +85,7 @@ type Courier struct {
 	searching time.Time // when the present search began
 	probed    time.Time
 	trip      time.Duration // of a request to the leader, smoothed
+	lag       time.Duration // of the latest answer to a probe
 	parcels   map[parcelID]*parcel
 	reads     map[uint64]*indexRequest
 }
@@ -213,7 +214,7 @@ func (c *Courier) Probe(passive bool) {
 	began := cmp.Or(c.searching, now)
 	searched := now.Sub(began)
 	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
-	if now.Sub(c.probed) < min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap) {
+	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap), min(c.lag, answerLife)) {
 		c.mu.Unlock()
 		return
 	}
@@ -254,6 +255,7 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	if voter {
 		if at := c.dateOf(s); !at.Before(c.answers[from].at) {
 			c.answers[from] = answer{s, at}
+			c.noteLag(s)
 			c.elect()
 		}
 	}
@@ -270,6 +272,13 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	}
 	if voter {
 		c.Heard(from, s)
+	}
+}
+
+// noteLag lets probes and resends slow down with the path. If they didn't, they would keep a full queue full.
+func (c *Courier) noteLag(s *wire.Standing) {
+	if lag := time.Since(c.born) - time.Duration(s.GetProbeSent()-c.mark); lag >= 0 && lag < GiveUpAfter {
+		c.lag = lag
 	}
 }
 

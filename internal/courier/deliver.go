@@ -22,6 +22,8 @@ const (
 	lastResend        = 4 * time.Second
 	// The first resends don't back off: a dead path takes the mesh about a second to replace, and loses them too.
 	promptResends = 2
+	// Nobody is waiting for queued writes, and thousands of devices may be sending theirs at once.
+	queuedResend = 8 * time.Second
 	// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
 	maxWait = 15 * time.Second
 )
@@ -86,8 +88,14 @@ func (c *Courier) Prepare(m *wire.Submit) *Delivery {
 
 // Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
 func (d *Delivery) Run(ctx context.Context) error {
-	return d.courier.insist(ctx, d.signal, func(to ids.Device) int { return d.courier.sendParcels(to, d.submit, d.parcels) },
-		func() (bool, error) { return progress(d.parcels) })
+	send := func(to ids.Device) time.Duration {
+		upload := time.Duration(d.courier.sendParcels(to, d.submit, d.parcels)) * time.Second / slowLinkBytesPerS
+		if d.submit.GetOrdered() {
+			return upload + queuedResend
+		}
+		return upload
+	}
+	return d.courier.insist(ctx, d.signal, send, func() (bool, error) { return progress(d.parcels) })
 }
 
 // Collect returns what has become of transaction i, which is not sent again.
@@ -190,7 +198,7 @@ func (c *Courier) ReadIndex(ctx context.Context) (uint64, error) {
 		delete(c.reads, id)
 	}()
 	var index uint64
-	err := c.insistWithin(ctx, trustedFor, signal, func(to ids.Device) int {
+	err := c.insistWithin(ctx, trustedFor, signal, func(to ids.Device) time.Duration {
 		c.Send(to, link.Early, &wire.Envelope{Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{Id: id}}})
 		return 0
 	}, func() (bool, error) {
@@ -222,14 +230,15 @@ func (c *Courier) ReadIndexReply(from ids.Device, m *wire.ReadIndexReply) {
 	task.Notify(read.signal)
 }
 
-func (c *Courier) insist(ctx context.Context, signal <-chan struct{}, send func(ids.Device) int, check func() (bool, error)) error {
+func (c *Courier) insist(ctx context.Context, signal <-chan struct{}, send func(ids.Device) time.Duration, check func() (bool, error)) error {
 	return c.insistWithin(ctx, freshFor, signal, send, check)
 }
 
 // insistWithin sends a request to a leader heard within the given time, and again after a change of leader, a refusal
 // or a long silence, until check, which runs under the lock after each signal, says that it is done.
+// send returns how much longer than usual the answer may take.
 func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, signal <-chan struct{},
-	send func(to ids.Device) (size int), check func() (done bool, refusal error),
+	send func(to ids.Device) (allowance time.Duration), check func() (done bool, refusal error),
 ) error {
 	began := time.Now()
 	deadline, waitingSince := began.Add(GiveUpAfter), began
@@ -242,9 +251,8 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 			return err
 		}
 		sent := time.Now()
-		size := send(r.leader)
-		upload := time.Duration(size) * time.Second / slowLinkBytesPerS
-		resendAt := sent.Add(task.Backoff(attempt-promptResends, 3*c.suspicion(), lastResend) + upload)
+		allowance := send(r.leader)
+		resendAt := sent.Add(task.Backoff(attempt-promptResends, 3*c.suspicion(), lastResend) + allowance)
 		done, err := c.await(ctx, r, resendAt, signal, check)
 		c.mu.Lock()
 		if done {
@@ -260,7 +268,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 		switch {
 		case done:
 			return err
-		case time.Since(waitingSince) > maxWait+2*upload:
+		case time.Since(waitingSince) > maxWait+2*allowance:
 			return failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?")
 		case time.Now().After(deadline) && err != nil:
 			return c.noQuorum()
@@ -274,7 +282,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 func (c *Courier) suspicion() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(minSuspicion, 2*c.trip)
+	return max(minSuspicion, 2*c.trip, c.lag)
 }
 
 // await waits for one attempt. It returns early if the leader changes or falls silent.
