@@ -237,6 +237,7 @@ func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 		s.Receive(to, e)
 		return
 	}
+	e = wire.Pack(e)
 	e.Strand = s.id[:]
 	s.device.Network.Send(to, lane, wire.Marshal(e))
 }
