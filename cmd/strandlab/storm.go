@@ -30,10 +30,12 @@ type stormResult struct {
 	BusyRateRatio float64 `json:"busy_rate_ratio"`
 	BusyP99Ratio  float64 `json:"busy_p99_ratio"`
 	// SpareUsed is the useful catch-up, as a share of what the tighter of relays and servers had to spare in the calm.
-	SpareUsed   float64                       `json:"spare_used"`
-	SpareMbit   float64                       `json:"spare_mbit_s"`
-	Calm        load.Summary                  `json:"calm"`
-	Storm       load.Summary                  `json:"storm"`
+	SpareUsed float64      `json:"spare_used"`
+	SpareMbit float64      `json:"spare_mbit_s"`
+	Calm      load.Summary `json:"calm"`
+	Storm     load.Summary `json:"storm"`
+	// Timeline is the busy strands' p99 in each ten seconds of the storm.
+	Timeline    []float64                     `json:"busy_p99_ms_by_10s"`
 	CalmCosts   map[crowd.Role]crowd.RoleCost `json:"calm_costs"`
 	StormCosts  map[crowd.Role]crowd.RoleCost `json:"storm_costs"`
 	Replicas    int                           `json:"audited_replicas"`
@@ -43,6 +45,7 @@ type stormResult struct {
 
 const (
 	stormServers = 3
+	timelineStep = 10 * time.Second
 	// stormWarmup lets everyone return to the relays, which restart with their cap.
 	stormWarmup = 15 * time.Second
 )
@@ -103,6 +106,9 @@ func (s *storm) conduct(ctx context.Context, c *crowd.Conductor) (r stormResult,
 	}
 	busy := outcome.Select(func(_ int, r load.Record) bool { return r.Class != crowd.Queued })
 	r.Calm, r.Storm = load.Summarize(busy, calm), load.Summarize(busy, storm)
+	for w := (load.Window{To: storm.From}).After(timelineStep); !w.To.After(storm.To); w = w.After(timelineStep) {
+		r.Timeline = append(r.Timeline, load.Summarize(busy, w).P99Ms)
+	}
 	r.CalmCosts, r.StormCosts = outcome.Costs(calm), outcome.Costs(storm)
 	// Shares of what was offered, since the offered rate itself varies by chance.
 	r.BusyRateRatio, r.BusyP99Ratio = load.Ratio(r.Storm.AnsweredShare, r.Calm.AnsweredShare), load.Ratio(r.Storm.P99Ms, r.Calm.P99Ms)
