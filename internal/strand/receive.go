@@ -34,7 +34,6 @@ type asker struct {
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
 func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
-	e = wire.Unpack(e)
 	if s.ctx.Err() != nil {
 		return
 	}

@@ -237,7 +237,6 @@ func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 		s.Receive(to, e)
 		return
 	}
-	e = wire.Pack(e)
 	e.Strand = s.id[:]
 	s.device.Network.Send(to, lane, wire.Marshal(e))
 }

@@ -42,7 +42,6 @@ type Envelope struct {
 	//	*Envelope_Ticket
 	//	*Envelope_StaleDisk
 	//	*Envelope_Summons
-	//	*Envelope_Packed
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -227,15 +226,6 @@ func (x *Envelope) GetSummons() *Summons {
 	return nil
 }
 
-func (x *Envelope) GetPacked() []byte {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_Packed); ok {
-			return x.Packed
-		}
-	}
-	return nil
-}
-
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -300,11 +290,6 @@ type Envelope_Summons struct {
 	Summons *Summons `protobuf:"bytes,16,opt,name=summons,proto3,oneof"`
 }
 
-type Envelope_Packed struct {
-	// A compressed Envelope that holds a Submit.
-	Packed []byte `protobuf:"bytes,17,opt,name=packed,proto3,oneof"`
-}
-
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Standing) isEnvelope_Body() {}
@@ -334,8 +319,6 @@ func (*Envelope_Ticket) isEnvelope_Body() {}
 func (*Envelope_StaleDisk) isEnvelope_Body() {}
 
 func (*Envelope_Summons) isEnvelope_Body() {}
-
-func (*Envelope_Packed) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
@@ -2098,7 +2081,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xe9\x06\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xcf\x06\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12.\n" +
 	"\x05probe\x18\x02 \x01(\v2\x16.strandline.wire.ProbeH\x00R\x05probe\x127\n" +
@@ -2118,8 +2101,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06ticket\x18\x0e \x01(\v2\x17.strandline.wire.TicketH\x00R\x06ticket\x12;\n" +
 	"\n" +
 	"stale_disk\x18\x0f \x01(\v2\x1a.strandline.wire.StaleDiskH\x00R\tstaleDisk\x124\n" +
-	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummons\x12\x18\n" +
-	"\x06packed\x18\x11 \x01(\fH\x00R\x06packedB\x06\n" +
+	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummonsB\x06\n" +
 	"\x04body\"m\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -2350,7 +2332,6 @@ func file_messages_proto_init() {
 		(*Envelope_Ticket)(nil),
 		(*Envelope_StaleDisk)(nil),
 		(*Envelope_Summons)(nil),
-		(*Envelope_Packed)(nil),
 	}
 	file_messages_proto_msgTypes[19].OneofWrappers = []any{
 		(*Call_Pages)(nil),
