@@ -86,6 +86,7 @@ type Courier struct {
 	probed    time.Time
 	trip      time.Duration // of a request to the leader, smoothed
 	lag       time.Duration // of the latest answer to a probe
+	lagged    time.Time     // when that came
 	parcels   map[parcelID]*parcel
 	reads     map[uint64]*indexRequest
 }
@@ -214,7 +215,7 @@ func (c *Courier) Probe(passive bool) {
 	began := cmp.Or(c.searching, now)
 	searched := now.Sub(began)
 	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
-	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap), min(c.lag, answerLife)) {
+	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap), min(c.recentLag(), answerLife)) {
 		c.mu.Unlock()
 		return
 	}
@@ -278,8 +279,16 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 // noteLag lets probes and resends slow down with the path. If they didn't, they would keep a full queue full.
 func (c *Courier) noteLag(s *wire.Standing) {
 	if lag := time.Since(c.born) - time.Duration(s.GetProbeSent()-c.mark); lag >= 0 && lag < GiveUpAfter {
-		c.lag = lag
+		c.lag, c.lagged = lag, time.Now()
 	}
+}
+
+// recentLag forgets an old delay, such as that of the last election, which would slow down the next failover.
+func (c *Courier) recentLag() time.Duration {
+	if time.Since(c.lagged) > GiveUpAfter {
+		return 0
+	}
+	return c.lag
 }
 
 // dateOf says when an answer counts as given. One that was long on its way says little of the present,

@@ -59,3 +59,17 @@ func TestOnlyARecentFeedSparesTheProbe(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowAnswersSlowResendsOnlyForAWhile(t *testing.T) {
+	voter := ids.Device{1}
+	c := New(Options{Council: council.New(0, 0, voter), Heard: func(ids.Device, *wire.Standing) {}})
+	c.born = c.born.Add(-time.Second) // so that a probe sent at birth is answered a second late
+	c.Standing(voter, &wire.Standing{Term: 1, Voting: true, Leading: true, ProbeSent: c.mark})
+	if got := c.suspicion(); got < time.Second {
+		t.Errorf("after a slow answer, suspicion starts at %v", got)
+	}
+	c.lagged = c.lagged.Add(-2 * GiveUpAfter)
+	if got := c.suspicion(); got != minSuspicion {
+		t.Errorf("long after it, suspicion starts at %v", got)
+	}
+}

@@ -282,7 +282,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 func (c *Courier) suspicion() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(minSuspicion, 2*c.trip, c.lag)
+	return max(minSuspicion, 2*c.trip, c.recentLag())
 }
 
 // await waits for one attempt. It returns early if the leader changes or falls silent.
