@@ -25,9 +25,11 @@ const (
 
 // Context is an Op's place in the order.
 type Context struct {
-	Strand   ids.Strand
-	Actor    ids.Device
-	Now      time.Time
+	Strand ids.Strand
+	Actor  ids.Device
+	Now    time.Time
+	// Latest is how late it may really be, when the voters' clocks disagree.
+	Latest   time.Time
 	Position uint64
 	// Seated reports whether a device may still be in the Raft group.
 	Seated func(ids.Device) bool

@@ -182,6 +182,8 @@ func (c *change) mayRedeem(v Invitation) error {
 	switch {
 	case c.expired(v):
 		return errExpired
+	case !c.Latest.Before(v.Expires):
+		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")
 	case returning && !known.Removed:
 		return failure.New(failure.Invalid, "this device is already a member of the strand; the invitation is still unused")
 	case returning && v.position <= known.Since:

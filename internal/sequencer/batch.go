@@ -196,12 +196,13 @@ func (s *Sequencer) Applied() {
 }
 
 func (s *Sequencer) announce(b *batch, index uint64) {
-	lane, now := link.Urgent, s.Now().UnixMilli()
+	now, _ := s.Now()
+	lane := link.Urgent
 	if b.answerBytes > maxUrgentBytes {
 		lane = link.Steady
 	}
 	for device, list := range b.verdicts {
-		list.Index, list.TimeMs = index, now
+		list.Index, list.TimeMs = index, now.UnixMilli()
 		s.Send(device, lane, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: list}})
 	}
 }

@@ -101,7 +101,8 @@ func (h *head) runNext() (bool, error) {
 		return false, nil
 	}
 	if h.open == nil {
-		h.open = newBatch(began, h.memory.advanceClock(h.Now()))
+		now, _ := h.Now()
+		h.open = newBatch(began, h.memory.advanceClock(now))
 	}
 	if j.chain != nil {
 		return true, h.judgeInRound(j)
@@ -226,7 +227,8 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 }
 
 func (h *head) runOp(j *job) (*wire.Verdict, error) {
-	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Position: h.position + 1, Seated: h.mayBeSeated}
+	_, latest := h.Now()
+	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
 	outcome, changed := engine.Outcome{Wrote: true}, h.roster
 	outcome.Err = h.writer.System(func(s engine.System) (err error) {
 		if outcome.Results, err = roster.Apply(s, context, j.tx.GetOp()); err == nil {

@@ -48,8 +48,8 @@ type Options struct {
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	Seated    func(ids.Device) bool
-	// Now is the voters' median clock.
-	Now    func() time.Time
+	// Now bounds the time by the voters' clocks. The strand goes by the earliest, since its time never returns from a mistake.
+	Now    func() (earliest, latest time.Time)
 	Send   wire.Sender
 	Logger *slog.Logger
 }

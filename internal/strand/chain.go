@@ -104,15 +104,23 @@ func (s *Strand) awaitPlace(ctx context.Context) (*Reading, error) {
 		return nil, err
 	}
 	defer done()
-	return s.gate.Wait(ctx, s.chaining.Kick)
+	before := s.outage.Load()
+	r, err := s.gate.Wait(ctx, s.chaining.Kick)
+	if outage := s.outage.Load(); r == nil && err == nil && outage != before {
+		return nil, outage // it has waited out one search for a quorum already
+	}
+	return r, err
 }
 
-// sendChains sends one chain at a time for as long as transactions wait. After any trouble they find out for themselves.
+// sendChains sends one chain at a time for as long as transactions wait. After trouble they go on alone.
 func (s *Strand) sendChains() {
 	for s.gate.Busy() {
 		c, err := s.buildChain()
 		if err == nil && len(c.txs) > 0 {
 			err = s.sendChain(c)
+		}
+		if errors.Is(err, failure.NoQuorum) {
+			s.outage.Store(failure.From(err))
 		}
 		if err != nil {
 			s.gate.Open()

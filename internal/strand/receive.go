@@ -161,7 +161,8 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()
 		standing.Term, standing.Leading, standing.Voting = status.Term, status.Leading, seatIn(state, v.seat).GetVoting()
-		standing.TimeMs = s.votersTime().UnixMilli()
+		now, _ := s.votersTime()
+		standing.TimeMs = now.UnixMilli()
 	}
 	if q := s.sequencer.Load(); q != nil {
 		standing.Busy = q.Busy()

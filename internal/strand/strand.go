@@ -88,6 +88,8 @@ type Strand struct {
 	redeeming atomic.Int32
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
 	exclusive sync.Mutex
+	// outage is the latest error of a chain that found no quorum.
+	outage atomic.Pointer[failure.Error]
 	// acknowledged is the log index of this device's latest commit.
 	acknowledged atomic.Uint64
 

@@ -146,7 +146,7 @@ func (v *voter) Distance() time.Duration {
 // DiskFull implements [consensus.Host].
 func (v *voter) DiskFull() bool { return v.replica.Full() }
 
-func (s *Strand) votersTime() time.Time {
+func (s *Strand) votersTime() (earliest, latest time.Time) {
 	others := slices.DeleteFunc(council.Devices(s.replica.State().Council()), func(d ids.Device) bool { return d == s.device.Self })
 	return s.device.Witness.Time(others)
 }

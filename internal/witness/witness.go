@@ -175,10 +175,11 @@ func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, new
 	return finding, news
 }
 
-// Time returns the median of this node's clock and those of the other voters, and between two the earlier, since a
-// strand's time never goes back from a mistake. Without a majority of fresh readings it takes the earliest of all.
-func (w *Witness) Time(others []ids.Device) time.Time {
-	earliest := w.now().Round(0)
+// Time returns bounds on the time that no single wrong clock can move. Both are the median of this node's clock and the
+// other voters' if there is one. Between two clocks nobody can say, and without a majority of fresh readings all count.
+func (w *Witness) Time(others []ids.Device) (earliest, latest time.Time) {
+	earliest = w.now().Round(0)
+	latest = earliest
 	fresh := append(make([]time.Time, 0, 8), earliest)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -194,11 +195,13 @@ func (w *Witness) Time(others []ids.Device) time.Time {
 		}
 		if clock.Before(earliest) {
 			earliest = clock
+		} else if clock.After(latest) {
+			latest = clock
 		}
 	}
 	if len(fresh) <= (len(others)+1)/2 {
-		return earliest
+		return earliest, latest
 	}
 	slices.SortFunc(fresh, time.Time.Compare)
-	return fresh[(len(fresh)-1)/2]
+	return fresh[(len(fresh)-1)/2], fresh[len(fresh)/2]
 }

@@ -66,7 +66,8 @@ func TestOneWrongClockNeverMovesTimeAhead(t *testing.T) {
 		w, others := open(t, vfs.NewMem()), []ids.Device{{1}, {2}}
 		want := func(ahead time.Duration) {
 			t.Helper()
-			if got := time.Until(w.Time(others)); got != ahead {
+			earliest, _ := w.Time(others)
+			if got := time.Until(earliest); got != ahead {
 				t.Fatalf("the time is %v ahead, want %v", got, ahead)
 			}
 		}
