@@ -36,6 +36,7 @@ type Donor struct {
 	mu      sync.Mutex
 	visits  map[visitor]*visit
 	pins    map[ids.Strand][]*pin // oldest first
+	opening map[ids.Strand]int    // requests that may be about to pin a state
 	seats   seats
 	queued  int
 	sweeper *time.Timer
@@ -72,14 +73,19 @@ func NewDonor() *Donor {
 		workers: make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/4))),
 		visits:  map[visitor]*visit{},
 		pins:    map[ids.Strand][]*pin{},
+		opening: map[ids.Strand]int{},
 		seats:   newSeats(),
 	}
 }
 
 // OldestPin returns the index after which a strand's receivers need the log, or soon will.
+// A later pin is on no state older than that, or than the head before the call.
 func (d *Donor) OldestPin(strand ids.Strand) (index uint64, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.opening[strand] > 0 {
+		return 0, true
+	}
 	var needed []uint64
 	for _, p := range d.pins[strand] {
 		needed = append(needed, p.snapshot.Mark().Index)
@@ -93,6 +99,20 @@ func (d *Donor) OldestPin(strand ids.Strand) (index uint64, ok bool) {
 		return 0, false
 	}
 	return slices.Min(needed), true
+}
+
+// holdLog keeps a strand's whole log until release is called, which covers the time from reading a head to pinning it.
+func (d *Donor) holdLog(strand ids.Strand) (release func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.opening[strand]++
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.opening[strand]--; d.opening[strand] == 0 {
+			delete(d.opening, strand)
+		}
+	}
 }
 
 // Drop ends a device's transfer. Its requests that are still being served get no pages.

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/store"
 )
 
 func (d *device) serve(from byte, r *catchuppb.Request) (*catchuppb.Reply, error) {
@@ -125,6 +126,24 @@ func FuzzServe(f *testing.F) {
 		reply, err := donor.donor.Serve(t.Context(), ids.Device{0xff}, strand, donor.holdings(), request)
 		if err != nil && !errors.Is(err, errBadRequest) || len(reply) > maxGet*wirePage {
 			t.Errorf("%d bytes, error %v", len(reply), err)
+		}
+	})
+}
+
+func TestTheLogIsHeldBetweenReadingAHeadAndPinningIt(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(10, 0)
+		overtaken := Holdings{Head: func() *store.Snapshot {
+			head := donor.pages.Head()
+			if needed, pinned := donor.commit(10, 1).donor.OldestPin(strand); !pinned || needed > head.Mark().Index {
+				t.Errorf("the log may be trimmed past state %d, which is about to be offered", head.Mark().Index)
+			}
+			return head
+		}}
+		_, err := donor.donor.serve(t.Context(), visitor{strand: strand}, overtaken, openRequest(0))
+		ok(t, err)
+		if needed, _ := donor.donor.OldestPin(strand); needed != 1 {
+			t.Errorf("the log is held after %d, want 1", needed)
 		}
 	})
 }

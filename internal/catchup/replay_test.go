@@ -136,9 +136,9 @@ func TestTheLogOvertakesABusyStrandAfterThePages(t *testing.T) {
 		phone, donor := &follower{device: w.add()}, w.add().commit(2000, 0).logging()
 		donor.uplink.rate, donor.smallEdits, w.loss = 500_000, true, 0.005
 		stop := every(time.Second/400, func() {
-			needed, pinned := donor.donor.OldestPin(strand)
-			if head := donor.commit(2000, 8).mark().Index; !pinned {
-				needed = head
+			needed := donor.commit(2000, 8).mark().Index
+			if oldest, pinned := donor.donor.OldestPin(strand); pinned {
+				needed = oldest
 			}
 			donor.log.trim(needed)
 		})

@@ -88,17 +88,8 @@ type job struct {
 }
 
 func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
-	var head *store.Snapshot
-	if r.GetState() == nil {
-		if head = h.Head(); head != nil {
-			defer head.Release()
-		}
-		if head == nil || head.Mark().Index < max(r.GetOpen().GetAtLeast(), r.GetTail().GetAfter()) {
-			return refuse(catchuppb.Refusal_BEHIND), nil
-		}
-	}
 	j := &job{request: r, log: h.Log}
-	if refusal := d.admit(who, head, j); refusal != nil {
+	if refusal := d.receive(who, h, j); refusal != nil {
 		return refusal, nil
 	}
 	defer j.snapshot.Release()
@@ -123,6 +114,25 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	}
 	reply.Seatings = d.seats.seatings
 	return reply, nil
+}
+
+// receive admits a job, against the present head if it names no state.
+func (d *Donor) receive(who visitor, h Holdings, j *job) (refusal *catchuppb.Reply) {
+	r := j.request
+	if r.GetState() != nil {
+		return d.admit(who, nil, j)
+	}
+	if r.GetOpen() != nil {
+		defer d.holdLog(who.strand)()
+	}
+	head := h.Head()
+	if head != nil {
+		defer head.Release()
+	}
+	if head == nil || head.Mark().Index < max(r.GetOpen().GetAtLeast(), r.GetTail().GetAfter()) {
+		return refuse(catchuppb.Refusal_BEHIND)
+	}
+	return d.admit(who, head, j)
 }
 
 // admit queues a job and fills it in, or else returns a refusal.

@@ -147,7 +147,7 @@ func query(ctx context.Context, tx *engine.Tx, sql string, args ...any) ([][]any
 	return result.Rows, nil
 }
 
-func (c client) payInteractively() { c.attempt(c.world.newTransfer()) }
+func (c client) payInteractively() { _ = c.attempt(c.world.newTransfer()) }
 
 // contend makes several payments from one account at once, and repeats those that conflict, which forms chains.
 func (c client) contend() {
