@@ -87,7 +87,7 @@ type Strand struct {
 	mustReach atomic.Uint64
 	redeeming atomic.Int32
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
-	exclusive sync.Mutex
+	exclusive task.LongLock
 	// outage is the latest error of a chain that found no quorum.
 	outage atomic.Pointer[failure.Error]
 	// acknowledged is the log index of this device's latest commit.
@@ -117,6 +117,7 @@ func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error 
 // Open loads a strand. Nothing happens until Start.
 func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s := &Strand{device: d, id: id, log: d.Logger.With("strand", m.GetName()), askers: map[ids.Device]asker{}, direct: newNumbering()}
+	s.exclusive = task.NewLongLock()
 	s.membership.Store(m)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.steward, s.chaining = task.NewWorker(s.adjust), task.NewWorker(s.sendChains)
