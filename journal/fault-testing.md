@@ -70,10 +70,16 @@ Four got through at first, and three of those were the rig's fault:
 | A feed that took longer to arrive than its follower waited was asked for again from the next voter, for ever. One device's payments took 6 s against its peers' 180 ms, long after the fault. In the test made from it, 3 MB on a 2 Mbit/s link never arrived, and 21 MB were sent | `full-disk` on the mobile profile. Loopback and broadband never showed it |
 | A probe's answer that had sat in that queue counted as fresh, so a write 3 s into an outage got `unknown_outcome` | `no-majority`, in the same run |
 | A voter with flipped bits in large log entries didn't start for minutes, since Pebble tries every bit of a bad block. Damage found while running needed a restart | A scenario written for the second, which hit the first |
+| An emptied voter never rejoined a strand whose voters had changed about 195 times: the chain of voters had outgrown the 64 KiB that a stranger may send | All three of the first long runs, after 18 to 29 minutes |
+| **An expired invitation admitted a device.** With two voters in touch the earlier clock counted, and one was three days slow | `expired-invitation` during `clock-jump` and a change of seat, once in 1.45 million requests |
+| A contended transaction took 6 s to get `no_quorum`: it waited out another's search before its own | `no-majority` just after `stampede` |
+| A flipped bit in the folder's version made a node refuse to start, as if a later version had written it | `damaged-disk` |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
 | Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
 
-Random faults found no wrong answer in the real code, only hangs and late refusals. The one breach of safety came from reading, and needs a device that lies, which no fault here imitates.
+Random faults found one wrong answer, the expired invitation; the rest were hangs and late refusals. That one and the long wait of a contended transaction
+had both been noticed by reading, and written into the guarantees as boundaries, before a run showed that they broke the rules. The forged recovery needs a device that lies,
+which no fault here imitates.
 
 The checker was wrong once: it took an unknown outcome that settled as `conflict` for an unexplained error. It now accepts that only from a transaction that read something.
