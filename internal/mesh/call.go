@@ -127,24 +127,11 @@ type candidate struct {
 	troubled, stalled bool
 }
 
-// isForPeerToCall reports whether storage should leave a stalled session for the device at its other end to replace.
-// While the relay answers, the trouble is the device's or a full queue, and a server that chased thousands would add to it.
-func (p *peer) isForPeerToCall(c class) bool {
-	p.up.mu.Lock()
-	defer p.up.mu.Unlock()
-	return slices.ContainsFunc(p.sessions, func(s *session) bool {
-		return s.class == c && s.suspect && !s.storage && !s.route.isDirect() && !s.route.station.isTroubled()
-	}) && p.up.directory.storesFor(p.id)
-}
-
 // candidates returns the routes to the peer, likeliest first, and how many denials end the search.
 func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	relays, pools := p.up.directory.whereabouts(p.id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.isForPeerToCall(c) {
-		return nil, 0
-	}
 	if direct := p.directPath(); (c == bulk || c == steady) && direct != nil {
 		routes = append(routes, candidate{route: route{direct: direct}})
 		if p.current[c] != nil {

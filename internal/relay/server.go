@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/leg"
@@ -64,7 +63,6 @@ type Server struct {
 	registry *registry
 	board    rendezvous.Board
 	shaper   *shaper
-	arrivals *rate.Limiter
 	metrics  *metrics
 
 	ready   chan struct{} // closed once the fields above are set
@@ -91,7 +89,7 @@ func Start(c Config) (*Server, error) {
 		ready:    make(chan struct{}),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.shaper, s.arrivals = newShaper(s.ctx, c.Bandwidth), paceArrivals(c.Bandwidth)
+	s.shaper = newShaper(s.ctx, c.Bandwidth)
 	if err := s.listen(c); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("start relay: %w", err)
@@ -99,17 +97,6 @@ func Start(c Config) (*Server, error) {
 	close(s.ready)
 	go s.sweep()
 	return s, nil
-}
-
-// paceArrivals lets in new connections only as fast as a capped link can serve them. Handshakes pass outside the shaper,
-// so a crowd of them would fill the link's queue, and the open circuits would lose their packets.
-func paceArrivals(bytesPerSecond int64) *rate.Limiter {
-	const bytesPerArrival, leastPerSecond = 48 << 10, 20
-	if bytesPerSecond == 0 {
-		return rate.NewLimiter(rate.Inf, 0)
-	}
-	perSecond := min(max(bytesPerSecond/bytesPerArrival, leastPerSecond), 1<<20)
-	return rate.NewLimiter(rate.Limit(perSecond), int(perSecond))
 }
 
 func (s *Server) listen(c Config) error {
@@ -163,7 +150,7 @@ func ownHost(bound netip.Addr) string {
 }
 
 func (s *Server) hasRoom() bool {
-	if s.registry.hasRoom() && s.arrivals.Allow() {
+	if s.registry.hasRoom() {
 		return true
 	}
 	s.metrics.refused("connection")
