@@ -53,7 +53,24 @@ We guessed that resent outboxes filled the relays, since the devices sent 50 tim
 hardly changed that, so the guess was at best half right. In the last run's profile about half of a server's CPU is handshakes, as caller and as callee. The likelier cause is that a full queue looks like a dead path,
 so both ends call again. Phones also answer calls, perhaps from their member's other phones, which are as far behind.
 
-Not tried: having a relay admit new connections at a pace that leaves room for its open circuits; a budget of calls for each device; and asking a fellow device for pages only if it is known to be ahead.
+A tenth of the storm collapses in the same way on one machine, in 90 s and with about four cores:
+
+```sh
+strandlab storm --relays 3 --phones 500 --phone-strands 4 --cap-mbit 10 --members 10 --busy-strands 2 --rate 20 --calm 5s --window 30s --behind-mb 5
+```
+
+We tried three remedies on it, at a load average of 215 to 310 on 32 cores. These are the shares of busy payments answered, and only runs that were side by side can be compared.
+
+| Change | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| None | 72% | 34% | 34% |
+| A server leaves a stalled session for the device to replace | 81% | 45% | 33% |
+| That, and a capped relay paces its new connections (both in 9fd119c) | 90%, run later | | 51% |
+| The first, and no pages from a member's own devices | 90%, run later | | |
+
+None ended the collapse, and the noise is as large as the gains, so none was kept. Pacing is the most promising, but as built it would let strangers use up the allowance.
+Two suspects remain. A relay's handshakes bypass its shaper, so its one connection to a server loses packets among thousands of new ones. And a phone whose member has other devices compares
+digests without waiting for a seat, and then calls each of them. These phones have about 12 fellows each, where Tallyfield's have two.
 
 ## rehome
 
@@ -65,7 +82,7 @@ Not tried: having a relay admit new connections at a pace that leaves room for i
 | 6,000 payments/s | | | | | 201 |
 
 At 6,000 a second, with every member of every strand online, these machines were too few. Only 4% were answered even before the fault, and the devices' redials then rose to 2.2 Gbit/s. That is the same
-collapse as the storm's: overload causes work. The mesh and the courier have been damped since, but this run has not been repeated.
+collapse as the storm's: overload causes work. The mesh and the courier have been damped since, but this run has not been repeated. On one machine at a load average of 250, 3,156 devices still fell to 18% answered after the fault.
 
 ## At ten times the size
 
