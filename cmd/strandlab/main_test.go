@@ -54,13 +54,23 @@ func TestWrongUsageIsExplained(t *testing.T) {
 	}
 }
 
-func TestTallyfieldSpreadsOverMachines(t *testing.T) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+// freePorts returns the first of two neighbours, below the ports that outgoing connections and dev networks take.
+func freePorts(t *testing.T) int {
+	free := func(port int) bool {
+		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		return err == nil && l.Close() == nil
 	}
-	port := free.Addr().(*net.TCPAddr).Port
-	free.Close()
+	for port := 9100 + os.Getpid()%400*2; port < 10000; port += 2 {
+		if free(port) && free(port+1) {
+			return port
+		}
+	}
+	t.Fatal("no free ports")
+	return 0
+}
+
+func TestTallyfieldSpreadsOverMachines(t *testing.T) {
+	port := freePorts(t)
 	// Two names for this machine stand for two machines.
 	line := fmt.Sprint("tallyfield --scale 0.0002 --phases double,storm --phase 2s --warmup 0s --phones 4 --phone-strands 1 --behind-mb 1 --queued 5",
 		" --relays 1 --relay-machines 127.0.0.1 --storage-machines localhost --device-machines 127.0.0.1,localhost --port ", port, " --self ")

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/leg"
 )
 
@@ -22,7 +22,7 @@ var worlds sync.Map
 // limits hold however busy the machine is, and a goroutine left behind fails the test.
 func simulate(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		worlds.Store(t, &world{ports: map[uint16]*socket{}})
 		defer worlds.Delete(t)

@@ -10,12 +10,12 @@ import (
 	"path"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
@@ -38,7 +38,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		t.Fatal("no fixtures:", err)
 	}
 	for _, file := range fixtures {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c := &cluster{T: t, net: simnet.New(healthy)}
 			defer c.stop()
 			c.checkFixture(file)

@@ -17,9 +17,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
-	"testing/synctest"
 	"time"
 
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/sim/exact"
 	"github.com/strandline/strandline/internal/pages"
@@ -71,7 +71,7 @@ func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result {
 	seedRuntime(seed)
 	var w *world
 	var record *check.Record
-	synctest.Test(t, func(*testing.T) {
+	bubble.Test(t, func(*testing.T) {
 		w = &world{dice: newDice(seed), journal: newJournal()}
 		watchdog := time.AfterFunc(hangAfter, func() { w.hang(trace) })
 		defer watchdog.Stop()
