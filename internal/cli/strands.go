@@ -68,7 +68,7 @@ If it is interrupted, run it again with the same link. A LINK of - is read from 
 			if err != nil {
 				return err
 			}
-			if s.State == strandline.CatchingUp {
+			if o.NoWait && s.State == strandline.CatchingUp {
 				return a.tell(s, "Joined %[1]s. The node is copying it: `strandline status %[1]s` shows how far it is.", s.Strand)
 			}
 			return a.tell(s, "Joined %[1]s, where you can: %[2]s. Open it with `strandline sql %[1]s`.", s.Strand, s.Can)
