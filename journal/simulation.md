@@ -59,6 +59,13 @@ Found and left: when a donor dies in the middle of a copy, the receiver waits ab
   A device in the middle of a copy may end it before it must give a fresh read.
 - **That a crashed copy of a disk with everything kept equals the disk.** It also brings back deleted files, so "restored" disks kept their seal.
 
+## The long runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| d4f106e | 1 to 20,000, in 20 minutes on 6 cores: 9.9 million requests, 2.3 million commits and 226,000 faults | 2: the shutdown after a full disk, and the outage judged too soon after one |
+| 3a188a8, with both mended | 20,001 to about 29,000 | 0 |
+
 ## Planted bugs
 
 `strandlab sim --seeds 100 --plant NAME` edits the product through the same overlay.

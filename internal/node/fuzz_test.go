@@ -14,6 +14,7 @@ import (
 
 // FuzzMessagesFromUntrustedDevices hands any bytes to every node, from a stranger and from a member who may only read.
 // Nothing may crash, change the data, unseat a voter or stop commits.
+// Fuzz it with -fuzzminimizetime 0: coverage varies from run to run, so minimising never ends.
 func FuzzMessagesFromUntrustedDevices(f *testing.F) {
 	huge := uint64(1<<64 - 1)
 	voters := []*wire.Council{{Epoch: 1, Devices: [][]byte{make([]byte, 32), {1}}, Signatures: []*wire.Signature{{}}}}
