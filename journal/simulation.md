@@ -63,7 +63,7 @@ Found and left: when a donor dies in the middle of a copy, the receiver waits ab
 
 | Commit | Seeds | Failed |
 |---|---|---|
-| d4f106e | 1 to 20,000, in 20 minutes on 6 cores: 9.9 million requests, 2.3 million commits and 226,000 faults | 2: the shutdown after a full disk, and the outage judged too soon after one |
+| d4f106e | 1 to 20,000, in 20 minutes on 6 cores: 9.9 million requests, 2.3 million commits and 273,000 faults | 2: the shutdown after a full disk, and the outage judged too soon after one |
 | 3a188a8, with both mended | 20,001 to about 29,000 | 0 |
 
 ## Planted bugs
