@@ -83,3 +83,14 @@ func TestStatusTellsOfSalvagedRecords(t *testing.T) {
 		phone.mustExec(increment)
 	})
 }
+
+func TestATransactionSeesItsDevicesLastCommit(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		c.net.SetFate(func(_, to ids.Device, lane link.Lane, _ []byte) (time.Duration, bool) {
+			return map[bool]time.Duration{true: 5 * oneWay, false: oneWay}[to == phone.id && lane == link.Steady], false
+		})
+		phone.mustExec(increment)
+		phone.wantCount(strand.Optimistic, 1)
+	})
+}

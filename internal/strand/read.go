@@ -23,7 +23,7 @@ const (
 	Fresh Level = iota
 	// Stale reads the local replica, after a moment's wait for this device's own commits.
 	Stale
-	// Optimistic reads the local replica at once, for a transaction that the leader will validate.
+	// Optimistic is Stale, for a transaction that the leader will validate.
 	// While the device is contended it waits for a place in a chain instead, and sees the transactions before it there.
 	Optimistic
 )
@@ -31,6 +31,8 @@ const (
 const (
 	// ownWritesWait is how long a stale read waits for the device's own commits.
 	ownWritesWait = 500 * time.Millisecond
+	// With other transactions in flight there is always a newer commit to wait for, so a new one waits less.
+	busyOwnWritesWait = 25 * time.Millisecond
 )
 
 // Reading is a snapshot that may be shown to an application. Release it.
@@ -114,10 +116,18 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 		return failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
 	}
 	s.need(0)
-	if level == Optimistic && !s.Removed() {
+	if s.Removed() {
+		return nil
+	}
+	wait := ownWritesWait
+	if level == Optimistic {
 		s.courier.Warm()
-	} else if own := s.acknowledged.Load(); s.replica.State().Index < own && !s.Removed() {
-		s.waitBriefly(ctx, ownWritesWait, own)
+		if s.direct.busy() {
+			wait = busyOwnWritesWait
+		}
+	}
+	if own := s.acknowledged.Load(); s.replica.State().Index < own {
+		s.waitBriefly(ctx, wait, own)
 	}
 	return nil
 }
