@@ -3,6 +3,7 @@ package strandline_test
 import (
 	"database/sql"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -115,4 +116,16 @@ func TestRunawayRemoteReadsWaitBehindTheirOwn(t *testing.T) {
 	}
 	n.is(<-outcomes, strandline.ErrOverloaded)
 	n.shows(ben, "SELECT count(*) FROM accounts", "[[3]]", strandline.Remote())
+}
+
+func TestATransactionFindsTheTableThatItsDeviceJustMade(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "admin")
+	for i := range 50 {
+		must(ada.Exec(n.ctx, fmt.Sprintf("CREATE TABLE t%d(n)", i)))
+		tx := must(ada.Begin(n.ctx, strandline.Optimistic()))
+		_, err := tx.Exec(fmt.Sprintf("INSERT INTO t%d VALUES (1)", i))
+		n.is(err, nil)
+		must(tx.Commit(n.ctx))
+	}
 }

@@ -3,6 +3,7 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -98,14 +99,34 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	first := !t.ran
 	t.ran = true
 	raw, err := t.local.Run(ctx, bound)
+	if first && errors.Is(err, ErrSQL) && t.moveToOwnWrites(ctx) {
+		raw, err = t.local.Run(ctx, bound)
+	}
 	if err != nil {
 		return nil, err
 	}
 	result := newResult(*raw, t.stamp)
 	result.tx = t
 	return result, nil
+}
+
+// moveToOwnWrites starts an optimistic transaction again, on a snapshot with this device's own commits, if it lacked them.
+// They may have made a table that it needs. It must have shown the application nothing yet.
+func (t *Tx) moveToOwnWrites(ctx context.Context) bool {
+	if !t.optimistic || !t.stamp.LacksOwnWrites {
+		return false
+	}
+	next, err := t.strand.begin(ctx, options{stale: true})
+	if err != nil {
+		return false
+	}
+	t.local.Close()
+	t.reading.Release()
+	t.local, t.reading, t.stamp = next.local, next.reading, next.stamp
+	return true
 }
 
 // runRemotely asks all the statements so far again. Storage devices keep no snapshot for others, but if the

@@ -161,7 +161,7 @@ func TestColdCallTakesTwoRoundTrips(t *testing.T) {
 // It runs on real sockets and in real time, and so not beside the others.
 func TestFirewallThatPassesOnlyTCP(t *testing.T) {
 	relays, addresses := startRelays(t, 1)
-	a := startDevice(t, "a", relayedOnly).join([]string{startWire(t, relays[0]).passOnlyTCP(t).address}, false, "b").awaitHomes(t, 1)
+	a := startDevice(t, "a", relayedOnly).join([]string{passOnlyTCP(t, relays[0]).address}, false, "b").awaitHomes(t, 1)
 	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
 	a.reach(t, b.id, time.Second)
 	b.Send(a.id, link.Bulk, make([]byte, 5<<20))

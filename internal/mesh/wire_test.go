@@ -1,11 +1,13 @@
 package mesh
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,12 +158,15 @@ func (w *wire) open(caller netip.AddrPort) *mapping {
 	return m
 }
 
-// passOnlyTCP makes the wire an office firewall.
-func (w *wire) passOnlyTCP(t testing.TB) *wire {
+// passOnlyTCP returns a wire that is an office firewall.
+func passOnlyTCP(t testing.TB, r *testRelay) *wire {
 	t.Helper()
+	w := startWire(t, r)
 	w.silence(true)
 	listener, err := net.Listen("tcp", w.front.LocalAddr().String())
-	if err != nil {
+	if errors.Is(err, syscall.EADDRINUSE) { // the port was only free for UDP
+		return passOnlyTCP(t, r)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
