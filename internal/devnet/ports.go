@@ -20,8 +20,9 @@ const (
 	lastPort  = 32000
 )
 
-// drawn holds the addresses of all of this process's networks. One looks free until its node has started, and while it is down.
-var drawn sync.Map
+// claims keeps open, for each even port that this process has drawn, a socket on the next one. That warns off all other
+// networks, in any process, since a port looks free until its node has started and while it is down.
+var claims sync.Map
 
 // portBook hands out loopback addresses, and remembers them in the network's folder: a relay's address is part of
 // its strands, so it has to come back on the same one.
@@ -52,13 +53,23 @@ func (b *portBook) address(name string) (string, error) {
 	}
 	taken := slices.Collect(maps.Values(b.addresses))
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.N(lastPort-firstPort))
-		if _, repeat := drawn.LoadOrStore(address, true); !repeat && !slices.Contains(taken, address) && free(address) {
+		port := firstPort + 2*rand.N((lastPort-firstPort)/2)
+		if address := loopback(port); !slices.Contains(taken, address) && claimPort(port) && free(address) {
 			b.addresses[name] = address
 			return address, writeJSON(b.path, b.addresses)
 		}
 	}
 	return "", errors.New("found no free port on loopback")
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func claimPort(port int) bool {
+	socket, err := net.ListenPacket("udp", loopback(port+1))
+	if err == nil {
+		claims.Store(port, socket)
+	}
+	return err == nil
 }
 
 func free(address string) bool {
