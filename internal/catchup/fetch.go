@@ -102,6 +102,7 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 	if f.staging.Staging, err = f.pages.Stage(); err != nil {
 		return err
 	}
+	f.AtLeast = max(f.AtLeast, f.applied()) // an earlier attempt may have got further than the next donor
 	anchor, offer, err := f.open(ctx)
 	if err != nil {
 		return err

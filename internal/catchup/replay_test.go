@@ -199,3 +199,16 @@ func TestACrowdOnTheLogTakesTurnsAndYields(t *testing.T) {
 		}
 	})
 }
+
+func TestALaggingDonorDoesntUndoWhatTheLogGained(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		phone := &follower{device: w.add().commit(300, 0)}
+		a, b := w.add().commit(300, 0).logging().commits(200, 300, 1), w.add().commit(300, 0).logging().commits(2, 300, 1)
+		a.uplink.rate = 50_000
+		time.AfterFunc(3*time.Second, func() { a.dead.Store(true) })
+		m, err := phone.fetch(time.Minute, Options{Trusted: list(a, b), AtLeast: 2, Replica: phone})
+		if err == nil || phone.entries < 10 || phone.installs > 0 {
+			t.Errorf("%d entries and %d sets of pages led to %d, with error %v", phone.entries, phone.installs, m.Index, err)
+		}
+	})
+}
