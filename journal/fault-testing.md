@@ -83,3 +83,18 @@ had both been noticed by reading, and written into the guarantees as boundaries,
 which no fault here imitates.
 
 The checker was wrong once: it took an unknown outcome that settled as `conflict` for an unexplained error. It now accepts that only from a transaction that read something.
+
+## The long runs
+
+All shared a 32-core machine with other work, at load averages from 15 to 250. Operations are the requests that a node answered.
+
+| Commit | Seed and flags | Minutes | Operations | Faults | Found |
+|---|---|--:|--:|--:|---|
+| 901911f | 101, `--rate 2000` | 30 | 1,198,867 | 802 | The emptied voter that never rejoined |
+| aa221b6 | 203, `--storage 5 --relayed --profile broadband --rate 2000` | 20 | 437,276 | 512 | The same, which ended it early |
+| aa221b6 | 202 | 30 | 1,454,646 | 812 | The same, the expired invitation, and the late `no_quorum` |
+| 1acb6b8 | 9001 | 30 | 1,786,002 | 851 | Nothing |
+| b4e8a37 | 9003, `--relayed` | 10 | 712,116 | 296 | Nothing |
+
+Of seed 9001's faults, 46 were lulls and stampedes, which only change the load. Each bug from the failed runs has a scripted test that failed before its fix,
+except the late `no_quorum`, which only the random runs cover. Four minutes with the product built with the race detector, on earlier code, found no race.
