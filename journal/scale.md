@@ -33,7 +33,7 @@ What the runs changed:
   The first version took a survivor's backlog for a new commit, which `faults` caught as a breach of `no_quorum`. Sources now mark what is news.
 - **Joining in a herd.** 1,800 joins at once overran the servers' allowance for strangers, and nearly all failed with `no_quorum`. The allowance was raised, and the lab paces its joins. A real herd has not been tried since.
 - **The audit's patience.** In the first run, 30 replicas were still waiting for a donor after the audit's 50 s of retries, and counted as violations. Donors may send a receiver away for a minute, so the audit
-  now waits up to four minutes while a replica says `catching_up`. In the second run the slowest took 44 s.
+  was made to wait up to four minutes while a replica says `catching_up`. In the second run the slowest took 44 s. An independent review called that a looser test, so the first limit is back, and a large run may fail it until donors serve faster.
 
 ## storm misses its targets
 

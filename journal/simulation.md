@@ -56,7 +56,8 @@ Found and left: when a donor dies in the middle of a copy, the receiver waits ab
   Leaving one voter broken until the others have committed found it at once, and two more.
 - **That the simulation's demands were right.** Four were changed after it first ran. An idle hour may hold a source's passive probes, as above.
   An outage is judged only once nothing is on its way to the node, and half a second after a full disk, which the store reports for that long.
-  A device in the middle of a copy may end it before it must give a fresh read.
+  The fourth let a device end a copy before it had to give a fresh read, and the long runs had that allowance and a burstier workload. An independent review called it
+  a looser test, so both are undone. A rare seed may therefore fail on the 19 s that a dead donor costs, which is the product's to fix.
 - **That a crashed copy of a disk with everything kept equals the disk.** It also brings back deleted files, so "restored" disks kept their seal.
 
 ## The long runs

@@ -51,14 +51,13 @@ type tallyfieldResult struct {
 	Devices int     `json:"devices"`
 	Strands int     `json:"strands"`
 	// These three are the first phase's.
-	AnsweredPerS  float64       `json:"answered_per_s"`
-	BusyP99Ms     float64       `json:"busy_p99_ms"`
-	ColdP99Ms     float64       `json:"cold_p99_ms"`
-	Phases        []phaseResult `json:"phases"`
-	Storm         phonesResult  `json:"storm,omitzero"`
-	Replicas      int           `json:"audited_replicas"`
-	SlowestAuditS float64       `json:"slowest_audit_s"`
-	LoadAverage   float64       `json:"load_average"`
+	AnsweredPerS float64       `json:"answered_per_s"`
+	BusyP99Ms    float64       `json:"busy_p99_ms"`
+	ColdP99Ms    float64       `json:"cold_p99_ms"`
+	Phases       []phaseResult `json:"phases"`
+	Storm        phonesResult  `json:"storm,omitzero"`
+	Replicas     int           `json:"audited_replicas"`
+	LoadAverage  float64       `json:"load_average"`
 	rig.Verdict
 }
 
@@ -174,7 +173,7 @@ func (t *tallyfield) conduct(ctx context.Context, c *crowd.Conductor) (tallyfiel
 	}
 	first := r.Phases[0]
 	r.AnsweredPerS, r.BusyP99Ms, r.ColdP99Ms = first.All.AnsweredPerS, first.Busy.P99Ms, first.Cold.P99Ms
-	r.Replicas, r.SlowestAuditS, r.Verdict = outcome.Replicas, outcome.SlowestAudit.Round(time.Second).Seconds(), outcome.Verdict
+	r.Replicas, r.Verdict = outcome.Replicas, outcome.Verdict
 	return r, nil
 }
 

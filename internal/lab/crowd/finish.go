@@ -2,7 +2,6 @@ package crowd
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"maps"
@@ -10,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
 )
@@ -24,15 +22,12 @@ type Outcome struct {
 	Records map[int][]load.Record
 	// Replicas counts those that were audited.
 	Replicas int
-	// SlowestAudit is the longest that one took to catch up and be read, while all the others did.
-	SlowestAudit time.Duration
 	rig.Verdict
 	samples map[PartID][]sample
 }
 
 type audited struct {
 	Replicas int
-	Slowest  time.Duration
 	Verdict  rig.Verdict
 }
 
@@ -70,7 +65,7 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 	}
 	audits, err := Gather[audited](ctx, &c.Crowd, "audit", c.Layout.Parts(Storage, Device))
 	for _, a := range audits {
-		o.Replicas, o.SlowestAudit = o.Replicas+a.Replicas, max(o.SlowestAudit, a.Slowest)
+		o.Replicas += a.Replicas
 		o.Add(a.Verdict)
 	}
 	return o, err
@@ -179,8 +174,6 @@ func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, 
 	return Each(ctx, seats, func(ctx context.Context, s *Seat) error {
 		release, _ := s.Node.Hold()
 		defer release()
-		start := time.Now()
-		awaitTurn(ctx, s)
 		var ledger load.Ledger
 		err := Step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
 			ledger, err = load.ReadLedger(ctx, s.DB())
@@ -188,7 +181,6 @@ func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, 
 		})
 		mu.Lock()
 		defer mu.Unlock()
-		result.Slowest = max(result.Slowest, time.Since(start))
 		var v rig.Verdict
 		if err != nil {
 			v.Violate("%v", err)
@@ -202,18 +194,4 @@ func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, 
 		result.Verdict.Add(v)
 		return ctx.Err()
 	})
-}
-
-// awaitTurn waits while a replica says that it is catching up. Donors serve a few at a time, and tell the others
-// to come back up to a minute later. Whatever else goes wrong is for the read that follows to find.
-func awaitTurn(ctx context.Context, s *Seat) {
-	const patience = 4 * time.Minute
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for {
-		_, err := s.Strand.Query(ctx, strandline.SQL("SELECT 1"))
-		if !errors.Is(err, strandline.ErrCatchingUp) || !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
-			return
-		}
-	}
 }

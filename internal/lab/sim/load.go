@@ -151,7 +151,7 @@ func (c client) payInteractively() { _ = c.attempt(c.world.newTransfer()) }
 
 // contend makes several payments from one account at once, and repeats those that conflict, which forms chains.
 func (c client) contend() {
-	for range oneOf(c.world.dice, 1, 1, 2, 9) {
+	for range 3 {
 		c.requests.Go(func() {
 			for range 3 {
 				t := c.world.newTransfer()

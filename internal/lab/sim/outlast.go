@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 
@@ -64,13 +63,7 @@ func (w *world) demandProgress(broken *machine) {
 	for _, m := range others {
 		clients.Go(func() {
 			c := client{m.life.Load(), m.strand()}
-			paid, read := c.payNothing(), c.read(check.Fresh)
-			if read.Code == failure.CatchingUp && c.strand.Status().CatchUp != nil {
-				// A copy takes as long as its size demands, but it must end without the broken voter.
-				w.eventually(m.name+" ends its copy", func() bool { return c.strand.Status().CatchUp == nil })
-				read = c.read(check.Fresh)
-			}
-			for _, op := range []check.Op{paid, read} {
+			for _, op := range []check.Op{c.payNothing(), c.read(check.Fresh)} {
 				if op.Code != "" {
 					w.report(check.Converges, "with only %s broken, %s can't %s: %s", broken.name, m.name, op.Kind, op.Message)
 				}
