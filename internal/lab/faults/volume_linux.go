@@ -105,7 +105,7 @@ func (v *volume) fill(spare int64) error {
 }
 
 func (v *volume) unfill() error  { return os.Remove(v.filler()) }
-func (v *volume) filler() string { return filepath.Join(v.dir, "filler") }
+func (v *volume) filler() string { return filepath.Join(v.dir, fillerName) }
 
 func (v *volume) ioctl(request uint, argument int) error {
 	dir, err := os.Open(v.dir)
