@@ -95,6 +95,11 @@ All shared a 32-core machine with other work, at load averages from 15 to 250. O
 | aa221b6 | 202 | 30 | 1,454,646 | 812 | The same, the expired invitation, and the late `no_quorum` |
 | 1acb6b8 | 9001 | 30 | 1,786,002 | 851 | Nothing |
 | b4e8a37 | 9003, `--relayed` | 10 | 712,116 | 296 | Nothing |
+| e3cad52 | 9107 | 6 | 587,270 | 164 | Three violations, all from a fault in the rig: see below |
+
+In seed 9107 the rig backed a device up while its disk was full, so the backup held the 2 GB file that filled it. Restoring that left the disk full for good, and the device
+said `catching_up` to the end: two violations of `converges` and one of `stale_works`. No other check broke. Backups now leave that file out. The change has had no
+independent review, and the seed has not been run again.
 
 Of seed 9001's faults, 46 were lulls and stampedes, which only change the load. Each bug from the failed runs has a scripted test that failed before its fix,
 except the late `no_quorum`, which only the random runs cover. Four minutes with the product built with the race detector, on earlier code, found no race.
