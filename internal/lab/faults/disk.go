@@ -49,17 +49,13 @@ func (f *fault) fillDisk() error {
 	return f.volume(m).unfill()
 }
 
-// fillerName is the file with which the rig fills a node's disk.
-const fillerName = "filler"
-
 func backupOf(m *machine) string { return m.process.Data + ".backup" }
 
 // backUp copies a node's folder as a snapshot of its file system would, with writes queued and in flight.
 func (f *fault) backUp(m *machine) (err error) {
 	paused := f.holdStill(m, func() {
 		time.Sleep(pollInterval) // for system calls under way
-		err = errors.Join(os.RemoveAll(backupOf(m)), copyFolder(backupOf(m), m.process.Data),
-			os.RemoveAll(filepath.Join(backupOf(m), fillerName))) // or a restore would fill the disk for good
+		err = errors.Join(os.RemoveAll(backupOf(m)), copyFolder(backupOf(m), m.process.Data))
 	})
 	return errors.Join(paused, err)
 }

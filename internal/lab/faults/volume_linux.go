@@ -104,8 +104,12 @@ func (v *volume) fill(spare int64) error {
 	return nil
 }
 
-func (v *volume) unfill() error  { return os.Remove(v.filler()) }
-func (v *volume) filler() string { return filepath.Join(v.dir, fillerName) }
+// unfill syncs, or the next power cut could bring the filler back and leave the disk full for good.
+func (v *volume) unfill() error {
+	return errors.Join(os.Remove(v.filler()), command("sync", "-f", v.dir))
+}
+
+func (v *volume) filler() string { return filepath.Join(v.dir, "filler") }
 
 func (v *volume) ioctl(request uint, argument int) error {
 	dir, err := os.Open(v.dir)
