@@ -29,6 +29,19 @@ SQLite polls for interruption every thousand VM steps, but one `instr()` on a 1 
   This was chosen. It works in any loop, and costs a normal transaction two uncontended locks. Statements that would run for minutes stop about 10 ms after their deadline.
   The page source reads into a separate buffer, so that the fault can't happen inside the store's code.
 
+## What a budget measures
+
+The 5 s were wall time at first. A leader that was paused, or whose disk hung, then rejected a harmless write for good, and a queued one had nobody to send it again.
+
+| Measure | Why not, or why |
+|---|---|
+| VM steps, from the progress handler | The same on every machine, but blind to the slow single steps above. Their backstop would be wall time again |
+| The watchdog's ticks, each counted as at most a few | Survives a pause, but ticks go on while the statement waits for a disk or a core |
+| **The thread's processor time** | Covers every loop, and no wait. A reading counts for at most 100 ms, in case a paused virtual machine's clocks jump |
+
+It needs the goroutine locked to its thread, which makes each yield a hand-over between threads. So the sequencer's first 50 ms stay wall time: they decide only
+where a transaction runs, and never its verdict. Only Linux lets Go read another thread's clock. Elsewhere the whole process's time is used, which a pause doesn't move but other strands' work does.
+
 ## Replacing connections, not cleaning them
 
 The prototype found many ways in which a reused connection returns wrong data: a discarded commit with the same change counter or schema cookie as a

@@ -36,7 +36,7 @@ func payments(n int) [][]Statement {
 	return all
 }
 
-var sequencerBudget = Budget{Time: time.Minute, MaxPages: 1 << 20, MaxDirtyPages: 1 << 14}
+var sequencerBudget = Budget{Elapsed: time.Minute, MaxPages: 1 << 20, MaxDirtyPages: 1 << 14}
 
 // BenchmarkPayment compares the Writer, cutting a batch every 64 payments, with SQLite alone in memory.
 func BenchmarkPayment(b *testing.B) {

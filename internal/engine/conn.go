@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"strings"
-	"time"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -69,7 +68,7 @@ func openConn(base pages.Source, settings string) (c *conn, err error) {
 		return nil, err
 	}
 	c.watchdog = newWatchdog(c.module.memory())
-	if err := c.guard(context.Background(), 0, func() error { return c.configure(settings) }); err != nil {
+	if err := c.guard(context.Background(), func() error { return c.configure(settings) }); err != nil {
 		c.close()
 		return nil, fmt.Errorf("open the database: %w", asFault(err))
 	}
@@ -126,11 +125,15 @@ func (c *conn) reusable() bool {
 
 // guard runs fn, which uses SQLite, under the watchdog. Every call into SQLite is made inside it.
 // Running out of time, memory or stack, and any failure of the file, kill the connection and become errors.
-func (c *conn) guard(ctx context.Context, limit time.Duration, fn func() error) (err error) {
+func (c *conn) guard(ctx context.Context, fn func() error) error {
+	return c.guardWithin(ctx, Budget{}, fn)
+}
+
+func (c *conn) guardWithin(ctx context.Context, budget Budget, fn func() error) (err error) {
 	if c.dead {
 		return errors.New("the connection was lost after an earlier error")
 	}
-	c.watchdog.start(ctx, limit)
+	c.watchdog.start(ctx, budget)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		p := recover()

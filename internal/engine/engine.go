@@ -79,9 +79,12 @@ type Base struct {
 
 // Budget bounds one program. A zero field sets no bound.
 type Budget struct {
+	// Time bounds the processor time that the program uses. Waiting for a core or a disk doesn't count, nor does a pause.
 	Time time.Duration
 	// SchemaTime replaces Time, if it is longer, once a permitted schema change starts.
 	SchemaTime time.Duration
+	// Elapsed bounds the time that passes, in place of Time. Running out of it says nothing about the program.
+	Elapsed time.Duration
 	// MaxPages is the strand's size limit. A program that doesn't grow the database still works at or past it.
 	MaxPages uint32
 	// MaxDirtyPages bounds the pages that the program changes.
@@ -97,7 +100,7 @@ type Outcome struct {
 	// Err is a *failure.Error if the program is refused: conflict, rejected, sql, forbidden or too_large.
 	// Any other error is a fault of this machine, such as an unreadable page, and no verdict.
 	Err error
-	// OutOfTime reports that Err is too_large only because the budget's time ran out.
+	// OutOfTime reports that Err is too_large only because the budget's Time or Elapsed ran out.
 	OutOfTime bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
 )
 
 // Each of these would run for minutes. All but the first spend them inside one step of SQLite's VM, or a few.
@@ -218,4 +219,27 @@ func TestConcurrentTransactionsWithCancellation(t *testing.T) {
 	}
 	wg.Wait()
 	equal(t, s.pool.open, 0)
+}
+
+// stalling is a disk that hangs once.
+type stalling struct {
+	pages.Source
+	stall time.Duration
+}
+
+func (s *stalling) Read(n uint32, dst *pages.Page) error {
+	time.Sleep(s.stall)
+	s.stall = 0
+	return s.Source.Read(n, dst)
+}
+
+func TestWaitingSpendsNoneOfTheBudget(t *testing.T) {
+	const budget = 500 * time.Millisecond
+	disk := &stalling{Source: newStrand(t, bank).head}
+	w, err := NewWriter(disk)
+	must(t, err)
+	defer w.Close()
+	disk.stall = 2 * budget
+	must(t, w.Run(admin, script(t, `UPDATE accounts SET balance = balance`), Budget{Time: budget}).Err)
+	equal(t, disk.stall, time.Duration(0))
 }

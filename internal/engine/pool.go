@@ -138,7 +138,7 @@ func (c *pooled) moveTo(base Base) bool {
 	}
 	c.index, c.provisional = base.Index, base.Provisional
 	// SQLite would trust the header's change counter, which the Writer doesn't move.
-	return c.guard(context.Background(), 0, func() error {
+	return c.guard(context.Background(), func() error {
 		_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
 		return err
 	}) == nil

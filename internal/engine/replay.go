@@ -25,7 +25,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 		return Outcome{Err: err}
 	}
 	c.world.statement = 0
-	err := c.guard(ctx, budget.Time, func() (err error) {
+	err := c.guardWithin(ctx, budget, func() (err error) {
 		if err = c.begin(r.applyTo(env), readOnly, budget); err != nil {
 			return asFault(err)
 		}

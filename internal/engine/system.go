@@ -10,11 +10,11 @@ import (
 type system struct{ c *conn }
 
 func (s system) Exec(sql string, args ...any) error {
-	return s.c.guard(context.Background(), 0, func() error { return s.c.exec(sql, args...) })
+	return s.c.guard(context.Background(), func() error { return s.c.exec(sql, args...) })
 }
 
 func (s system) Query(sql string, args ...any) (rows [][]any, err error) {
-	err = s.c.guard(context.Background(), 0, func() (err error) {
+	err = s.c.guard(context.Background(), func() (err error) {
 		rows, err = s.c.query(sql, args...)
 		return err
 	})
@@ -75,14 +75,14 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 // runSystem runs fn in a transaction. Once the connection has failed, so does the transaction, whatever fn returns.
 func (c *conn) runSystem(fn func(System) error, commit bool) error {
 	ctx := context.Background()
-	err := c.guard(ctx, 0, func() error { return asFault(c.begin(Env{Now: time.Now()}, !commit, Budget{})) })
+	err := c.guard(ctx, func() error { return asFault(c.begin(Env{Now: time.Now()}, !commit, Budget{})) })
 	if err == nil {
 		err = fn(system{c})
 	}
 	if c.file.err != nil {
 		return c.file.err
 	}
-	ended := c.guard(ctx, 0, func() (failed error) {
+	ended := c.guard(ctx, func() (failed error) {
 		if commit && err == nil {
 			if failed = c.commit(); failed == nil {
 				return nil

@@ -41,7 +41,7 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 	if env.Now.IsZero() {
 		env.Now = time.Now()
 	}
-	err = c.guard(context.Background(), 0, func() error {
+	err = c.guard(context.Background(), func() error {
 		return c.begin(env, !writable, Budget{MaxDirtyPages: maxOverlayPages})
 	})
 	if err != nil {
@@ -71,7 +71,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	var e effect
 	c.scratch = append(reuse(c.scratch), s.SQL...)
 	c.out.reset(MaxResult)
-	err = c.guard(ctx, 0, func() (err error) {
+	err = c.guard(ctx, func() (err error) {
 		p, e, err = c.run(c.scratch, t.args, true)
 		return err
 	})
@@ -154,7 +154,7 @@ func (t *Tx) Describe(sql string) (d Description, err error) {
 		return d, nil // compiling it would set it
 	}
 	c := t.conn
-	err = c.guard(context.Background(), 0, func() error {
+	err = c.guard(context.Background(), func() error {
 		c.world.refusal = nil
 		p, err := c.prepare([]byte(sql), func(c *conn, _ *shape) error { return c.permit(&shape{}) })
 		if err != nil {
@@ -180,7 +180,7 @@ func (t *Tx) Tables() (names []string) {
 	if t.conn == nil || len(t.ran) > maxRan {
 		return anything
 	}
-	err := t.conn.guard(context.Background(), 0, func() error {
+	err := t.conn.guard(context.Background(), func() error {
 		for _, p := range t.ran {
 			scanned, err := t.conn.tablesScanned(p)
 			if err != nil {
@@ -224,7 +224,7 @@ func (t *Tx) Changes() (pages.Changes, error) {
 	if c.spoiled {
 		return pages.Changes{}, failure.New(failure.Invalid, "nothing can build on a schema change before it commits")
 	}
-	if err := c.guard(context.Background(), 0, c.commit); err != nil {
+	if err := c.guard(context.Background(), c.commit); err != nil {
 		return pages.Changes{}, err
 	}
 	changes := pages.Changes{Count: c.file.base.Count(), Pages: make(map[uint32]*pages.Page, len(c.file.written))}
@@ -241,7 +241,7 @@ func (t *Tx) Close() {
 	}
 	t.conn, t.ran = nil, nil
 	if !c.dead {
-		_ = c.guard(context.Background(), 0, func() error { c.rollback(); return nil }) // a failure marks c dead
+		_ = c.guard(context.Background(), func() error { c.rollback(); return nil }) // a failure marks c dead
 	}
 	c.out.reset(0)
 	t.pool.release(c)

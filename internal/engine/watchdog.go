@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -19,13 +20,13 @@ type watchdog struct {
 	context.Context // only so that SQLite can poll Err
 	stop            atomic.Bool
 
-	mu      sync.Mutex
-	memory  []byte
-	timer   *time.Timer
-	armed   bool            // the timer outlives a short run, so that most runs never touch it
-	caller  context.Context // nil between runs
-	started time.Time
-	limit   time.Duration // 0 means none
+	mu        sync.Mutex
+	memory    []byte
+	timer     *time.Timer
+	armed     bool            // the timer outlives a short run, so that most runs never touch it
+	caller    context.Context // nil between runs
+	stopwatch stopwatch
+	limit     time.Duration // 0 means none
 }
 
 func newWatchdog(memory []byte) *watchdog {
@@ -39,14 +40,16 @@ func (w *watchdog) Err() error {
 	return nil
 }
 
-func (w *watchdog) start(ctx context.Context, limit time.Duration) {
+// start and finish are called by the goroutine that runs SQLite.
+func (w *watchdog) start(ctx context.Context, b Budget) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.caller, w.limit = ctx, limit; limit > 0 {
-		w.started = time.Now()
+	w.caller, w.limit, w.stopwatch = ctx, cmp.Or(b.Elapsed, b.Time), stopwatch{}
+	if w.limit > 0 {
+		w.stopwatch.start(b.Elapsed == 0)
 	}
 	switch {
-	case w.armed || limit == 0 && ctx == context.Background():
+	case w.armed || w.limit == 0 && ctx == context.Background():
 		return
 	case w.timer == nil:
 		w.timer = time.AfterFunc(watchTick, w.tick)
@@ -56,11 +59,11 @@ func (w *watchdog) start(ctx context.Context, limit time.Duration) {
 	w.armed = true
 }
 
-// extend raises the present run's limit, if it has one.
+// extend raises the present run's limit on processor time, if it has one.
 func (w *watchdog) extend(limit time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.limit != 0 {
+	if w.stopwatch.workOnly {
 		w.limit = max(w.limit, limit)
 	}
 }
@@ -70,6 +73,7 @@ func (w *watchdog) finish() (stopped bool, limit time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.caller = nil
+	w.stopwatch.stop()
 	return w.stop.Load(), w.limit
 }
 
@@ -82,7 +86,7 @@ func (w *watchdog) tick() {
 		return
 	case w.stop.Load():
 		freeze(w.memory)
-	case w.caller.Err() != nil, w.limit > 0 && time.Since(w.started) > w.limit:
+	case w.caller.Err() != nil, w.limit > 0 && w.stopwatch.read() > w.limit:
 		w.stop.Store(true)
 	}
 	w.timer.Reset(watchTick)

@@ -17,7 +17,7 @@ import (
 
 // The leader's limits for one transaction.
 const (
-	// MaxTime bounds a transaction's run, and MaxSchemaTime that of one that changes the schema.
+	// MaxTime bounds a transaction's processor time, and MaxSchemaTime that of one that changes the schema.
 	MaxTime       = 5 * time.Second
 	MaxSchemaTime = 2 * time.Minute
 	// MaxStrandPages bounds the database at 8 GiB.
@@ -32,10 +32,8 @@ const (
 	firstBudget = 50 * time.Millisecond
 )
 
-// Budget returns the limits for a program that may run for d.
-func Budget(d time.Duration) engine.Budget {
-	return engine.Budget{Time: d, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
-}
+// Budget holds those of the limits that the engine enforces.
+var Budget = engine.Budget{Time: MaxTime, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
 
 // head is the end of the order: the committed state, the batches in flight, and the batch being built.
 // It belongs to the goroutine that runs SQL.
@@ -216,8 +214,8 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried != nil {
 		return h.runTried(j, env)
 	}
-	budget := Budget(firstBudget)
-	budget.SchemaTime = firstBudget
+	budget := Budget
+	budget.Elapsed = firstBudget
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
 	if outcome.OutOfTime {
 		h.startTrial(j, env)

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"errors"
-	"time"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -12,7 +11,6 @@ import (
 
 // trial is the result of running a slow program beside the sequencer.
 type trial struct {
-	took time.Duration
 	// failure is the program's verdict. It changes nothing, so it may rest on any state since the program's turn came.
 	failure  error
 	position uint64 // of that state
@@ -44,10 +42,9 @@ func (s *Sequencer) try(j *job, env engine.Env) *trial {
 		return new(trial)
 	}
 	defer committed.Release()
-	began := time.Now()
 	env.Position = committed.Position
-	err = s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, Budget(MaxTime)).Err
-	result := &trial{took: time.Since(began), position: committed.Position}
+	err = s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, Budget).Err
+	result := &trial{position: committed.Position}
 	if errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) {
 		result.failure = err
 	}
@@ -59,10 +56,5 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried.failure != nil {
 		return &wire.Verdict{Failure: wire.FailureOf(j.tried.failure), Position: j.tried.position}, nil
 	}
-	budget := min(MaxTime, 4*(j.tried.took+firstBudget))
-	outcome := h.writer.Run(env, j.tx.GetProgram(), Budget(budget))
-	if outcome.OutOfTime && budget < MaxTime {
-		outcome = h.writer.Run(env, j.tx.GetProgram(), Budget(MaxTime)) // it is slower here than on the committed state
-	}
-	return h.conclude(outcome)
+	return h.conclude(h.writer.Run(env, j.tx.GetProgram(), Budget))
 }

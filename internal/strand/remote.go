@@ -158,6 +158,6 @@ func (s *Strand) runRemote(ctx context.Context, from ids.Device, program []byte,
 		return nil, err
 	}
 	defer keepPromising(promise)()
-	outcome := s.device.Pool.Trial(ctx, snapshot.Base(), env, program, true, sequencer.Budget(sequencer.MaxTime))
+	outcome := s.device.Pool.Trial(ctx, snapshot.Base(), env, program, true, sequencer.Budget)
 	return &wire.Reply{Body: outcome.Results, Position: snapshot.Position, Index: snapshot.Index}, outcome.Err
 }
