@@ -43,11 +43,12 @@ type hammerResult struct {
 	// FeedBytes is all that a device that only watches receives, IP headers included. Loopback has no such count.
 	FeedBytes float64 `json:"feed_bytes_per_payment,omitempty"`
 	// SeenMs runs from the payer's acknowledgement to a live query's update on another device. It can be negative.
-	SeenP50Ms     float64             `json:"payee_sees_p50_ms"`
-	SeenP99Ms     float64             `json:"payee_sees_p99_ms"`
-	LeaderChanged bool                `json:"leader_changed"`
-	Costs         map[string]rig.Cost `json:"costs"`
-	LoadAverage   float64             `json:"load_average"`
+	SeenP50Ms float64 `json:"payee_sees_p50_ms"`
+	SeenP99Ms float64 `json:"payee_sees_p99_ms"`
+	// Elections counts the times that a voter began to lead, from the first payment to the end of the audit.
+	Elections   int64               `json:"elections"`
+	Costs       map[string]rig.Cost `json:"costs"`
+	LoadAverage float64             `json:"load_average"`
 	rig.Verdict
 }
 
@@ -128,6 +129,10 @@ func (h *hammer) measure(ctx context.Context, env rig.Env, bed *testbed.Bed, pay
 	if err != nil {
 		return r, err
 	}
+	earlier, err := bed.Leaderships(ctx)
+	if err != nil {
+		return r, err
+	}
 	log.Printf("offering %.0f %s payments a second through %s for %v", h.rate, h.shape, h.via, h.warmup+h.duration)
 	economy, start := h.economy(), time.Now()
 	window := load.Window{To: start.Add(h.warmup)}.After(h.duration)
@@ -159,8 +164,8 @@ func (h *hammer) measure(ctx context.Context, env rig.Env, bed *testbed.Bed, pay
 	lags := view.lags(ledger, records, window)
 	r.SeenP50Ms, r.SeenP99Ms = lags.Ms(0.5), lags.Ms(0.99)
 	r.FeedBytes = load.Ratio(float64(view.bytes), r.CommitsPerS*window.Seconds())
-	finalLeader, err := bed.Leader(ctx)
-	r.LeaderChanged = finalLeader != leader
+	leaderships, err := bed.Leaderships(ctx)
+	r.Elections = leaderships - earlier
 	return r, errors.Join(err, view.err)
 }
 

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/devnet"
@@ -127,11 +125,11 @@ func (r *run) read(ctx context.Context) ([]reading, error) {
 		if err != nil {
 			return nil, err
 		}
-		said, err := metric(metrics, "strandline_mesh_sent_bytes_total")
+		said, err := rig.Metric(metrics, "strandline_mesh_sent_bytes_total")
 		if err != nil {
 			return nil, fmt.Errorf("%s doesn't count the bytes that it sends: %w", p.Name, err)
 		}
-		files, _ := metric(metrics, "process_open_fds") // not every system counts them
+		files, _ := rig.Metric(metrics, "process_open_fds") // not every system counts them
 		readings[i] = reading{Usage: rig.UsageOf(p.PID()), said: said, files: files}
 		if r.bed.Lab != nil {
 			traffic := r.bed.Host(p).Traffic()
@@ -139,13 +137,6 @@ func (r *run) read(ctx context.Context) ([]reading, error) {
 		}
 	}
 	return readings, nil
-}
-
-func metric(metrics []byte, name string) (int64, error) {
-	_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
-	text, _, _ := strings.Cut(rest, "\n")
-	value, err := strconv.ParseFloat(text, 64)
-	return int64(value), err
 }
 
 func (r *run) idleCost(ctx context.Context) (worst Cost, err error) {

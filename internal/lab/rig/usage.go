@@ -3,6 +3,8 @@ package rig
 import (
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -41,4 +43,12 @@ func InterfaceOf(host string) string {
 		}
 	}
 	return ""
+}
+
+// Metric finds a figure without labels in Prometheus's text format.
+func Metric(metrics []byte, name string) (int64, error) {
+	_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, err := strconv.ParseFloat(text, 64)
+	return int64(value), err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/rig"
 )
 
 // peerPort is where every process listens for peers. Each has an address to itself.
@@ -88,6 +89,22 @@ func (b *Bed) place(name string, role devnet.Role) (at devnet.Placement, err err
 func (b *Bed) Host(p *devnet.Process) *netlab.Host {
 	host, _ := b.hosts.Load(p.Name)
 	return host.(*netlab.Host)
+}
+
+// Leaderships counts the times that the running storage nodes have begun to lead.
+func (b *Bed) Leaderships(ctx context.Context) (total int64, _ error) {
+	for _, p := range b.Processes(devnet.Storage) {
+		metrics, err := p.Client().Metrics(ctx)
+		if err != nil {
+			return 0, err
+		}
+		n, err := rig.Metric(metrics, "strandline_leaderships_total")
+		if err != nil {
+			return 0, err
+		}
+		total += n
+	}
+	return total, nil
 }
 
 // Close stops the processes, and then removes their network.
