@@ -6,6 +6,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net"
@@ -51,12 +53,22 @@ func NewIdentity(key ed25519.PrivateKey) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity, err := p2ptls.NewIdentity(private)
+	identity, err := p2ptls.NewIdentity(private, p2ptls.WithCertTemplate(timelessCertificate()))
 	if err != nil {
 		return nil, err
 	}
 	// The reset key survives restarts, so that a restarted process ends its old connections at their first packet.
 	return &Identity{identity, sha256.Sum256(append([]byte("strandline stateless reset"), key.Seed()...))}, nil
+}
+
+// timelessCertificate is valid whatever either end's clock says. The usual one starts an hour before it was made, and
+// would lock out a device whose clock is wrong by more.
+func timelessCertificate() *x509.Certificate {
+	return &x509.Certificate{
+		Subject:   pkix.Name{SerialNumber: "1"}, // RFC 5280 wants an issuer
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+	}
 }
 
 // config returns a TLS configuration for one handshake, and a function that names the peer once it has succeeded.

@@ -5,8 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"math"
+	"net"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -60,6 +63,38 @@ func TestBothTransportsAuthenticateAndCarryCloseCodes(t *testing.T) {
 				t.Errorf("a stream of the closed connection: %v", err)
 			}
 		})
+	}
+}
+
+func TestClocksNeedNotAgree(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	var ahead *Identity
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(200 * 365 * 24 * time.Hour)
+		ahead = must(NewIdentity(key))
+	})
+	server := must(Listen(ahead, Port{Address: "127.0.0.1:0"}, Gate{Accept: func(Conn) {}}))
+	defer server.Close()
+	client, _ := listen(t, 2, Gate{})
+	if _, err := client.dialQUIC(t.Context(), Target{HostPort: server.Local().String(), Key: ids.DeviceOf(key)}); err != nil {
+		t.Errorf("dialling an endpoint whose clock is ahead: %v", err)
+	}
+}
+
+func TestConnectionIDsDoNotCollideAtAFullRelay(t *testing.T) {
+	client, _ := listen(t, 2, Gate{})
+	silent := must(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer silent.Close()
+	go func() { _, _ = client.dialQUIC(t.Context(), Target{HostPort: silent.LocalAddr().String()}) }()
+	packet := make([]byte, 1500)
+	if _, _, err := silent.ReadFrom(packet); err != nil {
+		t.Fatal(err)
+	}
+	// A long header has five bytes, and then the destination's and the source's ids, each after its length.
+	idBytes := int(packet[6+packet[5]])
+	const inUse = 100_000 * 4
+	if collisions := math.Ldexp(inUse*inUse/2, -8*idBytes); collisions > 1e-6 {
+		t.Errorf("among %d ids of %d bytes, %.1f pairs are equal", inUse, idBytes, collisions)
 	}
 }
 

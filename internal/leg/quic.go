@@ -22,6 +22,9 @@ const (
 	maxStreamWindow = 4 << 20
 	// connectionWindow is far above a stream's, so that circuits held back by a relay's cap don't block the others.
 	connectionWindow = 128 << 20
+	// quic-go draws connection ids at random, and when two are equal one connection gets the other's packets.
+	// Its default of 4 bytes makes that routine at a full relay.
+	connectionIDBytes = 8
 )
 
 func quicConfig() *quic.Config {
@@ -50,8 +53,9 @@ type arrivalKey struct{}
 
 func (e *Endpoint) serveQUIC() error {
 	e.quic = &quic.Transport{
-		Conn:              e.socket,
-		StatelessResetKey: &e.identity.reset,
+		Conn:               e.socket,
+		ConnectionIDLength: connectionIDBytes,
+		StatelessResetKey:  &e.identity.reset,
 		// Under pressure callers must prove their address, so that forged packets can't fill every place.
 		VerifySourceAddress: func(net.Addr) bool { return e.handshakes.Load() > maxHandshakes/2 },
 		ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
