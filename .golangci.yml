@@ -16,6 +16,7 @@ linters:
     - errname
     - errorlint
     - fatcontext
+    - forbidigo
     - funlen
     - gocheckcompilerdirectives
     - gocognit
@@ -38,6 +39,10 @@ linters:
     errcheck:
       exclude-functions:
         - crypto/rand.Read # documented never to fail
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use bubble.Test, which doesn't crash the race detector
     funlen:
       lines: 80
       statements: 60

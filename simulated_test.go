@@ -8,13 +8,13 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
@@ -57,9 +57,9 @@ type busyStrand struct {
 	silenced atomic.Pointer[string]
 }
 
+// simulate may take the process down to one core, so its top-level tests must not run in parallel with those on the real clock.
 func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStrand)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, b := t.Context(), &busyStrand{T: t, economy: economy}
 		net := simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return time.Millisecond, false })
 		delays := map[ids.Device]time.Duration{}
@@ -143,7 +143,6 @@ func (b *busyStrand) offer(shape load.Shape, rate float64, think, warmUp, length
 
 // TestBusyStrand checks that every shape of payment gets through, for every member.
 func TestBusyStrand(t *testing.T) {
-	t.Parallel()
 	type run struct {
 		profile
 		members       int
@@ -166,6 +165,7 @@ func TestBusyStrand(t *testing.T) {
 	for _, r := range runs {
 		for i, shape := range []load.Shape{load.Guarded, load.Payer, load.Both, load.RowID} {
 			t.Run(fmt.Sprintf("%s-%s-%d-%.0f-%v", shape, r.name, r.members, r.rate, r.think), func(t *testing.T) {
+				t.Parallel()
 				economy := load.Economy{Accounts: r.members * 3 / 2, Members: r.members, Numbered: shape == load.RowID}
 				simulate(t, r.profile, economy, func(b *busyStrand) {
 					s, worst := b.offer(shape, r.rate, r.think, 6*time.Second, r.length)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -40,7 +40,7 @@ type trio struct {
 
 // runTrio gives a test three voters, of which the first leads.
 func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &trio{config: new(wire.Config)}
 		var keys []ed25519.PrivateKey
 		var devices []ids.Device

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 const ms = time.Millisecond
@@ -112,7 +113,7 @@ func closedGate() *Gate[int] {
 }
 
 func TestTheGateClosesOnlyWhileConflictsAreUsual(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := new(Gate[int])
 		for i := range 100 {
 			if g.Note(i%2 == 0); g.Closed() {
@@ -157,7 +158,7 @@ func admit(g *Gate[int]) (n int) {
 }
 
 func TestAdmission(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := closedGate()
 		var line []<-chan int
 		for range 100 {
@@ -181,7 +182,7 @@ func TestAdmission(t *testing.T) {
 }
 
 func TestAChainWaitsForRetriesButNotForTheDoomed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := closedGate()
 		admit(g)
 		time.Sleep(400 * ms)

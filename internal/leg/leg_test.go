@@ -9,12 +9,12 @@ import (
 	"net"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func must[T any](value T, err error) T {
@@ -69,7 +69,7 @@ func TestBothTransportsAuthenticateAndCarryCloseCodes(t *testing.T) {
 func TestClocksNeedNotAgree(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	var ahead *Identity
-	synctest.Test(t, func(*testing.T) {
+	bubble.Test(t, func(*testing.T) {
 		time.Sleep(200 * 365 * 24 * time.Hour)
 		ahead = must(NewIdentity(key))
 	})

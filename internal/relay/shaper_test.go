@@ -6,8 +6,9 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 const testCap = 10 << 20
@@ -26,7 +27,7 @@ func flood(s *shaper, f flow, circuits int) *atomic.Int64 {
 }
 
 func withShaper(t *testing.T, test func(*testing.T, *shaper)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		test(t, newShaper(ctx, testCap))

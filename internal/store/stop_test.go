@@ -4,16 +4,17 @@ import (
 	"errors"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestShutdownGivesAWaitingWriteAnotherTry(t *testing.T) {
 	for spaceReturns, want := range map[bool]error{true: nil, false: ErrFull} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpFileWrite {
 					return syscall.ENOSPC

@@ -14,13 +14,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func put(s *Store, key, value string) error {
@@ -122,7 +122,7 @@ func failing(err error, kinds ...errorfs.OpKind) func(errorfs.Op) error {
 var noSpace = failing(syscall.ENOSPC, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt)
 
 func TestConcurrentSyncsShareAnFsync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk := &faultyDisk{MemFS: vfs.NewMem()}
 		s := open(t, "data", Options{FS: disk.fs()})
 		var syncs atomic.Int32
@@ -153,7 +153,7 @@ func TestAFullDiskStaysReadableAndResumes(t *testing.T) {
 		"syncs fail":  failing(syscall.ENOSPC, errorfs.OpFileSyncData),
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				disk := &faultyDisk{MemFS: vfs.NewCrashableMem()}
 				s, p := openStrand(t, disk.fs())
 				ok(t, put(s, "before", "1"))
@@ -189,7 +189,7 @@ func TestAFullDiskStaysReadableAndResumes(t *testing.T) {
 func TestRestartOnAFullDisk(t *testing.T) {
 	value := strings.Repeat("v", 20_000)
 	for fillsAt := range int32(90) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			disk := &faultyDisk{MemFS: vfs.NewMem()}
 			s := open(t, "data", Options{FS: disk.fs()})
 			var writes atomic.Int32
@@ -226,7 +226,7 @@ func TestRestartOnAFullDisk(t *testing.T) {
 }
 
 func TestLittleSpaceIsFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		s := open(t, "data", Options{FS: fs})
 		for _, free := range []uint64{reserve, reserve - 1, reserve} {

@@ -2,12 +2,13 @@ package task
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestVirtualTimePassesWhileWaitingForALongLock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l, began := NewLongLock(), time.Now()
 		if !l.TryLock() || l.TryLock() {
 			t.Fatal("the lock can't be taken exactly once")

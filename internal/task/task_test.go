@@ -8,11 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/task"
 )
 
 func TestWorkerSharesARunAmongKicksAndLeavesNoGoroutine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // which fails if a goroutine outlives it
+	bubble.Test(t, func(t *testing.T) { // which fails if a goroutine outlives it
 		var runs atomic.Int32
 		w := task.NewWorker(func() { runs.Add(1); time.Sleep(time.Second) })
 		for round := range int32(2) {
@@ -29,7 +30,7 @@ func TestWorkerSharesARunAmongKicksAndLeavesNoGoroutine(t *testing.T) {
 }
 
 func TestCloseWaitsForTheRunAndIgnoresLaterKicks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var finished atomic.Int32
 		w := task.NewWorker(func() { time.Sleep(time.Second); finished.Add(1) })
 		w.Kick()
@@ -45,7 +46,7 @@ func TestCloseWaitsForTheRunAndIgnoresLaterKicks(t *testing.T) {
 }
 
 func TestUntilEndsWithItsConditionOrItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var signal task.Signal
 		var done atomic.Bool
 		time.AfterFunc(time.Second, signal.Broadcast)

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestACrowdOfOneOwnersJobsKeepsNobodyOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		turns, began := NewTurns[string](3, 2), time.Now()
 		var jobs sync.WaitGroup
 		send := func(owner string, count int) {

@@ -4,13 +4,13 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -62,7 +62,7 @@ func TestRollbackIsToldFromARestartAndCanBeDisowned(t *testing.T) {
 }
 
 func TestOneWrongClockNeverMovesTimeAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, others := open(t, vfs.NewMem()), []ids.Device{{1}, {2}}
 		want := func(ahead time.Duration) {
 			t.Helper()
@@ -81,7 +81,7 @@ func TestOneWrongClockNeverMovesTimeAhead(t *testing.T) {
 }
 
 func TestFullDiskDoesNotHoldUpMessages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWrite {
 				return syscall.ENOSPC

@@ -16,7 +16,7 @@ func Test(t *testing.T, test func(*testing.T)) {
 	if detectsRaces {
 		defer useOneCore()()
 	}
-	synctest.Test(t, test)
+	synctest.Test(t, test) //nolint:forbidigo // the one place
 }
 
 // oneCore counts the tests that need it, since they may run in parallel.
