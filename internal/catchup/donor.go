@@ -62,8 +62,11 @@ type pin struct {
 	since    time.Time
 }
 
-func (p *pin) is(state *catchuppb.State) bool {
-	m := p.snapshot.Mark()
+func (v *visit) holds(state *catchuppb.State) bool {
+	if v.pin == nil || state == nil || v.pin.snapshot.Expired() {
+		return false
+	}
+	m := v.pin.snapshot.Mark()
 	return m.Index == state.GetIndex() && uint64(m.Checksum) == state.GetChecksum()
 }
 

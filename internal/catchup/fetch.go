@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
@@ -14,7 +17,7 @@ import (
 )
 
 const (
-	// The time allowed for a reply doubles each time that a whole attempt times out, for the sake of very slow links.
+	// The time allowed for a reply doubles each time that an attempt times out with nothing gained, for the sake of very slow links.
 	firstPatience, maxPatience = 2 * time.Second, 8 * time.Second
 	// askNextAfter is how long one storage member has to make an offer before the next is asked as well.
 	askNextAfter = 400 * time.Millisecond
@@ -93,8 +96,17 @@ type fetch struct {
 	meter     meter
 	remaining int // the last estimate, in pages
 	patience  time.Duration
+	fruitful  bool // the latest attempt got more than an offer
 	records   map[ids.Device]*record
 	way       way
+
+	// incumbent is the storage member that was sending until it fell silent. This device's own link may be at fault,
+	// so it is asked first, and for the same state: on a busy strand a newer one undoes much of the work.
+	incumbent  ids.Device
+	unfinished *transfer
+	offered    time.Time // when its state first was
+	// partial is the start of the next entry, as the incumbent sent it.
+	partial []byte
 }
 
 // attempt catches up with one storage member.
@@ -102,13 +114,20 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 	if f.staging.Staging, err = f.pages.Stage(); err != nil {
 		return err
 	}
+	f.fruitful = false
 	f.AtLeast = max(f.AtLeast, f.applied()) // an earlier attempt may have got further than the next donor
 	anchor, offer, err := f.open(ctx)
 	if err != nil {
 		return err
 	}
+	if anchor != f.incumbent {
+		f.partial = nil
+	}
+	f.incumbent = ids.Device{}
 	err = f.take(ctx, anchor, offer)
-	if failure, ok := errors.AsType[*donorError](err); ok {
+	if failure, ok := errors.AsType[*donorError](err); !ok {
+		f.unfinished, f.partial = nil, nil // whatever failed here may have lost some of it
+	} else {
 		f.blame(failure, false)
 	}
 	if err != nil {
@@ -124,7 +143,9 @@ func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Of
 			return &donorError{donor: anchor, err: err} // so that it is asked less and less often
 		}
 	}
-	began := time.Now()
+	if !proto.Equal(offer.GetState(), f.unfinishedState()) {
+		f.unfinished, f.offered = nil, time.Now()
+	}
 	if err := f.chooseWay(ctx, anchor, offer); err != nil {
 		return err
 	}
@@ -134,7 +155,7 @@ func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Of
 	if err := f.copyPages(ctx, anchor, offer); err != nil || f.Replica == nil {
 		return err
 	}
-	if err := f.Replica.Installed(); err != nil || time.Since(began) < freshFor {
+	if err := f.Replica.Installed(); err != nil || time.Since(f.offered) < freshFor {
 		return err
 	}
 	// Comparing pages again might never overtake a busy strand. Its log is a tenth of the size.
@@ -146,11 +167,12 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 	if len(offer.GetContents()) > 0 {
 		err = f.stageInline(anchor, offer)
 	} else {
-		err = newTransfer(f, anchor, offer).run(ctx)
+		err = f.transferOf(anchor, offer).run(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	f.unfinished, f.partial = nil, nil
 	state := offer.GetState()
 	err = f.staging.Install(store.Mark{
 		Index: state.GetIndex(), Term: offer.GetTerm(), Position: offer.GetPosition(),
@@ -176,6 +198,9 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 	defer cancel()
 
 	donors, request, patience := f.available(f.Trusted()), f.openRequest(), f.patience
+	if i := slices.Index(donors, f.incumbent); i > 0 {
+		donors = slices.Insert(slices.Delete(donors, i, i+1), 0, f.incumbent)
+	}
 	answers := make(chan answer, len(donors))
 	err = errNoDonor
 	for asked, answered := 0, 0; answered < len(donors); {
@@ -209,7 +234,9 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 
 func (f *fetch) openRequest() *catchuppb.Request {
 	// After a timeout the link may be too slow for a whole strand in one reply.
-	open := &catchuppb.Open{AtLeast: f.AtLeast, Applied: f.applied(), Empty: f.staging.Extent() == 0 && f.patience == firstPatience}
+	open := &catchuppb.Open{
+		AtLeast: f.AtLeast, Applied: f.applied(), Empty: f.staging.Extent() == 0 && f.patience == firstPatience, Resume: f.unfinishedState(),
+	}
 	request := &catchuppb.Request{Version: version, Kind: &catchuppb.Request_Open{Open: open}}
 	if f.way == byLog || len(f.available(f.Untrusted())) == 0 {
 		// There is no point in comparing anything without a seat.
@@ -233,7 +260,7 @@ func (f *fetch) stageInline(anchor ids.Device, offer *catchuppb.Offer) error {
 func (f *fetch) pause(ctx context.Context, cause error) {
 	wait := lookAgainEvery
 	failure, theirs := errors.AsType[*donorError](cause)
-	if theirs && errors.Is(failure.err, context.DeadlineExceeded) {
+	if theirs && failure.timedOut() && !f.fruitful {
 		f.patience = min(2*f.patience, maxPatience)
 	}
 	if theirs || errors.Is(cause, errNoDonor) {

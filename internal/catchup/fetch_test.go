@@ -270,3 +270,50 @@ func TestWaitsForSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestADonorThatFallsSilentCostsUnderTwoSeconds(t *testing.T) {
+	for _, byLog := range []bool{false, true} {
+		simulate(t, func(t *testing.T, w *world) {
+			phone, a, b := &follower{device: w.add().commit(1000, 0)}, w.add().commit(1000, 0), w.add().commit(1000, 0)
+			if byLog {
+				a.logging()
+				b.logging()
+			}
+			a.commits(200, 1000, 2).uplink.rate = 100_000
+			b.commits(200, 1000, 2)
+			time.AfterFunc(3*time.Second, func() { a.dead.Store(true) })
+			time.AfterFunc(5*time.Second, func() {
+				if b.bytes.Load() < wirePage {
+					t.Errorf("by log %t: two seconds after its donor died, the phone has nothing from the next", byLog)
+				}
+			})
+			phone.mustReach(b, time.Minute, Options{Trusted: list(a, b), Replica: phone})
+			time.Sleep(5 * time.Second)
+		})
+	}
+}
+
+// The strand's pages change faster than the link could carry them, so a new state after each stall would never be reached.
+func TestStallsDontCostTheStateThatIsHeld(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(2000, 0)
+		donor.uplink.rate = 500_000
+		defer every(time.Second/100, func() { donor.commit(2000, 10) })()
+		defer every(3*time.Second, func() { donor.dead.Store(!donor.dead.Load()) })()
+		m, err := w.add().fetch(time.Minute, Options{Trusted: list(donor)})
+		if ok(t, err); m.Index > 10 {
+			t.Errorf("the transfer started again, and ended at %d", m.Index)
+		}
+	})
+}
+
+func TestALargeEntryResumesAfterAStall(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		phone, donor := &follower{device: w.add().commit(10, 0)}, w.add().commit(10, 0).logging().commit(400, 0)
+		donor.uplink.rate = 100_000
+		defer every(3*time.Second, func() { donor.dead.Store(!donor.dead.Load()) })()
+		if phone.mustReach(donor, time.Minute, Options{Trusted: list(donor), Replica: phone}); phone.entries != 1 {
+			t.Error("the log wasn't used")
+		}
+	})
+}

@@ -3,31 +3,29 @@ package catchup
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
 )
 
-// A donor is given up after maxSilences rounds of requests in a row go unanswered.
-const maxSilences = 3
+// silence is how long a donor may send nothing at all before the others are asked.
+const silence = firstPatience / 2
 
 // source is a donor while pages or log are flowing from it.
 type source struct {
 	device ids.Device
 	peer   bool // untrusted
 	window
-	proven   bool // it has answered
 	seatings uint32
-	silences int
-	silentAt time.Time // requests sent before this belong to a round that has been counted
+	heard    time.Time
+	halved   time.Time // requests sent before this belong to a round whose loss has been counted
 }
 
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
 	r := f.recordOf(anchor)
-	return &source{device: anchor, window: window{size: r.window, opening: r.opening}, proven: true}
+	return &source{device: anchor, window: window{size: r.window, opening: r.opening}}
 }
 
 // giveUp remembers a window that had shrunk, so that the next attempt doesn't swamp the same slow link.
@@ -46,22 +44,20 @@ func (s *source) fill(now, wake time.Time, send func() bool) time.Time {
 	return wake
 }
 
-// noteSilence backs off after a lost request, once for each round of them. It reports whether to give up.
-func (s *source) noteSilence(sent time.Time) bool {
-	if !sent.Before(s.silentAt) {
+// onlyLost reports whether a request went astray while its donor answered others, and backs off once for each round.
+func (s *source) onlyLost(failure *donorError, sent time.Time) bool {
+	if failure.lost() && !sent.Before(s.halved) {
 		s.halve()
-		s.silentAt = time.Now()
-		s.next = s.silentAt.Add(firstPause << s.silences)
-		s.silences++
+		s.halved = time.Now()
+		s.next = s.halved.Add(firstPause)
 	}
-	return s.silences >= maxSilences
+	return failure.lost() && time.Since(s.heard) < silence
 }
 
 // pipeline runs exchanges with results of type T on their own goroutines, within their sources' windows.
 // Its fields belong to the one goroutine that starts them and receives their outcomes.
 type pipeline[T any] struct {
 	*fetch
-	calls    *sync.WaitGroup
 	pending  int
 	outcomes chan outcome[T]
 }
@@ -77,14 +73,14 @@ type outcome[T any] struct {
 }
 
 func newPipeline[T any](f *fetch) pipeline[T] {
-	return pipeline[T]{fetch: f, calls: new(sync.WaitGroup), outcomes: make(chan outcome[T])}
+	return pipeline[T]{fetch: f, outcomes: make(chan outcome[T])}
 }
 
 func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, now time.Time, exchange func(asker) (T, error)) {
 	s.sent(weight, now)
 	o, patience := outcome[T]{from: s, weight: weight, sent: now}, p.patienceWith(s)
 	p.pending++
-	p.calls.Go(func() {
+	go func() {
 		o.result, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
 			began := time.Now()
 			reply, err := p.asker(ctx, s.device, patience)(request)
@@ -94,11 +90,15 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, now time
 		if errors.Is(o.err, errBadReply) {
 			o.err = &donorError{donor: s.device, err: errBadReply}
 		}
-		select {
-		case p.outcomes <- o:
-		case <-ctx.Done():
-		}
-	})
+		p.outcomes <- o
+	}()
+}
+
+// drain passes on the outcomes of all that is in flight, whose context must have ended.
+func (p *pipeline[T]) drain(settle func(outcome[T]) error) {
+	for p.pending > 0 {
+		_ = settle(<-p.outcomes) // the run already has its error
+	}
 }
 
 func (f *fetch) asker(ctx context.Context, donor ids.Device, patience time.Duration) asker {
@@ -118,9 +118,9 @@ func (f *fetch) patienceWith(s *source) time.Duration {
 	case s.peer:
 		return firstPatience
 	case s.roundTrip() == 0:
-		return f.patience << s.silences
+		return f.patience
 	}
-	return (firstPatience + 4*s.roundTrip()) << s.silences
+	return f.patience/2 + 4*s.roundTrip()
 }
 
 // landed lets the source's window learn from an outcome.
@@ -134,5 +134,7 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 		s.drain()
 		s.seatings = o.seatings
 	}
-	s.proven, s.silences = true, 0
+	if s.heard = time.Now(); !s.peer {
+		p.proved(s.device)
+	}
 }

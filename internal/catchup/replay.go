@@ -101,7 +101,6 @@ type replay struct {
 	size            uint64           // the donor's estimate of where it ends
 	again           []piece          // asked for in vain
 	early           map[uint64]piece // arrived out of turn
-	partial         []byte           // of an entry
 	ended           bool
 }
 
@@ -112,11 +111,15 @@ type piece struct {
 }
 
 func newReplay(f *fetch, anchor ids.Device, size uint64) *replay {
-	return &replay{pipeline: newPipeline[piece](f), anchor: f.sourceFor(anchor), after: f.applied(), size: size, early: map[uint64]piece{}}
+	held := uint64(len(f.partial))
+	return &replay{
+		pipeline: newPipeline[piece](f), anchor: f.sourceFor(anchor), after: f.applied(),
+		asked: held, received: held, size: size, early: map[uint64]piece{},
+	}
 }
 
 func (r *replay) run(ctx context.Context) error {
-	defer r.calls.Wait()
+	defer r.drain(func(o outcome[piece]) error { r.landed(o); return nil })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.NewTimer(0)
@@ -168,7 +171,7 @@ func (r *replay) ask(ctx context.Context, now time.Time) bool {
 func (r *replay) settle(o outcome[piece]) error {
 	r.landed(o)
 	p := o.result
-	if failure, ok := errors.AsType[*donorError](o.err); ok && failure.lost() && !r.anchor.noteSilence(o.sent) {
+	if failure, ok := errors.AsType[*donorError](o.err); ok && r.anchor.onlyLost(failure, o.sent) {
 		r.again = append(r.again, p)
 		return nil
 	} else if o.err != nil {
@@ -202,6 +205,5 @@ func (r *replay) applyWhole() error {
 	if len(entries) == 0 {
 		return nil
 	}
-	r.recordOf(r.anchor.device).pause = 0
 	return r.Replica.Apply(entries)
 }

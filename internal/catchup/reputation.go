@@ -41,13 +41,15 @@ func (e *donorError) Error() string {
 	if why, ok := refusals[e.refusal.GetReason()]; ok {
 		return fmt.Sprintf("device %s %s", e.donor.Short(), why)
 	}
-	if errors.Is(e.err, context.DeadlineExceeded) {
+	if e.timedOut() {
 		return fmt.Sprintf("device %s didn't answer", e.donor.Short())
 	}
 	return fmt.Sprintf("device %s: %v", e.donor.Short(), e.err)
 }
 
 func (e *donorError) busy() bool { return e.refusal.GetReason() == catchuppb.Refusal_BUSY }
+
+func (e *donorError) timedOut() bool { return errors.Is(e.err, context.DeadlineExceeded) }
 
 // lost reports that no reply came at all.
 func (e *donorError) lost() bool { return e.refusal == nil && !errors.Is(e.err, errBadReply) }
@@ -83,11 +85,17 @@ func (f *fetch) recordOf(donor ids.Device) *record {
 	return f.records[donor]
 }
 
+// proved notes that a storage member is sending.
+func (f *fetch) proved(anchor ids.Device) {
+	f.incumbent, f.fruitful, f.patience, f.recordOf(anchor).pause = anchor, true, firstPatience, 0
+}
+
 // blame decides how long to leave a donor alone.
 func (f *fetch) blame(e *donorError, peer bool) {
 	r := f.recordOf(e.donor)
 	var wait time.Duration
 	switch {
+	case e.timedOut() && e.donor == f.incumbent:
 	case e.busy():
 		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, firstPause), maxReturnIn)
 	case peer && errors.Is(e.err, errBadReply):

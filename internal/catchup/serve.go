@@ -144,7 +144,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	}
 	now, r := time.Now(), j.request
 	v := d.arrive(who, now)
-	if r.GetState() != nil && (v.pin == nil || !v.pin.is(r.GetState())) {
+	if r.GetState() != nil && !v.holds(r.GetState()) {
 		return refuse(catchuppb.Refusal_GONE)
 	}
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
@@ -152,10 +152,13 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	admitted := d.queued < maxQueued && (r.GetCompare() != nil || d.seats.admit(&v.ticket, weight, r.GetRemaining(), now))
 	switch {
 	case r.GetOpen() != nil:
-		if v.pin, v.tail = nil, nil; admitted {
+		if v.tail = nil; !v.holds(r.GetOpen().GetResume()) || r.GetOpen().GetResume().GetIndex() < r.GetOpen().GetAtLeast() {
+			v.pin = nil
+		}
+		if admitted && v.pin == nil {
 			v.pin = d.pinFor(who.strand, head, r.GetOpen().GetAtLeast(), now)
 		}
-		admitted = v.pin != nil
+		admitted = admitted && v.pin != nil
 	case r.GetTail() != nil && admitted && (v.tail == nil || v.tail.after != r.GetTail().GetAfter()):
 		v.pin, v.tail = nil, &tail{after: r.GetTail().GetAfter()}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
+	"github.com/strandline/strandline/internal/link"
 )
 
 // Log is a donor's committed entries for one strand.
@@ -22,6 +23,8 @@ const (
 	blockBytes = 256 << 10
 	// maxAhead is how far beyond what it has read a receiver may ask.
 	maxAhead = maxWindow * logBytesPerPage
+	// maxEntry is how much of the first entry a receiver that resumes may already have.
+	maxEntry = link.MaxMessage
 )
 
 var errLogGone = errors.New("the log doesn't hold the entries")
@@ -52,7 +55,7 @@ type block struct {
 func (t *tail) read(log Log, head, offset uint64, length uint32) (*catchuppb.Piece, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if log == nil || offset > t.end().to+2*maxAhead {
+	if log == nil || offset > t.end().to+maxEntry+maxAhead {
 		return nil, errLogGone
 	}
 	piece, end := &catchuppb.Piece{Data: make([]byte, 0, length)}, offset+uint64(length)

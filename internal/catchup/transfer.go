@@ -44,18 +44,29 @@ type pageOutcome struct {
 	wants []want
 }
 
-func newTransfer(f *fetch, anchor ids.Device, offer *catchuppb.Offer) *transfer {
-	return &transfer{
-		pipeline: newPipeline[pageOutcome](f),
-		state:    offer.GetState(),
-		survey:   survey{count: offer.GetCount(), extent: f.staging.Extent(), groupsDiffering: 1},
-		anchor:   f.sourceFor(anchor),
+// transferOf starts on an offer, or goes on with the unfinished transfer of it.
+func (f *fetch) transferOf(anchor ids.Device, offer *catchuppb.Offer) *transfer {
+	if f.unfinished == nil {
+		f.unfinished = &transfer{
+			pipeline: newPipeline[pageOutcome](f),
+			state:    offer.GetState(),
+			survey:   survey{count: offer.GetCount(), extent: f.staging.Extent(), groupsDiffering: 1},
+		}
 	}
+	f.unfinished.anchor, f.unfinished.anchorBusy = f.sourceFor(anchor), nil
+	return f.unfinished
+}
+
+func (f *fetch) unfinishedState() *catchuppb.State {
+	if f.unfinished == nil {
+		return nil
+	}
+	return f.unfinished.state
 }
 
 // run returns once every page is staged, or the anchor can't go on.
 func (t *transfer) run(ctx context.Context) error {
-	defer t.calls.Wait()
+	defer t.drain(t.settle)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer, flushed := time.NewTimer(0), time.Now()
@@ -208,9 +219,7 @@ func (t *transfer) settle(o outcome[pageOutcome]) error {
 	}
 	staged := len(o.result.asked) - len(o.result.wants)
 	t.meter.done += staged
-	if o.from == t.anchor {
-		t.recordOf(t.anchor.device).pause = 0
-	} else {
+	if o.from != t.anchor {
 		t.peersLack = append(t.peersLack, o.result.wants...)
 		t.meter.fromPeers += staged
 		t.fromPeers += staged
@@ -224,7 +233,8 @@ func (t *transfer) settleFailure(o outcome[pageOutcome]) error {
 	switch {
 	case !theirs:
 		return o.err
-	case failure.lost() && s.proven && (s == t.anchor || !t.peersSlow) && !s.noteSilence(o.sent):
+	case errors.Is(failure.err, context.Canceled):
+	case s.onlyLost(failure, o.sent) && (s == t.anchor || !t.peersSlow):
 	case s != t.anchor:
 		if t.blame(failure, true); s == t.peer {
 			t.peer, t.lookedAt = nil, time.Time{}

@@ -280,7 +280,9 @@ type Open struct {
 	// The receiver has no pages, so a small strand may come with the offer.
 	Empty bool `protobuf:"varint,2,opt,name=empty,proto3" json:"empty,omitempty"`
 	// The index of the receiver's state, if it could go on from there by the log.
-	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// A state that the receiver has part of. A donor that still holds it for this receiver offers it again.
+	Resume        *State `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *Open) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Open) GetResume() *State {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
 }
 
 // Compare gives the receiver's digests of consecutive groups of pages.
@@ -958,11 +967,12 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04kind\"9\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"Q\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x84\x01\n" +
 	"\x04Open\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x14\n" +
 	"\x05empty\x18\x02 \x01(\bR\x05empty\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"D\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x121\n" +
+	"\x06resume\x18\x04 \x01(\v2\x19.strandline.catchup.StateR\x06resume\"D\n" +
 	"\aCompare\x12\x1f\n" +
 	"\vfirst_group\x18\x01 \x01(\rR\n" +
 	"firstGroup\x12\x18\n" +
@@ -1047,18 +1057,19 @@ var file_catchup_proto_depIdxs = []int32{
 	4,  // 2: strandline.catchup.Request.compare:type_name -> strandline.catchup.Compare
 	5,  // 3: strandline.catchup.Request.get:type_name -> strandline.catchup.Get
 	6,  // 4: strandline.catchup.Request.tail:type_name -> strandline.catchup.Tail
-	8,  // 5: strandline.catchup.Reply.refusal:type_name -> strandline.catchup.Refusal
-	9,  // 6: strandline.catchup.Reply.offer:type_name -> strandline.catchup.Offer
-	10, // 7: strandline.catchup.Reply.differences:type_name -> strandline.catchup.Differences
-	11, // 8: strandline.catchup.Reply.pages:type_name -> strandline.catchup.Pages
-	12, // 9: strandline.catchup.Reply.piece:type_name -> strandline.catchup.Piece
-	0,  // 10: strandline.catchup.Refusal.reason:type_name -> strandline.catchup.Refusal.Reason
-	2,  // 11: strandline.catchup.Offer.state:type_name -> strandline.catchup.State
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 5: strandline.catchup.Open.resume:type_name -> strandline.catchup.State
+	8,  // 6: strandline.catchup.Reply.refusal:type_name -> strandline.catchup.Refusal
+	9,  // 7: strandline.catchup.Reply.offer:type_name -> strandline.catchup.Offer
+	10, // 8: strandline.catchup.Reply.differences:type_name -> strandline.catchup.Differences
+	11, // 9: strandline.catchup.Reply.pages:type_name -> strandline.catchup.Pages
+	12, // 10: strandline.catchup.Reply.piece:type_name -> strandline.catchup.Piece
+	0,  // 11: strandline.catchup.Refusal.reason:type_name -> strandline.catchup.Refusal.Reason
+	2,  // 12: strandline.catchup.Offer.state:type_name -> strandline.catchup.State
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_catchup_proto_init() }
