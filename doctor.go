@@ -35,12 +35,12 @@ type Finding struct {
 // Doctor tries to reach each strand, and explains what stands in the way. It takes a few seconds if something does.
 // The worst findings come first.
 func (n *Node) Doctor(ctx context.Context) []Finding {
-	if n.node.Suspended() {
+	if n.node().Suspended() {
 		return []Finding{{Severity: Problem, Summary: "The node is suspended, so it reaches nobody.", Advice: "Resume it."}}
 	}
 	findings := slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx) })...)
 	if len(findings) == 0 {
-		findings = append(relayFindings("", n.node.Network().Relays(ids.Strand{})),
+		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
 	}
 	rank := func(f Finding) int { return slices.Index([]Severity{Problem, Warning, Healthy}, f.Severity) }
@@ -112,7 +112,7 @@ func relayFindings(strand string, relays []RelayState) (findings []Finding) {
 // describeDevice shortens a device's id, and adds its owner's name if that is known.
 func (s *Strand) describeDevice(id string) string {
 	device, _ := ids.ParseDevice(id) // it came from Status
-	if r, err := s.strand.Roster(); err == nil && r.Devices[device].Member != "" {
+	if r, err := s.strand().Roster(); err == nil && r.Devices[device].Member != "" {
 		return fmt.Sprintf("%s (%s)", device.Short(), r.Members[r.Devices[device].Member].Name)
 	}
 	return device.Short()

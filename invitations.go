@@ -65,7 +65,7 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 const linkRelays = 4
 
 func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {
-	r, err := s.strand.Roster()
+	r, err := s.strand().Roster()
 	if err != nil {
 		return l, issued, err
 	}
@@ -80,8 +80,8 @@ func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, 
 		return l, issued, err
 	}
 	issued, err = roster.Issued(receipt.Results)
-	l.Strand, l.Name, l.Caps, l.Expires, l.View = s.strand.ID(), r.Name, issued.Caps.String(), issued.Expires, s.strand.View()
-	l.Relays = relay.Hints(r.Relays, s.strand.Status().Storage, linkRelays)
+	l.Strand, l.Name, l.Caps, l.Expires, l.View = s.strand().ID(), r.Name, issued.Caps.String(), issued.Expires, s.strand().View()
+	l.Relays = relay.Hints(r.Relays, s.strand().Status().Storage, linkRelays)
 	return l, issued, err
 }
 

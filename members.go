@@ -59,7 +59,7 @@ func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, err
 	if err := s.confirm(ctx, gather(opts)); err != nil {
 		return nil, err
 	}
-	return s.strand.Roster()
+	return s.strand().Roster()
 }
 
 // ownChangeWait is how long a change of roster waits to show in the local replica.
@@ -67,11 +67,11 @@ const ownChangeWait = time.Second
 
 // change commits a change of roster.
 func (s *Strand) change(ctx context.Context, op []byte) (strand.Receipt, error) {
-	receipt, err := s.strand.Submit(ctx, strand.Request{Op: op})
+	receipt, err := s.strand().Submit(ctx, strand.Request{Op: op})
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, ownChangeWait)
 		defer cancel()
-		_ = s.strand.WaitApplied(ctx, receipt.Index) // it has committed either way
+		_ = s.strand().WaitApplied(ctx, receipt.Index) // it has committed either way
 	}
 	return receipt, err
 }
@@ -116,7 +116,7 @@ func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
 			return receipt.Position, err
 		}
 		if !unseated {
-			_, refusal := s.strand.Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
+			_, refusal := s.strand().Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
 			if unseated, err = refusal == nil, cmp.Or(refusal, err); !errors.Is(err, ErrOverloaded) {
 				return 0, err
 			}

@@ -1,6 +1,7 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // Config says where a node keeps its data and how it reaches others. Only Dir is required.
@@ -57,14 +59,22 @@ type HostQuota struct {
 }
 
 // Node is one device: a key pair, a data folder, and a replica of each strand that it has joined.
+// If it finds its own records on disk damaged, it rebuilds them. Calls under way may then fail, but its Strands stay
+// valid, and live queries and other waits carry on.
 type Node struct {
-	node *node.Node
 	// imports is the folder for the temporary copies that Create makes.
 	imports string
 
 	mu        sync.Mutex
 	suspended bool // as the application wishes
 	syncing   int  // calls of SyncOnce, which keep the node awake
+	metered   bool
+
+	replacing   sync.RWMutex // taken after mu
+	inner       *node.Node
+	replaced    task.Signal
+	stopMending func()
+	closed      <-chan struct{}
 }
 
 // Open starts a node. It doesn't wait for the network.
@@ -77,6 +87,23 @@ func Open(c Config) (*Node, error) {
 			return nil, failure.New(ErrInvalid, "%v", err)
 		}
 	}
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Host && len(c.Relays) == 0 {
+		return nil, failure.New(ErrInvalid, "a host needs a relay at which others can find it")
+	}
+	inner, err := c.open()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var mending sync.WaitGroup
+	n := &Node{inner: inner, imports: filepath.Join(c.Dir, "imports.tmp"), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait() }}
+	_ = os.RemoveAll(n.imports) // what a crash left there only takes up space
+	mending.Go(func() { n.mend(ctx, c.reopen) })
+	return n, nil
+}
+
+func (c Config) open() (*node.Node, error) {
 	config := node.Config{
 		Dir: c.Dir, Relays: c.Relays, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now,
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
@@ -84,56 +111,48 @@ func Open(c Config) (*Node, error) {
 		},
 	}
 	if c.Host {
-		if len(c.Relays) == 0 {
-			return nil, failure.New(ErrInvalid, "a host needs a relay at which others can find it")
-		}
 		config.Host = &node.HostQuota{MaxStrands: c.HostQuota.Strands, MaxBytes: c.HostQuota.Bytes}
 	}
-	n, err := node.Open(config)
-	if err != nil {
-		return nil, err
-	}
-	imports := filepath.Join(c.Dir, "imports.tmp")
-	_ = os.RemoveAll(imports) // what a crash left there only takes up space
-	return &Node{node: n, imports: imports}, nil
+	return node.Open(config)
 }
 
 // Close hands over any leadership, stops the node and releases its data folder.
 func (n *Node) Close() error {
-	return n.node.Close()
-}
-
-// Damaged is closed if the node finds its own records on disk damaged. Close the node and open it again: it keeps
-// its key, memberships and copies, and whatever queued writes it can still read, and gets the rest from its peers.
-func (n *Node) Damaged() <-chan struct{} {
-	return n.node.Damaged()
+	n.stopMending()
+	return n.node().Close()
 }
 
 // Device is this device's id.
 func (n *Node) Device() string {
-	return n.node.Device().String()
+	return n.node().Device().String()
 }
 
 // HostAddress is what others pass to [Strand.AddHost]. It is empty unless Config.Host is set.
 func (n *Node) HostAddress() string {
-	return n.node.HostAddress()
+	return n.node().HostAddress()
 }
 
 // Strand finds a strand by its name or id.
 func (n *Node) Strand(name string) (*Strand, error) {
-	s, err := n.node.Strand(name)
+	inner := n.node()
+	s, err := inner.Strand(name)
 	if err != nil {
 		return nil, err
 	}
-	return n.wrap(s), nil
+	return n.wrap(inner, s), nil
 }
 
 // Strands lists this node's strands by name.
 func (n *Node) Strands() []*Strand {
-	return convert(n.node.Strands(), n.wrap)
+	inner := n.node()
+	return convert(inner.Strands(), func(s *strand.Strand) *Strand { return n.wrap(inner, s) })
 }
 
-func (n *Node) wrap(s *strand.Strand) *Strand { return &Strand{node: n.node, strand: s} }
+func (n *Node) wrap(inner *node.Node, s *strand.Strand) *Strand {
+	wrapped := &Strand{owner: n}
+	wrapped.part.Store(&part{s, inner})
+	return wrapped
+}
 
 // CreateOptions adjusts [Node.Create].
 type CreateOptions struct {
@@ -167,11 +186,12 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		}
 		defer cleanUp() //nolint:errcheck // it only deletes a temporary copy
 	}
-	created, err := n.node.Create(ctx, name, options)
+	inner := n.node()
+	created, err := inner.Create(ctx, name, options)
 	if err != nil {
 		return nil, err
 	}
-	s := n.wrap(created)
+	s := n.wrap(inner, created)
 	for _, host := range o.Hosts {
 		if err := s.AddHost(ctx, host); err != nil {
 			return s, failure.New(failure.From(err).Code, "strand %q was created, but a host could not be added: %v", name, err)
@@ -196,11 +216,12 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 	if err != nil {
 		return nil, err
 	}
-	joined, err := n.node.Join(ctx, l, o.As)
+	inner := n.node()
+	joined, err := inner.Join(ctx, l, o.As)
 	if err != nil {
 		return nil, err
 	}
-	s := n.wrap(joined)
+	s := n.wrap(inner, joined)
 	if !o.NoWait {
 		if err := s.WaitReady(ctx, o.Progress); err != nil {
 			return nil, err
@@ -211,14 +232,15 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 
 // Forget deletes the local replica and outbox of a strand that this device has left or was removed from.
 func (n *Node) Forget(name string) error {
-	s, err := n.node.Strand(name)
+	inner := n.node()
+	s, err := inner.Strand(name)
 	if err != nil {
 		return err
 	}
 	if !s.Removed() {
 		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", name)
 	}
-	return n.node.Forget(s)
+	return inner.Forget(s)
 }
 
 // Suspend closes every socket and stops every timer until Resume. Stale reads and Queue keep working.
@@ -236,11 +258,11 @@ func (n *Node) adjustSleep(change func()) {
 	defer n.mu.Unlock()
 	change()
 	switch asleep := n.suspended && n.syncing == 0; {
-	case asleep == n.node.Suspended():
+	case asleep == n.node().Suspended():
 	case asleep:
-		n.node.Suspend()
+		n.node().Suspend()
 	default:
-		n.node.Resume()
+		n.node().Resume()
 	}
 }
 
@@ -259,7 +281,10 @@ func (n *Node) SyncOnce(ctx context.Context) error {
 
 // NetworkChanged tells the node that the device moved to another network. A metered one holds back bulk catch-up.
 func (n *Node) NetworkChanged(metered bool) {
-	n.node.NetworkChanged(metered)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.metered = metered
+	n.node().NetworkChanged(metered)
 }
 
 // eachStrand visits the strands concurrently, since a visit may wait seconds for one that can't be reached.

@@ -45,7 +45,7 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return "", err
 	}
-	if id, err = s.strand.Outbox().Add(program, o.key, o.expires); err != nil {
+	if id, err = s.strand().Outbox().Add(program, o.key, o.expires); err != nil {
 		return "", err
 	}
 	return id, nil
@@ -53,66 +53,63 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 
 // Outbox lists the writes that have not been dismissed, oldest first.
 func (s *Strand) Outbox() ([]Write, error) {
-	writes, err := s.strand.Outbox().List()
+	writes, err := s.strand().Outbox().List()
 	return convert(writes, writeOf), err
 }
 
 // WatchOutbox yields the outbox at once, and again whenever it changes, until ctx ends or after an error.
 func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 	return func(yield func([]Write, error) bool) {
-		for {
-			changed := s.strand.Outbox().Changed()
-			writes, err := s.Outbox()
-			if !yield(writes, err) || err != nil {
-				return
-			}
-			if err := s.wait(ctx, changed); err != nil {
-				if ctx.Err() == nil {
-					yield(nil, err)
-				}
-				return
-			}
+		err := s.onOutboxChange(ctx, func(o *outbox.Outbox) (bool, error) {
+			writes, err := o.List()
+			return err == nil && !yield(convert(writes, writeOf), nil), err
+		})
+		if err != nil && ctx.Err() == nil {
+			yield(nil, err)
 		}
 	}
 }
 
 // Await waits until a write in the outbox is Committed or Rejected.
 func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
-	for {
-		changed := s.strand.Outbox().Changed()
-		w, err := s.strand.Outbox().Get(id)
-		if err != nil {
-			return Write{}, err
-		}
-		if w.State != outbox.Queued {
-			return writeOf(w), nil
-		}
-		if err := s.wait(ctx, changed); err != nil {
-			return Write{}, err
-		}
+	var w outbox.Write
+	if err := s.onOutboxChange(ctx, func(o *outbox.Outbox) (done bool, err error) {
+		w, err = o.Get(id)
+		return w.State != outbox.Queued, err
+	}); err != nil {
+		return Write{}, err
 	}
+	return writeOf(w), nil
 }
 
 // Cancel asks that a queued write be rejected. It may be too late: the outbox shows the outcome.
 func (s *Strand) Cancel(ctx context.Context, id string) error {
-	_, err := s.strand.Outbox().Cancel(ctx, id)
+	_, err := s.strand().Outbox().Cancel(ctx, id)
 	return err
 }
 
 // Dismiss drops a settled write from the outbox.
 func (s *Strand) Dismiss(id string) error {
-	return s.strand.Outbox().Dismiss(id)
+	return s.strand().Outbox().Dismiss(id)
 }
 
-func (s *Strand) wait(ctx context.Context, changed <-chan struct{}) error {
-	select {
-	case <-changed:
-		return nil
-	case <-s.strand.Closed():
-		return strand.ErrClosed
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+// onOutboxChange calls look at once and after each change, until it is done or fails.
+func (s *Strand) onOutboxChange(ctx context.Context, look func(*outbox.Outbox) (done bool, err error)) error {
+	return s.outlast(ctx, func(p *part) error {
+		for {
+			changed := p.Outbox().Changed()
+			if done, err := look(p.Outbox()); done || err != nil {
+				return err
+			}
+			select {
+			case <-changed:
+			case <-p.Closed():
+				return strand.ErrClosed
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	})
 }
 
 func writeOf(w outbox.Write) Write {

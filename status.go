@@ -73,10 +73,10 @@ const reachTime = time.Second
 
 // Status reports what the device knows now. If it hasn't heard of a leader lately, it asks first, for up to a second.
 func (s *Strand) Status(ctx context.Context) (Status, error) {
-	if !s.node.Suspended() && !s.strand.Removed() {
+	if !s.strand().node.Suspended() && !s.strand().Removed() {
 		reach, cancel := context.WithTimeout(ctx, reachTime)
 		defer cancel()
-		if err := s.strand.Reach(reach); errors.Is(err, strand.ErrClosed) {
+		if err := s.strand().Reach(reach); errors.Is(err, strand.ErrClosed) {
 			return Status{}, err
 		}
 	}
@@ -84,12 +84,12 @@ func (s *Strand) Status(ctx context.Context) (Status, error) {
 }
 
 func (s *Strand) status() Status {
-	known, self, network := s.strand.Status(), s.node.Device(), s.node.Network()
+	known, self, network := s.strand().Status(), s.strand().node.Device(), s.strand().node.Network()
 	status := Status{
 		Strand: s.Name(), ID: s.ID(), Device: self.String(), Member: s.Member(), State: CatchingUp,
 		Position: known.Position, Checksum: fmt.Sprintf("%016x", known.Checksum), Bytes: known.Bytes,
 		Storage: convert(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
-		Paths: map[string]Path{}, Relays: network.Relays(s.strand.ID()), Warnings: known.Warnings,
+		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings,
 	}
 	if known.Removed {
 		status.State = Removed
@@ -99,7 +99,7 @@ func (s *Strand) status() Status {
 	if !known.Leader.IsZero() {
 		status.Leader = known.Leader.String()
 	}
-	if r, err := s.strand.Roster(); err == nil && !known.Removed {
+	if r, err := s.strand().Roster(); err == nil && !known.Removed {
 		_, can, _ := r.Authority(self) // none until the replica has reached this device's joining
 		status.Can = can.String()
 	}
@@ -123,6 +123,6 @@ type NodeStatus struct {
 func (n *Node) Status(ctx context.Context) (NodeStatus, error) {
 	return NodeStatus{
 		Device: n.Device(), HostAddress: n.HostAddress(),
-		Relays: append([]RelayState{}, n.node.Network().Relays(ids.Strand{})...), Strands: convert(n.Strands(), (*Strand).status),
+		Relays: append([]RelayState{}, n.node().Network().Relays(ids.Strand{})...), Strands: convert(n.Strands(), (*Strand).status),
 	}, ctx.Err()
 }

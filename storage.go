@@ -13,7 +13,7 @@ import (
 
 // Relays lists the addresses of the strand's relays.
 func (s *Strand) Relays() ([]string, error) {
-	r, err := s.strand.Roster()
+	r, err := s.strand().Roster()
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (s *Strand) RemoveRelay(ctx context.Context, address string) (Position, err
 
 // Hosts lists the ids of the devices that store the strand as hosts.
 func (s *Strand) Hosts() ([]string, error) {
-	r, err := s.strand.Roster()
+	r, err := s.strand().Roster()
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.node.Enlist(ctx, address, l, s.strand.Status().Bytes); err != nil {
+	if err := s.strand().node.Enlist(ctx, address, l, s.strand().Status().Bytes); err != nil {
 		_, _ = s.Revoke(ctx, l.ID()) // or else it expires
 		return err
 	}
@@ -102,7 +102,7 @@ type Recovery struct {
 // Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
 // Commits that only the lost devices held are lost.
 func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
-	r, err := s.strand.Recover(ctx)
+	r, err := s.strand().Recover(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}

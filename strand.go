@@ -5,33 +5,33 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 )
 
 // Strand is one shared database, as this device sees it.
 type Strand struct {
-	node   *node.Node
-	strand *strand.Strand
+	owner *Node
+	part  atomic.Pointer[part]
 }
 
 // ID identifies the strand on every device, for as long as it exists.
 func (s *Strand) ID() string {
-	return s.strand.ID().String()
+	return s.strand().ID().String()
 }
 
 // Name is the strand's name on this device.
 func (s *Strand) Name() string {
-	return s.strand.Name()
+	return s.strand().Name()
 }
 
 // Member is the id of the member that this device belongs to, as strand_member() gives it.
 func (s *Strand) Member() string {
-	return s.strand.Member()
+	return s.strand().Member()
 }
 
 const progressEvery = 200 * time.Millisecond
@@ -40,12 +40,12 @@ const progressEvery = 200 * time.Millisecond
 func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 	for {
 		wait, cancel := context.WithTimeout(ctx, progressEvery)
-		err := s.strand.WaitReady(wait)
+		err := s.outlast(wait, func(p *part) error { return p.WaitReady(wait) })
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return err
 		}
-		if copying := progressOf(s.strand.Status().CatchUp); copying != nil && progress != nil {
+		if copying := progressOf(s.strand().Status().CatchUp); copying != nil && progress != nil {
 			progress(*copying)
 		}
 	}
@@ -53,10 +53,10 @@ func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 
 // sync settles the outbox and then catches up. It gives up early on a strand that can't be reached.
 func (s *Strand) sync(ctx context.Context) error {
-	if err := s.strand.Reach(ctx); err != nil && !s.strand.Removed() {
+	if err := s.strand().Reach(ctx); err != nil && !s.strand().Removed() {
 		return err
 	}
-	if err := s.strand.Outbox().Drain(ctx); err != nil {
+	if err := s.strand().Outbox().Drain(ctx); err != nil {
 		return err
 	}
 	for {
@@ -72,7 +72,7 @@ func (s *Strand) sync(ctx context.Context) error {
 
 // confirm returns once the local replica is as current as o asks.
 func (s *Strand) confirm(ctx context.Context, o options) error {
-	reading, err := s.strand.Read(ctx, o.level())
+	reading, err := s.strand().Read(ctx, o.level())
 	if err == nil {
 		reading.Release()
 	}
@@ -92,7 +92,7 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 	if err != nil {
 		return Reply{}, err
 	}
-	return newReply(s.strand.Submit(ctx, strand.Request{Program: program, Key: o.key}))
+	return newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.key}))
 }
 
 // Query runs one read-only statement. It is fresh unless given [Stale] or [Remote].
@@ -133,7 +133,7 @@ func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Repl
 	if err != nil {
 		return Reply{}, err
 	}
-	return newReply(s.strand.Remote(ctx, program))
+	return newReply(s.strand().Remote(ctx, program))
 }
 
 // Describe prepares a statement against the local replica's schema.
@@ -189,7 +189,7 @@ func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 
 // Export writes a snapshot to an ordinary SQLite file, replacing any database at path. It is fresh unless given [Stale].
 func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp, error) {
-	reading, err := s.strand.Read(ctx, gather(opts).level())
+	reading, err := s.strand().Read(ctx, gather(opts).level())
 	if err != nil {
 		return Stamp{}, err
 	}

@@ -25,6 +25,7 @@ type Tx struct {
 	ended   bool
 
 	// A transaction is either local, on a snapshot,
+	part       *part
 	local      *engine.Tx
 	reading    *strand.Reading
 	optimistic bool
@@ -45,12 +46,13 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 	if o.remote {
 		return t, nil
 	}
-	reading, err := s.strand.Read(ctx, o.level())
+	t.part = s.strand()
+	reading, err := t.part.Read(ctx, o.level())
 	if err != nil {
 		return nil, err
 	}
 	t.stamp, t.reading = stampOf(reading), reading
-	if t.local, err = s.node.Pool().Begin(reading.Base, reading.Env, !o.readOnly); err != nil {
+	if t.local, err = t.part.node.Pool().Begin(reading.Base, reading.Env, !o.readOnly); err != nil {
 		reading.Release()
 		return nil, err
 	}
@@ -220,7 +222,7 @@ func (t *Tx) end() {
 // submit has the leader validate what the transaction saw and, if commit is set, commit it.
 func (t *Tx) submit(ctx context.Context, commit bool) (Position, error) {
 	t.ended = true
-	return positionOf(t.strand.strand.Commit(ctx, t.reading, t.local, commit))
+	return positionOf(t.part.Commit(ctx, t.reading, t.local, commit))
 }
 
 func (t *Tx) view(ctx context.Context, fn func(*Tx) error) error {

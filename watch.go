@@ -17,20 +17,30 @@ import (
 // Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest.
 func (s *Strand) Watch(ctx context.Context, query Statement) iter.Seq2[*Result, error] {
 	return func(yield func(*Result, error) bool) {
-		live, stop := s.strand.WhileMember(ctx)
-		defer stop()
-		if err := s.follow(live, query, func(r *Result) bool { return yield(r, nil) }); err != nil && ctx.Err() == nil {
-			yield(nil, cmp.Or(context.Cause(live), err))
+		var shown *Result
+		show := func(r *Result) bool {
+			unchanged := shown != nil && sameAnswer(shown, r)
+			shown = r
+			return unchanged || yield(r, nil)
+		}
+		if err := s.outlast(ctx, func(p *part) error {
+			live, stop := p.WhileMember(ctx)
+			defer stop()
+			if err := s.follow(live, p, query, show); err != nil {
+				return cmp.Or(context.Cause(live), err)
+			}
+			return nil
+		}); err != nil && ctx.Err() == nil {
+			yield(nil, err)
 		}
 	}
 }
 
-func (s *Strand) follow(ctx context.Context, query Statement, show func(*Result) bool) error {
-	watcher := s.strand.Watch() // before the first read, so that no change falls between
+func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func(*Result) bool) error {
+	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
-	var shown *Result
 	for {
-		if err := s.strand.WaitReady(ctx); err != nil {
+		if err := p.WaitReady(ctx); err != nil {
 			return err
 		}
 		began := time.Now()
@@ -39,10 +49,8 @@ func (s *Strand) follow(ctx context.Context, query Statement, show func(*Result)
 			return err
 		}
 		took := time.Since(began)
-		if shown == nil || !sameAnswer(shown, r) {
-			if shown = r; !show(r) {
-				return nil
-			}
+		if !show(r) {
+			return nil
 		}
 		task.Sleep(ctx, took) // a slow query over a busy table takes half a core at most
 		if err := awaitChange(ctx, watcher, tables); err != nil {

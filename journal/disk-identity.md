@@ -40,3 +40,9 @@ what was unsynced, and demands the same id. It has passed 300 seeds of about 350
 
 Pages are in their own files, and survive. From a damaged Pebble only keys that are safe on their own are kept: memberships, and queued writes, which can always be sent again.
 They are read from the raw tables and logs, so that a bad block costs only itself. Votes and log entries are never salvaged, since an arbitrary subset of them is no state that ever existed.
+
+## Mending while running
+
+Damage found after the start first closed a channel, on which the program had to reopen its node. The command did; the phone package and any program that overlooked the channel ran on damaged.
+Swapping Pebble beneath open strands would have left each with a log and a vote in memory that the disk no longer has. So the public `Node` closes and reopens the one inside it,
+which is the path that every start tests, and its `Strand`s look their successors up. Calls under way may fail; waits and live queries start again by themselves.

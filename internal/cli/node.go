@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"net"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,26 +65,18 @@ func (a *app) runNode(ctx context.Context, o nodeOptions) (err error) {
 	if o.clockFile != "" {
 		o.config.Now = shiftedClock(ctx, o.clockFile)
 	}
-	for first := true; err == nil && (first || ctx.Err() == nil); first = false {
-		err = a.serveNode(ctx, &o, first)
-	}
-	return err
+	return a.serveNode(ctx, o)
 }
 
-// serveNode runs the node until ctx ends, or until it must be reopened to mend its disk.
-func (a *app) serveNode(ctx context.Context, o *nodeOptions, greet bool) (err error) {
+// serveNode runs the node until ctx ends.
+func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 	log, metrics := a.serverSetup(o.log)
 	o.config.Listen, o.config.Logger, o.config.Metrics = string(o.listen), log, metrics
-	mending := false
 	node, err := strandline.Open(o.config)
 	if err != nil {
 		return explainListen(err)
 	}
-	defer func() {
-		if closing := node.Close(); !mending {
-			err = errors.Join(err, closing)
-		}
-	}()
+	defer func() { err = errors.Join(err, node.Close()) }()
 	server, err := api.Serve(node, api.Config{Dir: o.config.Dir, Listen: string(o.api), Metrics: metrics, Logger: log})
 	if err != nil {
 		return explainListen(err)
@@ -101,23 +90,11 @@ func (a *app) serveNode(ctx context.Context, o *nodeOptions, greet bool) (err er
 	}()
 
 	log.Info("node started", "version", version(), "device", node.Device(), "api", server.URL(), "data", o.config.Dir)
-	if greet {
-		if err := a.greet(node, o.config.Dir, server.URL()); err != nil {
-			return err
-		}
+	if err := a.greet(node, o.config.Dir, server.URL()); err != nil {
+		return err
 	}
-	select {
-	case <-ctx.Done():
-		log.Info("node stopping; interrupt again to stop at once")
-	case <-node.Damaged():
-		log.Warn("reopening the node to mend its disk")
-		mending = true
-		if o.api == "" || strings.HasSuffix(string(o.api), ":0") { // clients keep the port that was picked
-			host, _, _ := net.SplitHostPort(cmp.Or(string(o.api), "127.0.0.1:0"))
-			_, port, _ := net.SplitHostPort(strings.TrimPrefix(server.URL(), "http://"))
-			o.api = hostPort(net.JoinHostPort(host, port))
-		}
-	}
+	<-ctx.Done()
+	log.Info("node stopping; interrupt again to stop at once")
 	return nil
 }
 

@@ -82,11 +82,6 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
 	warn(s.device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
 		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))
-	select {
-	case <-s.device.Disk.Damaged():
-		warn(true, "this device's records are damaged. Restart the application, and it will mend itself")
-	default:
-	}
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
 	warn(s.device.Quota.Over(s.id), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+

@@ -1,0 +1,131 @@
+package strandline
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+)
+
+// Records that are found damaged can be rebuilt only while nothing uses them. So a Node closes the node inside it and
+// opens another, and each Strand moves over to that one.
+
+// node returns the node inside. It waits while that is being replaced.
+func (n *Node) node() *node.Node {
+	n.replacing.RLock()
+	defer n.replacing.RUnlock()
+	return n.inner
+}
+
+// mend replaces the node inside whenever it is damaged, until ctx ends.
+func (n *Node) mend(ctx context.Context, reopen func() (*node.Node, error)) {
+	defer n.replaced.Broadcast()
+	for failures := 0; ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-n.node().Damaged():
+			if n.replace(reopen) == nil {
+				failures = 0
+			} else {
+				failures++
+				task.Sleep(ctx, task.Backoff(failures, time.Second, time.Minute))
+			}
+		}
+	}
+}
+
+func (n *Node) replace(reopen func() (*node.Node, error)) error {
+	defer n.replaced.Broadcast()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replacing.Lock()
+	defer n.replacing.Unlock()
+	_ = n.inner.Close() // it can only report the damage again
+	next, err := reopen()
+	if err != nil {
+		return err
+	}
+	if n.metered {
+		next.NetworkChanged(true)
+	}
+	if n.inner.Suspended() {
+		next.Suspend()
+	}
+	n.inner = next
+	return nil
+}
+
+func (c Config) reopen() (*node.Node, error) {
+	c.Logger.Warn("reopening the node to mend its disk")
+	if c.Metrics != nil {
+		c.Metrics = successor{c.Metrics}
+	}
+	n, err := c.open()
+	if err != nil {
+		c.Logger.Error("the node could not be reopened, and will try again", "error", err)
+	}
+	return n, err
+}
+
+// successor registers collectors in place of those of the node before.
+type successor struct{ prometheus.Registerer }
+
+func (r successor) Register(c prometheus.Collector) error {
+	r.Unregister(c) // this goes by the metrics' names
+	return r.Registerer.Register(c)
+}
+
+func (r successor) MustRegister(collectors ...prometheus.Collector) {
+	for _, c := range collectors {
+		if err := r.Register(c); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// part is a strand in the node that opened it.
+type part struct {
+	*strand.Strand
+	node *node.Node
+}
+
+// strand returns the strand in the present node or, if that lacks it, the closed one that went before.
+func (s *Strand) strand() *part {
+	p := s.part.Load()
+	if present := s.owner.node(); present != p.node {
+		if next, err := present.Strand(p.ID().String()); err == nil {
+			p = &part{next, present}
+			s.part.Store(p)
+		}
+	}
+	return p
+}
+
+// outlast runs a long wait, and runs it again if it failed because its node was damaged.
+func (s *Strand) outlast(ctx context.Context, wait func(*part) error) error {
+	for {
+		p := s.strand()
+		err := wait(p)
+		if err == nil || !isClosed(p.node.Damaged()) {
+			return err
+		}
+		over := func() bool { return s.owner.node() != p.node || isClosed(s.owner.closed) }
+		if ended := s.owner.replaced.Until(ctx, over); ended != nil || s.strand() == p {
+			return cmp.Or(ended, err)
+		}
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
