@@ -127,9 +127,17 @@ type candidate struct {
 	troubled, stalled bool
 }
 
+// candidateAt is called with the peer and the uplink locked.
+func (p *peer) candidateAt(a relay.Address) candidate {
+	r := route{station: p.up.station(a)}
+	stalled := slices.ContainsFunc(p.sessions, func(s *session) bool { return s.route == r && s.suspect })
+	return candidate{r, r.station.isTroubled(), stalled}
+}
+
 // candidates returns the routes to the peer, likeliest first, and how many denials end the search.
 func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	relays, pools := p.up.directory.whereabouts(p.id)
+	shortcuts := p.up.directory.shortcuts(p.id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if direct := p.directPath(); (c == bulk || c == steady) && direct != nil {
@@ -140,11 +148,13 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	}
 	p.up.mu.Lock()
 	defer p.up.mu.Unlock()
+	if shortcut, ok := p.shortcutAmong(shortcuts); ok && slices.Index(relays, shortcut.station.address) > 0 {
+		relays = slices.DeleteFunc(relays, func(a relay.Address) bool { return a == shortcut.station.address })
+		routes, pools = append(routes, shortcut), pools+1
+	}
 	for _, a := range relays {
-		r := route{station: p.up.station(a)}
-		stalled := slices.ContainsFunc(p.sessions, func(s *session) bool { return s.route == r && s.suspect })
-		if p.current[c] == nil || !r.isLeaving() {
-			routes = append(routes, candidate{r, r.station.isTroubled(), stalled})
+		if next := p.candidateAt(a); p.current[c] == nil || !next.isLeaving() {
+			routes = append(routes, next)
 		}
 	}
 	// A mirror is best kept apart from what it mirrors, and storage has a standby.

@@ -48,10 +48,15 @@ type directory struct {
 	circles map[ids.Strand]circle
 	ties    map[ids.Device][]tie
 	storing int
+	// hubs are the devices in circles that last said they were. This outlives sleep, when it matters most.
+	hubs map[ids.Device]struct{}
 }
 
 func newDirectory(self ids.Device, standing []string) *directory {
-	d := &directory{self: self, pools: map[string]*pool{}, circles: map[ids.Strand]circle{}, ties: map[ids.Device][]tie{}}
+	d := &directory{
+		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]circle{},
+		ties: map[ids.Device][]tie{}, hubs: map[ids.Device]struct{}{},
+	}
 	d.count(circle{pool: d.pool(standing)}, 1)
 	return d
 }
@@ -111,7 +116,7 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 	if c.storage {
 		storing = change
 	}
-	before := p.reservations()
+	before, wasHub := p.reservations(), d.storing >= hubStrands
 	d.storing += storing
 	p.circles, p.storing = p.circles+change, p.storing+storing
 	if d.pools[p.key] = p; p.circles == 0 {
@@ -130,9 +135,10 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 		}
 		if d.ties[device] = ties; len(ties) == 0 {
 			delete(d.ties, device)
+			delete(d.hubs, device)
 		}
 	}
-	return p.reservations() != before
+	return p.reservations() != before || wasHub != (d.storing >= hubStrands)
 }
 
 // reservations is how many this device should hold in the pool: a home, and for storage a standby.
@@ -144,12 +150,16 @@ type need struct {
 	count int
 }
 
-func (d *directory) needs() []need {
+func (d *directory) needs(hub bool) []need {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	needs := make([]need, 0, len(d.pools))
 	for _, p := range d.pools {
-		needs = append(needs, need{p.homes, p.reservations()})
+		count := p.reservations()
+		if hub && p.storing > 0 {
+			count = len(p.homes)
+		}
+		needs = append(needs, need{p.homes, count})
 	}
 	return needs
 }
@@ -161,10 +171,11 @@ func (d *directory) knows(device ids.Device) bool {
 	return len(d.ties[device]) > 0
 }
 
-func (d *directory) storesAny() bool {
+// stored counts the strands that this device stores.
+func (d *directory) stored() int {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.storing > 0
+	return d.storing
 }
 
 // storesFor reports whether this device stores a strand that the other is in.

@@ -73,7 +73,7 @@ func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
 }
 
 func (up *uplink) hello(to ids.Device, c class) *meshpb.Hello {
-	return &meshpb.Hello{Instance: up.instance, Class: uint32(c), Storage: up.directory.storesFor(to)}
+	return &meshpb.Hello{Instance: up.instance, Class: uint32(c), Storage: up.directory.storesFor(to), Hub: up.hub.Load()}
 }
 
 // firstFlight is the caller's half of a handshake.
@@ -118,7 +118,7 @@ func (up *uplink) answer(from ids.Device, stream leg.Stream, r route) {
 		return
 	}
 	limit := int32(strangersElsewhere)
-	if up.directory.storesAny() {
+	if up.directory.stored() > 0 {
 		limit = strangersAtStorage
 	}
 	if up.strangerSessions.Load() >= limit || !up.strangerCalls.Allow() {

@@ -38,7 +38,7 @@ type homing struct {
 
 // settle brings every station one step closer to what the circles need.
 func (up *uplink) settle(next *earliest) {
-	needs, due := up.directory.needs(), up.publisher.Due(next.now)
+	needs, due := up.directory.needs(up.decideHub(next.now)), up.publisher.Due(next.now)
 	up.mu.Lock()
 	defer up.mu.Unlock()
 	for _, st := range up.stations {

@@ -96,6 +96,7 @@ type session struct {
 
 func (p *peer) newSession(r route, stream leg.Stream, h *handshake, c class, theirs *meshpb.Hello) *session {
 	now := time.Now()
+	p.up.directory.noteHub(p.id, theirs.GetHub())
 	return &session{
 		peer: p, route: r, class: c, instance: theirs.GetInstance(), stream: stream, ciphers: h.ciphers,
 		wake: make(chan struct{}, 1), storage: theirs.GetStorage(), heard: now, active: now,

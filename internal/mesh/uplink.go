@@ -44,6 +44,9 @@ type uplink struct {
 	lag   atomic.Int64  // how late timers have been running
 	twins atomic.Uint64 // numbers the messages that are sent twice
 
+	hub       atomic.Bool
+	crowdedAt time.Time // when it last had a hub's number of sessions; only run touches it
+
 	strangerCalls    *rate.Limiter
 	strangerSessions atomic.Int32
 	// delivering is read-locked around calls to the handler, so that close can wait them out.

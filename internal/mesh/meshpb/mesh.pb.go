@@ -33,7 +33,9 @@ type Hello struct {
 	// The sender stores a strand that the receiver is in. Sessions between two such devices stay open longer.
 	Storage bool `protobuf:"varint,3,opt,name=storage,proto3" json:"storage,omitempty"`
 	// Messages of the early lane, from the caller only.
-	Early         [][]byte `protobuf:"bytes,4,rep,name=early,proto3" json:"early,omitempty"`
+	Early [][]byte `protobuf:"bytes,4,rep,name=early,proto3" json:"early,omitempty"`
+	// The sender is reachable at every relay of the strands that it stores.
+	Hub           bool `protobuf:"varint,5,opt,name=hub,proto3" json:"hub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *Hello) GetEarly() [][]byte {
 		return x.Early
 	}
 	return nil
+}
+
+func (x *Hello) GetHub() bool {
+	if x != nil {
+		return x.Hub
+	}
+	return false
 }
 
 // Punch offers a direct path, or answers an offer.
@@ -164,12 +173,13 @@ var File_mesh_proto protoreflect.FileDescriptor
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"mesh.proto\x12\x0fstrandline.mesh\"i\n" +
+	"mesh.proto\x12\x0fstrandline.mesh\"{\n" +
 	"\x05Hello\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x18\n" +
 	"\astorage\x18\x03 \x01(\bR\astorage\x12\x14\n" +
-	"\x05early\x18\x04 \x03(\fR\x05early\"S\n" +
+	"\x05early\x18\x04 \x03(\fR\x05early\x12\x10\n" +
+	"\x03hub\x18\x05 \x01(\bR\x03hub\"S\n" +
 	"\x05Punch\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x1c\n" +

@@ -1,0 +1,75 @@
+package mesh
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// startHub returns a server that stores enough strands to be a hub, one of them with the given peers.
+func startHub(t *testing.T, name string, relays []string, peers ...string) *device {
+	d := startDevice(t, name, relayedOnly).join(relays, true, peers...)
+	for i := range hubStrands {
+		d.SetCircle(ids.Strand{2, byte(i)}, link.Circle{Relays: relays, Storage: true})
+	}
+	return d.awaitHomes(t, len(relays))
+}
+
+func TestWakingDeviceReachesEveryHubOverOneConnection(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 12)
+		voters := []string{"x", "y", "z"}
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, voters...)
+		for _, name := range voters {
+			phone.reach(t, startHub(t, name, addresses, "phone").id, time.Second)
+		}
+		phone.Suspend()
+		before := phone.metrics.relayDials.Load()
+		phone.Resume()
+		for _, name := range voters {
+			phone.reach(t, idOf(name), hedge/2)
+		}
+		if dials := phone.metrics.relayDials.Load() - before; dials != 1 {
+			t.Errorf("%d dials", dials)
+		}
+	})
+}
+
+func TestFormerHubIsStillFoundAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 12)
+		hub := startHub(t, "x", addresses, "phone")
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "x")
+		phone.reach(t, hub.id, time.Second)
+		phone.Suspend()
+		hub.Close()
+		startDevice(t, "x", relayedOnly).join(addresses, true, "phone").awaitHomes(t, 2)
+		phone.Resume()
+		phone.reach(t, hub.id, hedge/2)
+	})
+}
+
+func TestStorageIsAHubOnlyWhileItHasACrowd(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 4)
+		var names []string
+		for i := range hubSessions {
+			names = append(names, fmt.Sprint(i))
+		}
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, names...).awaitHomes(t, 2)
+		for _, name := range names {
+			if homes := len(storage.homes()); homes != 2 {
+				t.Fatalf("%d reservations before caller %s", homes, name)
+			}
+			startDevice(t, name, relayedOnly).join(addresses, false, "storage").reach(t, storage.id, time.Second)
+		}
+		storage.awaitHomes(t, len(addresses))
+		time.Sleep(idleLife + hubMemory + time.Minute)
+		if homes := len(storage.homes()); homes != 2 {
+			t.Errorf("%d reservations an hour after the crowd", homes)
+		}
+	})
+}
