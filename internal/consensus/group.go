@@ -49,6 +49,8 @@ type Host interface {
 	Halt(Trouble, error)
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
+	// InTouch reports whether the node has just heard from the other voters, in any strand.
+	InTouch() bool
 	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
 	Distance() time.Duration
 }
@@ -251,12 +253,13 @@ func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 		if !g.leading || g.tenure != t {
 			return
 		}
-		g.wake()
 		if g.node.Propose(data) != nil {
 			g.endTenure()
+			g.wake()
 			return
 		}
 		index, err = g.last+1, nil
+		g.stir()
 	})
 	return index, err
 }
@@ -330,7 +333,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message, restAt uint64) {
 	g.beforeStep(m)
 	_ = g.node.Step(m) // fails only for a response from outside the configuration
 	g.flush()
-	g.afterStep(from, m, restAt)
+	g.afterStep(m, restAt)
 }
 
 func (g *Group) route(m *raftpb.Message) {
@@ -356,9 +359,9 @@ func (g *Group) send(m *raftpb.Message) {
 	out, lane := &wire.Peer{Raft: wire.Append(nil, m)}, link.Urgent
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		lane = link.Steady
+		out.RestAt, lane = g.restAt(), link.Steady
 	case raftpb.MsgHeartbeat:
-		out.RestAt, lane = g.restAt, link.Early
+		out.RestAt, lane = g.restAt(), link.Early
 	case raftpb.MsgHeartbeatResp:
 		out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
 	case raftpb.MsgPreVote:

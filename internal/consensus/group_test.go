@@ -121,6 +121,7 @@ func (*member) Lead(Tenure)               {}
 func (*member) Yield()                    {}
 func (*member) Lonely()                   {}
 func (*member) Halt(_ Trouble, err error) { panic(err) }
+func (*member) InTouch() bool             { return true }
 func (*member) DiskFull() bool            { return false }
 func (*member) Distance() time.Duration   { return 0 }
 

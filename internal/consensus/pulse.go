@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -25,6 +24,8 @@ const (
 	restAfter = 1500 * time.Millisecond
 	// patience is how long a member looks for a leader after it was last wanted.
 	patience = 15 * time.Second
+	// nudgeAfter is when a follower asks after its leader, in time to avoid an election if it only missed the word to rest.
+	nudgeAfter = 200 * time.Millisecond
 	// silentAfter is when a member counts as away.
 	silentAfter = time.Second
 	// A leader that went idle without a member calls it again after firstRecall, doubling up to lastRecall.
@@ -45,29 +46,31 @@ type pulse struct {
 	// rival is a voter that has been much better connected than this leader since rivalSince.
 	rival      uint64
 	rivalSince time.Time
-	restAt     uint64 // set while a leader sends its last heartbeat
+	quiet
 }
 
-// Wake tells the group that someone needs a leader.
-func (g *Group) Wake() {
-	g.do(func() {
-		asleep := !g.awake
-		g.wake()
-		switch {
-		case !asleep || g.isLeader():
-		case g.role.Lead != raft.None:
-			g.Host.Send(g.devices[g.role.Lead], link.Early, &wire.Peer{Nudge: true})
-		case g.voters() == 1 || g.node.BasicStatus().GetVote() == g.Seat:
-			// After a restart the last leader stands at once. The others wait their turn, so no vote is split.
-			_ = g.node.Campaign() // a learner is ignored
-		}
-	})
+// Wake tells the group that someone needs a leader, and has not heard from one.
+func (g *Group) Wake() { g.do(g.rouse) }
+
+func (g *Group) rouse() {
+	asleep := !g.awake
+	g.wake()
+	switch {
+	case !asleep || g.isLeader():
+	case g.role.Lead != raft.None:
+		g.nudge()
+	case g.voters() == 1 || g.node.BasicStatus().GetVote() == g.Seat:
+		// After a restart the last leader stands at once. The others wait their turn, so no vote is split.
+		_ = g.node.Campaign() // a learner is ignored
+	}
 }
+
+func (g *Group) nudge() { g.Host.Send(g.devices[g.role.Lead], link.Early, &wire.Peer{Nudge: true}) }
 
 func (g *Group) wake() {
 	g.wanted = time.Now()
 	if !g.awake {
-		g.awake, g.ticks, g.leaderless = true, 0, 0
+		g.awake, g.looking, g.ticks, g.leaderless = true, false, 0, 0
 		g.after(tickEvery)
 		if g.isLeader() {
 			g.beat()
@@ -91,7 +94,7 @@ func (g *Group) after(d time.Duration) {
 }
 
 func (g *Group) sleep() {
-	g.awake = false
+	g.awake, g.looking = false, false
 	if g.timer != nil {
 		g.timer.Stop()
 	}
@@ -106,7 +109,7 @@ func (g *Group) roleChanged() {
 func (g *Group) tick() {
 	if !g.awake {
 		if g.isLeader() {
-			g.wake() // to recall a member
+			g.lookBack()
 		}
 		return
 	}
@@ -122,7 +125,11 @@ func (g *Group) tick() {
 const ticksPerSecond = int(time.Second / tickEvery)
 
 func (g *Group) tickFollower() {
-	if time.Since(g.heard[g.role.Lead]) < silentAfter {
+	silence := time.Since(g.heard[g.role.Lead])
+	if silence >= nudgeAfter && silence < nudgeAfter+2*tickEvery && g.role.Lead != raft.None {
+		g.nudge()
+	}
+	if silence < silentAfter {
 		g.leaderless = 0
 	} else if g.leaderless++; g.leaderless%ticksPerSecond == 0 {
 		g.Host.Lonely()
@@ -186,11 +193,8 @@ func (g *Group) rest() {
 	if catchingUp && time.Since(g.wanted) < patience {
 		return
 	}
-	g.restAt = g.last
-	g.beat()
-	g.flush()
-	g.restAt = 0
 	g.sleep()
+	g.beat()
 	if absent || g.nextChange() != nil {
 		g.recalls++
 		g.after(task.Backoff(g.recalls, firstRecall, lastRecall))
@@ -210,7 +214,7 @@ func (g *Group) beforeStep(m *raftpb.Message) {
 	}
 }
 
-func (g *Group) afterStep(from ids.Device, m *raftpb.Message, restAt uint64) {
+func (g *Group) afterStep(m *raftpb.Message, restAt uint64) {
 	if g.halted || g.isLeader() || m.GetFrom() != g.role.Lead || m.GetTerm() != g.term {
 		return
 	}
@@ -221,7 +225,7 @@ func (g *Group) afterStep(from ids.Device, m *raftpb.Message, restAt uint64) {
 	case restAt == g.commit:
 		g.sleep()
 	case !g.Host.DiskFull():
-		g.Host.Send(from, link.Urgent, &wire.Peer{Nudge: true})
+		g.nudge()
 	}
 }
 

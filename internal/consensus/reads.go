@@ -26,8 +26,8 @@ func (g *Group) ReadIndex(answer func(index uint64, err error)) {
 	var taken bool
 	g.do(func() {
 		if taken = g.leading && len(g.pending) < maxPendingReads; taken {
-			g.wake()
 			g.pending = append(g.pending, pendingRead{g.asked + 1, answer})
+			g.stir()
 		}
 	})
 	if !taken {
@@ -39,10 +39,18 @@ func (g *Group) ReadIndex(answer func(index uint64, err error)) {
 
 // askQuorum starts one round of heartbeats for all reads that arrived since the last.
 func (g *Group) askQuorum() {
-	if n := len(g.pending); n > 0 && g.pending[n-1].round > g.asked {
+	if g.lastRound() > g.asked {
 		g.asked++
 		g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, g.asked))
 	}
+}
+
+// lastRound is the round that the latest read needs.
+func (g *Group) lastRound() uint64 {
+	if n := len(g.pending); n > 0 {
+		return g.pending[n-1].round
+	}
+	return g.asked
 }
 
 func (g *Group) answerReads(confirmed []raft.ReadState) {

@@ -197,19 +197,19 @@ func (c *Courier) Introduce(d ids.Device) {
 		c.strangers = c.strangers[1:]
 	}
 	c.strangers = append(c.strangers, d)
-	probe := c.probe(false)
+	probe := c.probe(wire.Probe_INSISTENT)
 	c.mu.Unlock()
 	c.Send(d, link.Early, probe)
 }
 
-func (c *Courier) probe(passive bool) *wire.Envelope {
+func (c *Courier) probe(need wire.Probe_Need) *wire.Envelope {
 	return &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{
-		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Passive: passive, Sent: c.mark + uint64(time.Since(c.born)),
+		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Need: need, Sent: c.mark + uint64(time.Since(c.born)),
 	}}}
 }
 
-// Probe asks every voter who leads, unless that was just done. A passive probe wakes nobody.
-func (c *Courier) Probe(passive bool) {
+// Probe asks every voter who leads, unless that was just done.
+func (c *Courier) Probe(need wire.Probe_Need) {
 	c.mu.Lock()
 	now := time.Now()
 	began := cmp.Or(c.searching, now)
@@ -219,10 +219,13 @@ func (c *Courier) Probe(passive bool) {
 		c.mu.Unlock()
 		return
 	}
-	if c.searching = began; !passive {
+	if need == wire.Probe_EXPECTANT && c.leaderIsMissing() {
+		need = wire.Probe_INSISTENT
+	}
+	if c.searching = began; need != wire.Probe_CURIOUS {
 		c.probed = now
 	}
-	targets, probe := council.Devices(c.Council), c.probe(passive)
+	targets, probe := council.Devices(c.Council), c.probe(need)
 	lost := searched > lookUpAfter && c.answering() < council.Majority(c.Council)
 	if lost {
 		targets, c.strangers = append(targets, c.strangers...), nil
@@ -234,6 +237,11 @@ func (c *Courier) Probe(passive bool) {
 	if lost {
 		c.LookUp()
 	}
+}
+
+// leaderIsMissing reports whether the last probe drew answers, but found no leader.
+func (c *Courier) leaderIsMissing() bool {
+	return c.answering() > 0 && (c.route.leader.IsZero() || c.heard.Before(c.probed))
 }
 
 // answering counts the voters whose answers are still fresh.
@@ -266,7 +274,7 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	c.mu.Unlock()
 	if learned {
 		c.Learned(newest, s.GetCouncils())
-		c.Probe(false)
+		c.Probe(wire.Probe_EXPECTANT)
 		if !voter {
 			c.Introduce(from) // it may know of later councils than fitted in its answer
 		}
@@ -369,7 +377,7 @@ func (c *Courier) usableRoute(d time.Duration) (r route, usable bool) {
 	usable = !r.leader.IsZero() && time.Since(c.heard) < d && sinceVouched < trustedFor
 	c.mu.Unlock()
 	if !usable || sinceVouched > trustedFor/2 {
-		c.Probe(false)
+		c.Probe(wire.Probe_EXPECTANT)
 	}
 	return r, usable
 }

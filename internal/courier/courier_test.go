@@ -25,7 +25,7 @@ func TestLeaderIsBelievedWhileAMajorityHasNotGonePastItsTerm(t *testing.T) {
 	for name, want := range cases {
 		c := New(Options{Council: council.New(0, 0, voters...), Heard: func(ids.Device, *wire.Standing) {}})
 		for i, term := range want.terms {
-			c.Standing(voters[i], &wire.Standing{Term: term, Voting: true, Leading: i == 0, ProbeSent: c.probe(true).GetProbe().GetSent()})
+			c.Standing(voters[i], &wire.Standing{Term: term, Voting: true, Leading: i == 0, ProbeSent: c.probe(wire.Probe_CURIOUS).GetProbe().GetSent()})
 		}
 		if believed := c.Leader() == voters[0]; believed != want.believed {
 			t.Errorf("%s: believed is %v", name, believed)

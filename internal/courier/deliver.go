@@ -299,7 +299,7 @@ func (c *Courier) await(ctx context.Context, r route, resendAt time.Time, signal
 			return done, refusal
 		}
 		if silence >= c.suspicion() {
-			c.Probe(false)
+			c.Probe(wire.Probe_INSISTENT)
 		}
 		select {
 		case <-signal:

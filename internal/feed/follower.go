@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +18,12 @@ import (
 const (
 	// A follower that knows of newer entries, and gets none for stalledAfter, asks again and then asks elsewhere.
 	stalledAfter = 300 * time.Millisecond
-	// A strand in use checks its subscription after livelyCheck of silence, and stays in use for livelyFor.
+	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next used.
+	// For livelyFor after a use, a source that fails is soon replaced.
 	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
+	// A device wakes for one strand, and often only for a moment. The others subscribe between dozeFor and twice that later,
+	// unless they are used first or are due their idle check.
+	dozeFor = 5 * time.Second
 	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
 	IdleCheck = 20 * time.Minute
 	// lastRetry is the longest pause between attempts to find a source, for a strand in use.
@@ -60,6 +65,7 @@ type Follower struct {
 	asked    time.Time // zero unless an answer is awaited
 	used     time.Time
 	switched time.Time // by Prefer
+	dozing   time.Time // until when an unused strand stays unsubscribed
 	failures int
 	paused   bool
 }
@@ -84,15 +90,18 @@ func (f *Follower) Need(index uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, applied := time.Now(), f.Replica.State().Index
-	fallsBehind, wasIdle := index > applied && f.wanted <= applied, now.Sub(f.used) > livelyFor
-	f.used, f.wanted = now, max(f.wanted, index)
+	fallsBehind, wasIdle := index > applied && f.wanted <= applied, now.Sub(f.used) > livelyFor || now.Before(f.dozing)
+	f.used, f.wanted, f.dozing = now, max(f.wanted, index), time.Time{}
 	if fallsBehind {
 		f.wantedAt = now
 	}
-	if wasIdle || f.source.IsZero() && fallsBehind {
+	switch {
+	case wasIdle || f.source.IsZero() && fallsBehind:
 		f.failures = 0
 		f.worker.Kick()
-	} else if fallsBehind {
+	case f.asked.IsZero() && now.Sub(f.heard) > livelyCheck:
+		f.worker.Kick()
+	case fallsBehind:
 		f.timer.Reset(stalledAfter)
 	}
 }
@@ -140,6 +149,9 @@ func (f *Follower) retire() (previous ids.Device) {
 func (f *Follower) Pause(paused bool) {
 	f.mu.Lock()
 	source := f.source
+	if f.paused && !paused {
+		f.dozing = time.Now().Add(dozeFor + rand.N(dozeFor))
+	}
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
 	clear(f.former[:])
 	f.mu.Unlock()
@@ -248,15 +260,19 @@ func (f *Follower) plan(r report) step {
 		f.timer.Stop()
 		return wait
 	}
-	lively := now.Sub(f.used) < livelyFor || f.Replica.Watched()
+	watched, due := f.Replica.Watched(), f.heard.Truncate(IdleCheck).Add(IdleCheck)
+	if now.Before(f.dozing) && now.Before(due) && !watched && f.wanted <= applied {
+		f.timer.Reset(f.dozing.Sub(now))
+		return wait
+	}
+	lively := now.Sub(f.used) < livelyFor || watched
 	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry)
-	due := f.heard.Truncate(IdleCheck).Add(IdleCheck)
 	switch {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
 		due = f.wantedAt.Add(stalledAfter)
-	case lively:
+	case watched || f.used.Sub(f.heard) > livelyCheck:
 		due = f.heard.Add(livelyCheck)
 	}
 	next := wait

@@ -119,8 +119,12 @@ func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
 }
 
 func (s *Strand) receiveProbe(from ids.Device, p *wire.Probe) {
-	if v := s.voter.Load(); v != nil && !p.GetPassive() {
-		v.group.Wake()
+	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS {
+		if p.GetNeed() == wire.Probe_EXPECTANT {
+			v.group.Warm()
+		} else {
+			v.group.Wake()
+		}
 		if q := s.sequencer.Load(); q != nil {
 			defer q.Warm()
 		} else {

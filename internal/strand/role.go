@@ -209,7 +209,7 @@ func (s *Strand) probeSoon() {
 	if s.chores.probe.CompareAndSwap(false, true) {
 		s.spawn(func() {
 			defer s.chores.probe.Store(false)
-			s.courier.Probe(true)
+			s.courier.Probe(wire.Probe_CURIOUS)
 			task.Sleep(s.ctx, 2*firstRetry)
 		})
 	}

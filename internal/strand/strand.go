@@ -156,7 +156,7 @@ func (s *Strand) replicaChanged() {
 // Start has a strand find out what it has missed, and send what it has queued.
 func (s *Strand) Start() {
 	if s.voter.Load() != nil {
-		s.courier.Probe(true)
+		s.courier.Probe(wire.Probe_CURIOUS)
 	}
 	s.outbox.Kick()
 	s.summon()

@@ -53,6 +53,8 @@ func (s *Strand) request(ctx context.Context, r Request, deliver func(context.Co
 		return Receipt{}, errJoining
 	}
 	began := time.Now()
+	s.courier.Warm()
+	s.need(0) // so that the feed is there to bring the commit
 	receipt, err := deliver(ctx)
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))

@@ -146,7 +146,13 @@ func (v *voter) Distance() time.Duration {
 // DiskFull implements [consensus.Host].
 func (v *voter) DiskFull() bool { return v.replica.Full() }
 
+// InTouch implements [consensus.Host].
+func (v *voter) InTouch() bool { return v.device.Witness.JustHeard(v.otherVoters()) }
+
 func (s *Strand) votersTime() (earliest, latest time.Time) {
-	others := slices.DeleteFunc(council.Devices(s.replica.State().Council()), func(d ids.Device) bool { return d == s.device.Self })
-	return s.device.Witness.Time(others)
+	return s.device.Witness.Time(s.otherVoters())
+}
+
+func (s *Strand) otherVoters() []ids.Device {
+	return slices.DeleteFunc(council.Devices(s.replica.State().Council()), func(d ids.Device) bool { return d == s.device.Self })
 }

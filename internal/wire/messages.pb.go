@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Probe_Need int32
+
+const (
+	// The sender only wants to know, and an idle strand sleeps on.
+	Probe_CURIOUS Probe_Need = 0
+	// The sender has work for the leader.
+	Probe_EXPECTANT Probe_Need = 1
+	// The sender has waited for the leader in vain, so the voters start their clocks.
+	Probe_INSISTENT Probe_Need = 2
+)
+
+// Enum value maps for Probe_Need.
+var (
+	Probe_Need_name = map[int32]string{
+		0: "CURIOUS",
+		1: "EXPECTANT",
+		2: "INSISTENT",
+	}
+	Probe_Need_value = map[string]int32{
+		"CURIOUS":   0,
+		"EXPECTANT": 1,
+		"INSISTENT": 2,
+	}
+)
+
+func (x Probe_Need) Enum() *Probe_Need {
+	p := new(Probe_Need)
+	*p = x
+	return p
+}
+
+func (x Probe_Need) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Probe_Need) Descriptor() protoreflect.EnumDescriptor {
+	return file_messages_proto_enumTypes[0].Descriptor()
+}
+
+func (Probe_Need) Type() protoreflect.EnumType {
+	return &file_messages_proto_enumTypes[0]
+}
+
+func (x Probe_Need) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Probe_Need.Descriptor instead.
+func (Probe_Need) EnumDescriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Envelope is every message between two nodes. Any of them may be lost; senders repeat what matters.
 type Envelope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -533,10 +585,9 @@ func (x *Signature) GetSignature() []byte {
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest council that the sender knows.
-	Epoch  uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// A passive probe lets an idle strand sleep on.
-	Passive bool `protobuf:"varint,3,opt,name=passive,proto3" json:"passive,omitempty"`
+	Epoch  uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number uint64     `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Need   Probe_Need `protobuf:"varint,3,opt,name=need,proto3,enum=strandline.wire.Probe_Need" json:"need,omitempty"`
 	// The sender's own mark of when it asked, which the answer repeats.
 	Sent          uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -587,11 +638,11 @@ func (x *Probe) GetNumber() uint64 {
 	return 0
 }
 
-func (x *Probe) GetPassive() bool {
+func (x *Probe) GetNeed() Probe_Need {
 	if x != nil {
-		return x.Passive
+		return x.Need
 	}
-	return false
+	return Probe_CURIOUS
 }
 
 func (x *Probe) GetSent() uint64 {
@@ -1439,7 +1490,7 @@ type Peer struct {
 	Stamp *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// A raftpb.Message.
 	Raft []byte `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
-	// With a heartbeat: the leader is going idle with everything up to this index committed.
+	// The leader has no clock running, and everything up to this index is committed.
 	RestAt uint64 `protobuf:"varint,3,opt,name=rest_at,json=restAt,proto3" json:"rest_at,omitempty"`
 	// Asks an idle leader to show that it is alive.
 	Nudge bool `protobuf:"varint,4,opt,name=nudge,proto3" json:"nudge,omitempty"`
@@ -2119,12 +2170,16 @@ const file_messages_proto_rawDesc = "" +
 	"\x04salt\x18\x06 \x01(\x06R\x04salt\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xad\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\apassive\x18\x03 \x01(\bR\apassive\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x04R\x04sent\"\xa1\x02\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
+	"\x04need\x18\x03 \x01(\x0e2\x1b.strandline.wire.Probe.NeedR\x04need\x12\x12\n" +
+	"\x04sent\x18\x04 \x01(\x04R\x04sent\"1\n" +
+	"\x04Need\x12\v\n" +
+	"\aCURIOUS\x10\x00\x12\r\n" +
+	"\tEXPECTANT\x10\x01\x12\r\n" +
+	"\tINSISTENT\x10\x02\"\xa1\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2248,67 +2303,70 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
+var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_messages_proto_goTypes = []any{
-	(*Envelope)(nil),       // 0: strandline.wire.Envelope
-	(*Failure)(nil),        // 1: strandline.wire.Failure
-	(*Council)(nil),        // 2: strandline.wire.Council
-	(*Signature)(nil),      // 3: strandline.wire.Signature
-	(*Probe)(nil),          // 4: strandline.wire.Probe
-	(*Standing)(nil),       // 5: strandline.wire.Standing
-	(*Summons)(nil),        // 6: strandline.wire.Summons
-	(*Submit)(nil),         // 7: strandline.wire.Submit
-	(*Transaction)(nil),    // 8: strandline.wire.Transaction
-	(*Verdicts)(nil),       // 9: strandline.wire.Verdicts
-	(*Verdict)(nil),        // 10: strandline.wire.Verdict
-	(*ReadIndex)(nil),      // 11: strandline.wire.ReadIndex
-	(*ReadIndexReply)(nil), // 12: strandline.wire.ReadIndexReply
-	(*Follow)(nil),         // 13: strandline.wire.Follow
-	(*Feed)(nil),           // 14: strandline.wire.Feed
-	(*Entry)(nil),          // 15: strandline.wire.Entry
-	(*Peer)(nil),           // 16: strandline.wire.Peer
-	(*Stamp)(nil),          // 17: strandline.wire.Stamp
-	(*StaleDisk)(nil),      // 18: strandline.wire.StaleDisk
-	(*Call)(nil),           // 19: strandline.wire.Call
-	(*Enlist)(nil),         // 20: strandline.wire.Enlist
-	(*Reply)(nil),          // 21: strandline.wire.Reply
-	(*Unknown)(nil),        // 22: strandline.wire.Unknown
-	(*Ticket)(nil),         // 23: strandline.wire.Ticket
-	(*Whereabouts)(nil),    // 24: strandline.wire.Whereabouts
+	(Probe_Need)(0),        // 0: strandline.wire.Probe.Need
+	(*Envelope)(nil),       // 1: strandline.wire.Envelope
+	(*Failure)(nil),        // 2: strandline.wire.Failure
+	(*Council)(nil),        // 3: strandline.wire.Council
+	(*Signature)(nil),      // 4: strandline.wire.Signature
+	(*Probe)(nil),          // 5: strandline.wire.Probe
+	(*Standing)(nil),       // 6: strandline.wire.Standing
+	(*Summons)(nil),        // 7: strandline.wire.Summons
+	(*Submit)(nil),         // 8: strandline.wire.Submit
+	(*Transaction)(nil),    // 9: strandline.wire.Transaction
+	(*Verdicts)(nil),       // 10: strandline.wire.Verdicts
+	(*Verdict)(nil),        // 11: strandline.wire.Verdict
+	(*ReadIndex)(nil),      // 12: strandline.wire.ReadIndex
+	(*ReadIndexReply)(nil), // 13: strandline.wire.ReadIndexReply
+	(*Follow)(nil),         // 14: strandline.wire.Follow
+	(*Feed)(nil),           // 15: strandline.wire.Feed
+	(*Entry)(nil),          // 16: strandline.wire.Entry
+	(*Peer)(nil),           // 17: strandline.wire.Peer
+	(*Stamp)(nil),          // 18: strandline.wire.Stamp
+	(*StaleDisk)(nil),      // 19: strandline.wire.StaleDisk
+	(*Call)(nil),           // 20: strandline.wire.Call
+	(*Enlist)(nil),         // 21: strandline.wire.Enlist
+	(*Reply)(nil),          // 22: strandline.wire.Reply
+	(*Unknown)(nil),        // 23: strandline.wire.Unknown
+	(*Ticket)(nil),         // 24: strandline.wire.Ticket
+	(*Whereabouts)(nil),    // 25: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
-	4,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
-	5,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
-	7,  // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	9,  // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	11, // 4: strandline.wire.Envelope.read_index:type_name -> strandline.wire.ReadIndex
-	12, // 5: strandline.wire.Envelope.read_index_reply:type_name -> strandline.wire.ReadIndexReply
-	13, // 6: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	14, // 7: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	16, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	19, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	21, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	22, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	23, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	18, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	6,  // 14: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	3,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	2,  // 16: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	8,  // 17: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	10, // 18: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	1,  // 19: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	1,  // 20: strandline.wire.ReadIndexReply.failure:type_name -> strandline.wire.Failure
-	15, // 21: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	17, // 22: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	2,  // 23: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	20, // 24: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	1,  // 25: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	2,  // 26: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
+	6,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
+	8,  // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
+	10, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	12, // 4: strandline.wire.Envelope.read_index:type_name -> strandline.wire.ReadIndex
+	13, // 5: strandline.wire.Envelope.read_index_reply:type_name -> strandline.wire.ReadIndexReply
+	14, // 6: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	15, // 7: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	17, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	20, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	22, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	23, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	24, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	19, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	7,  // 14: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	4,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	0,  // 16: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	3,  // 17: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	9,  // 18: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	11, // 19: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	2,  // 20: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	2,  // 21: strandline.wire.ReadIndexReply.failure:type_name -> strandline.wire.Failure
+	16, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	18, // 23: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	3,  // 24: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	21, // 25: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	2,  // 26: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 27: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -2344,13 +2402,14 @@ func file_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_messages_proto_goTypes,
 		DependencyIndexes: file_messages_proto_depIdxs,
+		EnumInfos:         file_messages_proto_enumTypes,
 		MessageInfos:      file_messages_proto_msgTypes,
 	}.Build()
 	File_messages_proto = out.File

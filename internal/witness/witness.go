@@ -175,6 +175,13 @@ func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, new
 	return finding, news
 }
 
+// JustHeard reports whether the readings of all these peers' clocks will stay fresh for a while.
+func (w *Witness) JustHeard(peers []ids.Device) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !slices.ContainsFunc(peers, func(d ids.Device) bool { return w.peers[d] == nil || time.Since(w.peers[d].at) > freshFor/2 })
+}
+
 // Time returns bounds on the time that no single wrong clock can move. Both are the median of this node's clock and the
 // other voters' if there is one. Between two clocks nobody can say, and without a majority of fresh readings all count.
 func (w *Witness) Time(others []ids.Device) (earliest, latest time.Time) {

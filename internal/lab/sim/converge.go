@@ -60,7 +60,7 @@ func (w *world) demandSilence(followers int) {
 	time.Sleep(checks * feed.IdleCheck)
 	messages := w.messagesSince(since)
 	other := slices.IndexFunc(messages, func(e *wire.Envelope) bool {
-		return e.GetFollow() == nil && e.GetFeed() == nil && !e.GetProbe().GetPassive() && e.GetStanding() == nil
+		return e.GetFollow() == nil && e.GetFeed() == nil && (e.GetProbe() == nil || e.GetProbe().GetNeed() != wire.Probe_CURIOUS) && e.GetStanding() == nil
 	})
 	if other >= 0 || len(messages) > 2*(checks+1)*followers*len(w.all(isStorage)) {
 		w.report(check.Converges, "an idle strand sent %d messages in an hour, such as %.100v", len(messages), messages[max(other, 0)].String())

@@ -1,0 +1,130 @@
+package node_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// overhear returns the messages that are sent during do, and loses those that lose picks.
+func (c *cluster) overhear(lose func(*wire.Envelope) bool, do func()) (sent []*wire.Envelope) {
+	var mu sync.Mutex
+	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+		e := new(wire.Envelope)
+		c.must(wire.Unmarshal(message, e))
+		mu.Lock()
+		defer mu.Unlock()
+		sent = append(sent, e)
+		return oneWay, lose != nil && lose(e)
+	})
+	do()
+	c.net.SetFate(healthy)
+	mu.Lock()
+	defer mu.Unlock()
+	return sent
+}
+
+func amongVoters(messages []*wire.Envelope) (n int) {
+	for _, e := range messages {
+		if e.GetPeer() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAnOccasionalCommitCostsNoHeartbeats(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		const commits = 20
+		phone := c.devices[3]
+		time.Sleep(time.Minute)
+		phone.mustExec(increment)
+		time.Sleep(700 * time.Millisecond)
+		sent := c.overhear(nil, func() {
+			for range commits {
+				phone.mustExec(increment)
+				time.Sleep(700 * time.Millisecond)
+			}
+		})
+		// Each follower gets the entry and then the commit, and answers both.
+		if n := amongVoters(sent); n > 8*commits {
+			c.Fatalf("the voters exchanged %d messages for %d commits", n, commits)
+		}
+	})
+}
+
+func TestAFollowerThatMissesTheWordToRestCallsNoElection(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader, lost := c.leader(), 0
+		time.Sleep(time.Minute)
+		leader.mustExec(increment)
+		time.Sleep(500 * time.Millisecond)
+		sent := c.overhear(func(e *wire.Envelope) bool {
+			if e.GetPeer().GetRestAt() == 0 {
+				return false
+			}
+			lost++
+			return lost <= 2
+		}, func() {
+			leader.mustExec(increment)
+			time.Sleep(time.Minute)
+		})
+		if lost < 2 || amongVoters(sent) < 8 {
+			c.Fatal("the commit was not announced")
+		}
+		for _, d := range c.devices {
+			if d.wantCount(strand.Stale, 2); d.strand().Status().Leader != leader.id {
+				c.Fatal("the leader changed")
+			}
+		}
+	})
+}
+
+func TestAQuietLeaderRetriesALostEntry(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader, lost := c.leader(), 0
+		time.Sleep(time.Minute)
+		leader.mustExec(increment)
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		c.overhear(func(e *wire.Envelope) bool {
+			if e.GetPeer() != nil {
+				lost++
+			}
+			return e.GetPeer() != nil && lost <= 2
+		}, func() { leader.mustExec(increment) })
+		if took := time.Since(began); took > 400*time.Millisecond || c.leader() != leader {
+			c.Fatal("the commit took", took)
+		}
+	})
+}
+
+func TestAMomentAwakeCostsAnUnusedStrandNothing(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		time.Sleep(time.Minute)
+		phone.wantCount(strand.Fresh, 0)
+		phone.node.Suspend()
+		position := c.devices[0].mustExec(increment).Position
+		time.Sleep(5 * time.Second)
+		if sent := c.overhear(nil, func() { phone.node.Resume(); time.Sleep(4 * time.Second) }); len(sent) > 0 {
+			c.Fatal("waking sent", sent)
+		}
+		if time.Sleep(7 * time.Second); phone.strand().Status().Position != position {
+			c.Fatal("a device that stays awake must catch up unasked")
+		}
+
+		phone.node.Suspend()
+		position = c.devices[0].mustExec(increment).Position
+		time.Sleep(time.Hour)
+		phone.node.Resume()
+		if time.Sleep(time.Second); phone.strand().Status().Position != position {
+			c.Fatal("a device that has slept long must catch up at once")
+		}
+	})
+}
