@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/ids"
 )
@@ -67,6 +68,9 @@ func (kv *keyValues) open() error {
 	}
 	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && !kv.closed {
 		kv.log.Warn("the disk is full; writes will wait for space")
+		if err := kv.syncLogs(); err != nil { // reads must go on even so
+			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
+		}
 		return nil
 	} else if err != nil {
 		return errors.Join(err, kv.close())
@@ -80,14 +84,38 @@ func (kv *keyValues) checkRoom() error {
 	if kv.lowOnSpace() {
 		return ErrFull
 	}
-	logs, size := kv.folder.sub(pebbleFolder), int64(64<<10)
-	names, _ := logs.list() // Pebble reports what is wrong with its folder
-	for _, name := range names {
-		if info, err := logs.fs.Stat(logs.path(name)); err == nil && isWAL(name) {
+	size := int64(64 << 10)
+	for _, path := range kv.logs() {
+		if info, err := kv.folder.fs.Stat(path); err == nil {
 			size += info.Size()
 		}
 	}
 	return kv.folder.probe(size)
+}
+
+// syncLogs makes durable what a read-only Pebble has replayed, which a crash may have left unsynced.
+// Opened for writing, it does that by flushing.
+func (kv *keyValues) syncLogs() (err error) {
+	for _, path := range kv.logs() {
+		file, failed := kv.folder.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if failed == nil {
+			failed = errors.Join(file.Sync(), file.Close())
+		}
+		err = errors.Join(err, failed)
+	}
+	return err
+}
+
+// logs returns the paths of Pebble's write-ahead logs.
+func (kv *keyValues) logs() (paths []string) {
+	f := kv.folder.sub(pebbleFolder)
+	names, _ := f.list() // Pebble reports what is wrong with its folder
+	for _, name := range names {
+		if isWAL(name) {
+			paths = append(paths, f.path(name))
+		}
+	}
+	return paths
 }
 
 // openAs sets kv.db, which nobody is using.

@@ -93,6 +93,22 @@ func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File
 	return log, nil
 }
 
+func (p *patientFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := p.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return patientDir{dir, p}, nil
+}
+
+// patientDir waits out failed syncs, at which Pebble would panic when it starts a log or a manifest.
+type patientDir struct {
+	vfs.File
+	fs *patientFS
+}
+
+func (d patientDir) Sync() error { return d.fs.insist(pebbleFolder, d.File.Sync) }
+
 // tableFile waits out failed writes. If its sync fails, Pebble writes the table again.
 type tableFile struct {
 	vfs.File

@@ -225,6 +225,40 @@ func TestRestartOnAFullDisk(t *testing.T) {
 	}
 }
 
+// A node that stops between a write and its sync finds the write when it restarts, and goes on to rely on it.
+func TestWhatARestartFindsOnAFullDiskIsDurable(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewCrashableMem()}
+		s := open(t, "data", Options{FS: disk.fs()})
+		disk.set(failing(syscall.ENOSPC, errorfs.OpFileSyncData))
+		if s.StopWaiting(); put(s, "written", "but not synced") == nil {
+			t.Fatal("the sync succeeded")
+		}
+		_ = s.Close()
+
+		disk.set(noSpace)
+		again := open(t, "data", Options{FS: disk.fs()})
+		expect(t, again, "written", "but not synced")
+		ok(t, again.Sync())
+		expect(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), "written", "but not synced")
+	})
+}
+
+// Pebble panics if it can't sync its folder after starting a new log.
+func TestAFailedSyncOfTheFolderIsWaitedOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewCrashableMem()}
+		s := open(t, "data", Options{FS: disk.fs()})
+		disk.set(failing(syscall.ENOSPC, errorfs.OpFileSync))
+		time.AfterFunc(time.Minute, func() { disk.set(nil) })
+		began, value := time.Now(), strings.Repeat("v", 1<<20)
+		if ok(t, put(s, "large", value)); time.Since(began) < time.Minute {
+			t.Error("the write didn't wait")
+		}
+		expect(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), "large", value)
+	})
+}
+
 func TestLittleSpaceIsFull(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
