@@ -19,6 +19,7 @@ func TestDialect(t *testing.T) {
 			`SELECT id FROM r WHERE x0 < 7.5 AND x1 > 7.5`, "7"},
 		"json": {`CREATE TABLE j(v, n AS (v ->> 'n')) ; INSERT INTO j VALUES(jsonb('{"n": 2, "a": [3, 4]}'))`,
 			`SELECT n * sum(value) FROM j, json_each(v, '$.a')`, "14"},
+		"digits":  {``, `SELECT count(*) FROM generate_series(0, 22) WHERE log10(CAST('1e' || value AS REAL)) = value AND log(CAST('1e' || value AS REAL)) = value`, "23"},
 		"windows": {``, `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3) SELECT sum(i) OVER (ORDER BY i) FROM n`, "1 3 6"},
 		"cascade": {`CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED);
 			INSERT INTO c VALUES(1), (2); INSERT INTO p VALUES(1), (2); DELETE FROM p WHERE id = 1`, `SELECT * FROM c`, "2"},

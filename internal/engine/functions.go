@@ -22,6 +22,7 @@ type world struct {
 	used      byte // flagClock, flagSeed and flagPosition
 	statement int  // counts from 1
 	writing   bool // the running statement may write
+	changed   bool // an earlier statement was an INSERT, UPDATE or DELETE
 
 	random     *rand.ChaCha8
 	seededFor  int // the statement
@@ -56,7 +57,10 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	define("strand_stale", 0, w.forReads(func(ctx sqlite3.Context) { ctx.ResultBool(w.env.Stale) }))
 	define("total_changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultInt64(db.TotalChanges() - w.changesWas) })
 	define("changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		ctx.ResultInt64(min(db.Changes(), db.TotalChanges()-w.changesWas))
+		w.recall(ctx, "changes()", min(db.Changes(), db.TotalChanges()-w.changesWas), w.writing)
+	})
+	define("last_insert_rowid", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+		w.recall(ctx, "last_insert_rowid()", db.LastInsertRowID(), db.TotalChanges() != w.changesWas)
 	})
 	for name, fn := range inexactUnary {
 		define(name, 1, fn)
@@ -70,6 +74,16 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 func (w *world) fail(ctx sqlite3.Context, reason *failure.Error) {
 	w.refusal = reason
 	ctx.ResultError(reason)
+}
+
+// recall returns what a write left behind. Asked before any, it can only mean that of an earlier transaction, which
+// SQLite would remember and a strand can't. Zero would pass for an answer.
+func (w *world) recall(ctx sqlite3.Context, function string, value int64, meantNow bool) {
+	if value == 0 && !w.changed && !meantNow {
+		w.fail(ctx, failure.New(failure.SQL, "%s needs an earlier write in the same transaction: send both in one, or use RETURNING", function))
+		return
+	}
+	ctx.ResultInt64(value)
 }
 
 func (w *world) require(ctx sqlite3.Context, args ...sqlite3.Value) {

@@ -99,6 +99,13 @@ func TestImportExplainsBadInput(t *testing.T) {
 	wantFailure(t, err, failure.Invalid, "outside.db")
 }
 
+func TestAnExportWhoseChecksAskWhoWritesCanBeImported(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(signer CHECK (signer = strand_member())); INSERT INTO t VALUES('ann')`)
+	path := writeFile(t, "")
+	must(t, Export(background, s.head, path))
+	importStrand(t, path).want(`SELECT * FROM t`, "ann")
+}
+
 func TestExport(t *testing.T) {
 	s := newWallet(t)
 	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_private_marks SET seq = 'top secret'`) }))

@@ -11,8 +11,8 @@ import (
 // one leader could otherwise be missed by the next.
 var (
 	inexactUnary = map[string]sqlite3.ScalarFunction{
-		"exp": unary(math.Exp), "ln": logarithm(math.Log), "log": logarithm(math.Log10),
-		"log10": logarithm(math.Log10), "log2": logarithm(math.Log2),
+		"exp": unary(math.Exp), "ln": logarithm(math.Log), "log": logarithm(log10),
+		"log10": logarithm(log10), "log2": logarithm(math.Log2),
 		"sin": unary(math.Sin), "cos": unary(math.Cos), "tan": unary(math.Tan),
 		"asin": unary(math.Asin), "acos": unary(math.Acos), "atan": unary(math.Atan),
 		"sinh": unary(math.Sinh), "cosh": unary(math.Cosh), "tanh": unary(math.Tanh),
@@ -28,6 +28,15 @@ var (
 		}),
 	}
 )
+
+// log10 is exact for powers of ten, as C's is. Go's gives 14.999999999999998 for 1e15.
+func log10(x float64) float64 {
+	y := math.Log10(x)
+	if whole := math.Round(y); !math.IsInf(x, 0) && math.Pow10(int(whole)) == x {
+		return whole
+	}
+	return y
+}
 
 // The result of a function is NULL unless it is set, and SQLite turns NaN into NULL too.
 

@@ -41,6 +41,7 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	env := Env{Now: time.Now()}
 	rand.Read(env.Seed[:])
 	f.world.enter(db, env)
+	f.world.changed = true // a script has one connection throughout, as in SQLite
 	db.SetInterrupt(ctx)
 	if err := errors.Join(f.world.install(db, m), db.BusyTimeout(5*time.Second)); err != nil {
 		return err

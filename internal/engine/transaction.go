@@ -166,7 +166,7 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 		return e, c.rows.violation
 	}
 	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
-		e.rowsAffected = c.db.Changes()
+		e.rowsAffected, c.world.changed = c.db.Changes(), true
 	}
 	if t := p.target; t != nil && t.hasRowID {
 		e.inserted = c.rows.inserted || t.virtual && e.rowsAffected > 0

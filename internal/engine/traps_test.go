@@ -103,10 +103,16 @@ func TestFailuresSpareTheRestOfTheBatch(t *testing.T) {
 
 func TestNothingSurvivesACommit(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v)`)
-	const ask = `SELECT last_insert_rowid(), changes(), total_changes()`
 	for range 2 {
 		tx := s.begin(admin)
-		equal(t, show(s.run(tx, ask).Rows), "0|0|0")
+		for _, sql := range []string{`SELECT changes()`, `SELECT last_insert_rowid()`, `INSERT INTO t VALUES(last_insert_rowid())`} {
+			wantFailure(t, s.try(admin, sql), failure.SQL, "in the same transaction")
+		}
+		_, err := tx.Run(background, stmt(`SELECT last_insert_rowid()`))
+		wantFailure(t, err, failure.SQL, "in the same transaction")
+		equal(t, show(s.run(tx, `SELECT total_changes()`).Rows), "0")
+		s.run(tx, `DELETE FROM t WHERE 0`)
+		equal(t, show(s.run(tx, `SELECT last_insert_rowid(), changes(), total_changes()`).Rows), "0|0|0")
 		s.run(tx, `DELETE FROM t`)
 		s.run(tx, `INSERT INTO t VALUES(1), (2)`)
 		equal(t, show(s.run(tx, `SELECT last_insert_rowid(), changes()`).Rows), "2|2")
