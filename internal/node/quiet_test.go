@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
@@ -64,7 +67,7 @@ func TestAFollowerThatMissesTheWordToRestCallsNoElection(t *testing.T) {
 		time.Sleep(time.Minute)
 		leader.mustExec(increment)
 		time.Sleep(500 * time.Millisecond)
-		c.overhear(func(e *wire.Envelope) bool {
+		sent := c.overhear(func(e *wire.Envelope) bool {
 			if e.GetPeer().GetRestAt() == 0 {
 				return false
 			}
@@ -77,10 +80,14 @@ func TestAFollowerThatMissesTheWordToRestCallsNoElection(t *testing.T) {
 		if lost == 0 {
 			c.Fatal("the commit was not announced")
 		}
-		for _, d := range c.devices {
-			if d.wantCount(strand.Stale, 2); d.strand().Status().Leader != leader.id {
-				c.Fatal("the leader changed")
+		for _, e := range sent {
+			m := new(raftpb.Message)
+			if c.must(proto.Unmarshal(e.GetPeer().GetRaft(), m)); m.GetType() == raftpb.MsgPreVote {
+				c.Fatal("a follower stood for election")
 			}
+		}
+		for _, d := range c.devices {
+			d.wantCount(strand.Stale, 2)
 		}
 	})
 }
