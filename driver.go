@@ -92,7 +92,7 @@ func (c *conn) options() []Option {
 
 func (c *conn) Close() error {
 	if c.tx != nil {
-		c.tx.Rollback()
+		c.tx.Discard()
 	}
 	return nil
 }
@@ -172,9 +172,9 @@ func (t connTx) Commit() error {
 }
 
 func (t connTx) Rollback() error {
-	t.conn.tx.Rollback()
+	err := t.conn.tx.Rollback()
 	t.conn.tx = nil
-	return nil
+	return err
 }
 
 // connStmt is only text: the engine caches prepared statements by itself.

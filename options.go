@@ -10,10 +10,11 @@ import (
 type Option func(*options)
 
 type options struct {
-	stale, remote, optimistic bool
-	readOnly, foreignKeysOff  bool
-	key                       string
-	expires                   time.Time
+	stale, remote            bool
+	optimism                 strand.Level // or Fresh for none
+	readOnly, foreignKeysOff bool
+	key                      string
+	expires                  time.Time
 }
 
 // Stale reads the local replica at once, without asking whether it is current. It works with no network.
@@ -23,8 +24,13 @@ func Stale() Option { return func(o *options) { o.stale = true } }
 func Remote() Option { return func(o *options) { o.remote = true } }
 
 // Optimistic makes [Strand.Begin] start at once on the local replica. The transaction's reads are labelled stale,
-// and Commit validates them even if nothing was written. It is what BEGIN IMMEDIATE means, and what Update does.
-func Optimistic() Option { return func(o *options) { o.optimistic = true } }
+// and Commit validates them even if nothing was written.
+func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism, strand.Optimistic) } }
+
+// Chained is [Optimistic], and keeps transactions fast under contention by letting each see this device's pending ones.
+// Those may yet fail, so the caller must check the error of [Tx.Rollback] as it does that of Commit.
+// It is what BEGIN IMMEDIATE means over HTTP, and what Update does.
+func Chained() Option { return func(o *options) { o.optimism = strand.Chained } }
 
 // ReadOnly makes [Strand.Begin] and [Strand.Run] refuse writes.
 func ReadOnly() Option { return func(o *options) { o.readOnly = true } }
@@ -49,8 +55,8 @@ func gather(opts []Option) (o options) {
 
 func (o options) level() strand.Level {
 	switch {
-	case o.optimistic && !o.readOnly:
-		return strand.Optimistic
+	case o.optimism != strand.Fresh && !o.readOnly:
+		return o.optimism
 	case o.stale:
 		return strand.Stale
 	default:

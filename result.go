@@ -19,8 +19,8 @@ type Stamp struct {
 	Stale bool `json:"stale"`
 	// LacksOwnWrites is set if a stale snapshot is older than a commit that this device has acknowledged.
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
-	// Provisional is set if an [Optimistic] transaction also sees this device's pending ones, which may yet fail.
-	// It then can't commit either, unless it would have seen the same without them.
+	// Provisional is set if a [Chained] transaction also sees this device's pending ones, which may yet fail.
+	// Its Commit or Rollback then reports a conflict, unless it would have seen the same without them.
 	Provisional bool `json:"provisional,omitempty"`
 }
 

@@ -118,7 +118,7 @@ func (s *Strand) read(ctx context.Context, statements []Statement, o options) (R
 	if err != nil {
 		return Reply{}, err
 	}
-	defer tx.Rollback()
+	defer tx.Discard()
 	reply := Reply{Stamp: tx.Stamp(), Results: make([]*Result, len(statements))}
 	for i, statement := range statements {
 		if reply.Results[i], err = tx.Run(ctx, statement); err != nil {
@@ -142,7 +142,7 @@ func (s *Strand) Describe(ctx context.Context, text string) (Description, error)
 	if err != nil {
 		return Description{}, err
 	}
-	defer tx.Rollback()
+	defer tx.Discard()
 	return tx.Describe(text)
 }
 
@@ -168,21 +168,24 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // If fn returns an error nothing is written, and the error is returned once what fn saw is confirmed to be current.
 // So "insufficient funds" never rests on an old snapshot.
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
-	o := options{optimistic: true, foreignKeysOff: gather(opts).foreignKeysOff}
+	o := options{optimism: strand.Retried, foreignKeysOff: gather(opts).foreignKeysOff}
+	var current uint64 // a log index that covers every commit acknowledged before this call, once one is known
 	for {
 		tx, err := s.begin(ctx, o)
 		if err != nil {
 			return 0, err
 		}
-		position, refusal, err := tx.update(ctx, fn)
+		tx.unconfirmed = !tx.reading.Covers(current)
+		receipt, refusal, err := tx.update(ctx, fn)
 		if !errors.Is(err, ErrConflict) {
-			return position, cmp.Or(err, refusal)
+			return receipt.Position, cmp.Or(err, refusal)
 		}
+		current = cmp.Or(current, receipt.Index)
 	}
 }
 
 // Begin starts a transaction that the caller must end with Commit or Rollback. ctx bounds only the call.
-// The snapshot is fresh unless given [Stale] or [Optimistic]; [Remote] implies [ReadOnly].
+// The snapshot is fresh unless given [Stale], [Optimistic] or [Chained]; [Remote] implies [ReadOnly].
 func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 	return s.begin(ctx, gather(opts))
 }

@@ -3,7 +3,6 @@ package strandline
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -25,11 +24,12 @@ type Tx struct {
 	ended   bool
 
 	// A transaction is either local, on a snapshot,
-	part       *part
-	local      *engine.Tx
-	reading    *strand.Reading
-	optimistic bool
-	ran        bool
+	part    *part
+	local   *engine.Tx
+	reading *strand.Reading
+	// unconfirmed says that what it reads must be validated, even if it writes nothing.
+	unconfirmed bool
+	ran         bool
 	// or remote, with the statements and answers so far.
 	asked   []Statement
 	answers []*Result
@@ -42,7 +42,7 @@ var (
 )
 
 func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
-	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), optimistic: o.level() == strand.Optimistic}
+	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), unconfirmed: o.level() >= strand.Optimistic}
 	if o.remote {
 		return t, nil
 	}
@@ -101,34 +101,14 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := !t.ran
 	t.ran = true
 	raw, err := t.local.Run(ctx, bound)
-	if first && errors.Is(err, ErrSQL) && t.moveToOwnWrites(ctx) {
-		raw, err = t.local.Run(ctx, bound)
-	}
 	if err != nil {
 		return nil, err
 	}
 	result := newResult(*raw, t.stamp)
 	result.tx = t
 	return result, nil
-}
-
-// moveToOwnWrites starts an optimistic transaction again, on a snapshot with this device's own commits, if it lacked them.
-// They may have made a table that it needs. It must have shown the application nothing yet.
-func (t *Tx) moveToOwnWrites(ctx context.Context) bool {
-	if !t.optimistic || !t.stamp.LacksOwnWrites {
-		return false
-	}
-	next, err := t.strand.begin(ctx, options{stale: true})
-	if err != nil {
-		return false
-	}
-	t.local.Close()
-	t.reading.Release()
-	t.local, t.reading, t.stamp = next.local, next.reading, next.stamp
-	return true
 }
 
 // runRemotely asks all the statements so far again. Storage devices keep no snapshot for others, but if the
@@ -194,18 +174,30 @@ func (t *Tx) Commit(ctx context.Context) (Position, error) {
 		return 0, errEnded
 	}
 	defer t.end()
-	switch {
-	case t.Err() != nil:
-		return 0, t.rolledBack()
-	case t.local == nil || !t.local.Wrote() && !t.optimistic:
-		return t.stamp.Position, nil
-	default:
-		return t.submit(ctx, t.local.Wrote())
+	if failed := t.rolledBack(); failed != nil {
+		return 0, cmp.Or(t.Rollback(), failed)
 	}
+	return positionOf(t.finish(ctx, t.local != nil && t.local.Wrote()))
 }
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.
-func (t *Tx) Rollback() {
+//
+// It fails only if the transaction's [Stamp] is provisional. It then waits to learn whether what the transaction saw
+// came true. Any error, such as [ErrConflict], means that nothing may be concluded from it.
+func (t *Tx) Rollback() error {
+	if t.managed || t.ended {
+		return nil
+	}
+	defer t.end()
+	if !t.stamp.Provisional || !t.ran {
+		return nil
+	}
+	_, err := t.finish(t.ctx, false)
+	return err
+}
+
+// Discard is Rollback for a caller that makes no use of what the transaction saw. It never waits.
+func (t *Tx) Discard() {
 	if !t.managed {
 		t.end()
 	}
@@ -219,10 +211,13 @@ func (t *Tx) end() {
 	t.ended = true
 }
 
-// submit has the leader validate what the transaction saw and, if commit is set, commit it.
-func (t *Tx) submit(ctx context.Context, commit bool) (Position, error) {
+// finish validates what the transaction saw, unless that is known to be current, and commits it if write is set.
+func (t *Tx) finish(ctx context.Context, write bool) (strand.Receipt, error) {
+	if !write && !t.unconfirmed {
+		return strand.Receipt{Position: t.stamp.Position}, nil
+	}
 	t.ended = true
-	return positionOf(t.part.Commit(ctx, t.reading, t.local, commit))
+	return t.part.Commit(ctx, t.reading, t.local, write)
 }
 
 func (t *Tx) view(ctx context.Context, fn func(*Tx) error) error {
@@ -232,15 +227,16 @@ func (t *Tx) view(ctx context.Context, fn func(*Tx) error) error {
 }
 
 // update is one attempt of [Strand.Update]. refusal is why fn's work was not to be committed; it stands only if err is nil.
-func (t *Tx) update(ctx context.Context, fn func(*Tx) error) (position Position, refusal, err error) {
+func (t *Tx) update(ctx context.Context, fn func(*Tx) error) (receipt strand.Receipt, refusal, err error) {
 	t.ctx, t.managed = ctx, true
 	defer t.end()
 	refusal = cmp.Or(fn(t), t.Err())
 	switch {
 	case refusal == nil:
-		position, err = t.submit(ctx, t.local.Wrote())
+		receipt, err = t.finish(ctx, t.local.Wrote())
 	case t.ran:
-		_, err = t.submit(ctx, false)
+		receipt, err = t.finish(ctx, false)
+		receipt.Position = 0
 	}
-	return position, refusal, err
+	return receipt, refusal, err
 }

@@ -53,7 +53,7 @@ func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
 func (s *stream) isBlank() bool { return s.autocommit() && !s.foreignKeysOff && len(s.stored) == 0 }
 
 func (s *stream) close() {
-	s.rollback()
+	s.discard()
 	s.closed = true
 }
 
@@ -106,6 +106,7 @@ func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 	case q.Op == hrana.GetAutocommit:
 		response.Autocommit = s.autocommit()
 	case q.Op == hrana.Close:
+		err = s.rollback()
 		s.close()
 	}
 	if err != nil {

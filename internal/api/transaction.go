@@ -24,7 +24,7 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 	case kind == engine.Rollback:
 		// A failed COMMIT ends the transaction here, though not always in SQLite. So clients follow one with
 		// a ROLLBACK, which must not replace the error that matters with one of its own.
-		s.rollback()
+		return s.rollback()
 	case kind == engine.Savepoint:
 		return failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
 	case kind.SetsForeignKeys() && s.autocommit():
@@ -40,7 +40,7 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	var opts []strandline.Option
 	switch kind {
 	case engine.BeginImmediate:
-		opts = append(s.writeOptions(), strandline.Optimistic())
+		opts = append(s.writeOptions(), strandline.Chained())
 	case engine.BeginReadOnly:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:
@@ -54,7 +54,7 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 }
 
 func (s *stream) commit(ctx context.Context) error {
-	defer s.rollback()
+	defer s.discard()
 	switch {
 	case s.aborted:
 		return failure.New(failure.SQL, "cannot commit - an earlier statement failed, which undid the transaction")
@@ -74,10 +74,19 @@ func (s *stream) commit(ctx context.Context) error {
 	return err
 }
 
-func (s *stream) rollback() {
+// rollback fails if the transaction saw pending writes that did not come true, since the client may be acting on them.
+func (s *stream) rollback() error {
+	defer s.discard()
+	if s.tx == nil {
+		return nil
+	}
+	return s.tx.Rollback()
+}
+
+func (s *stream) discard() {
 	if s.tx != nil {
 		s.note(s.tx.Stamp())
-		s.tx.Rollback()
+		s.tx.Discard()
 	}
 	s.tx, s.aborted = nil, false
 }

@@ -200,7 +200,9 @@ func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string)
 	switch kind {
 	case engine.Rollback:
 		s.tx = nil
-		_ = tx.Rollback(ctx) // if the node didn't hear, it drops the transaction by itself
+		if err := tx.Rollback(ctx); errors.Is(err, failure.Conflict) { // if the node didn't hear, it drops the transaction by itself
+			return err
+		}
 		return say(s.stdout, "(rolled back)")
 	case engine.Commit:
 		s.tx = nil
@@ -225,6 +227,6 @@ func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string)
 // abandon rolls back the transaction that was left open.
 func (s *shell) abandon(ctx context.Context) {
 	if s.tx != nil {
-		_ = s.inTransaction(ctx, engine.Rollback, "") // only printing can fail
+		_ = s.inTransaction(ctx, engine.Rollback, "") // nobody is left to act on what it saw
 	}
 }

@@ -139,7 +139,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		place, err := g.Wait(ctx, func() {})
+		place, err := g.Wait(ctx, 0, func() {})
 		if errors.Is(err, context.DeadlineExceeded) {
 			place = -1
 		}
@@ -150,7 +150,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 }
 
 func admit(g *Gate[int]) (n int) {
-	for granted := range g.Admit() {
+	for granted := range g.Admit(0) {
 		n++
 		granted <- n
 	}
@@ -189,7 +189,7 @@ func TestAChainWaitsForRetriesButNotForTheDoomed(t *testing.T) {
 		g.Answered(2, true)
 		doomed, retry := wait(t, g, 100*ms), make(chan int, 1)
 		time.AfterFunc(lingerTime/2, func() {
-			place, _ := g.Wait(t.Context(), func() {})
+			place, _ := g.Wait(t.Context(), 0, func() {})
 			retry <- place
 		})
 		if n := admit(g); n != 1 || <-retry != 1 || <-doomed != -1 {

@@ -47,6 +47,7 @@ type Gate[T any] struct {
 
 type waiter[T any] struct {
 	granted  chan T
+	needs    uint64 // the oldest log index on which its chain may be based
 	since    time.Time
 	deadline time.Time // or zero
 }
@@ -71,8 +72,9 @@ func (g *Gate[T]) Closed() bool {
 	return time.Now().Before(g.closedUntil)
 }
 
-// Wait returns a place in a chain, or the zero T if the gate has opened. It calls wake once it is in line.
-func (g *Gate[T]) Wait(ctx context.Context, wake func()) (place T, err error) {
+// Wait returns a place in a chain whose base has reached the log index needs, or the zero T if the gate has opened.
+// It calls wake once it is in line.
+func (g *Gate[T]) Wait(ctx context.Context, needs uint64, wake func()) (place T, err error) {
 	granted := make(chan T, 1)
 	g.mu.Lock()
 	if len(g.waiting) >= maxWaiting {
@@ -80,7 +82,7 @@ func (g *Gate[T]) Wait(ctx context.Context, wake func()) (place T, err error) {
 		return place, failure.New(failure.Overloaded, "%d transactions are waiting for data that others keep changing", maxWaiting)
 	}
 	deadline, _ := ctx.Deadline()
-	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, time.Now(), deadline}), g.retries-1
+	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, needs, time.Now(), deadline}), g.retries-1
 	g.mu.Unlock()
 	g.arrival.Broadcast()
 	wake()
@@ -119,13 +121,13 @@ func (g *Gate[T]) hasTime() func(waiter[T]) bool {
 	return func(w waiter[T]) bool { return w.deadline.IsZero() || w.deadline.After(answer) }
 }
 
-// Admit yields the transactions for one chain. The caller must send each its place.
-func (g *Gate[T]) Admit() iter.Seq[chan<- T] {
+// Admit yields the transactions for one chain, which is based on a log index. The caller must send each its place.
+func (g *Gate[T]) Admit(base uint64) iter.Seq[chan<- T] {
 	return func(yield func(chan<- T) bool) {
 		began := time.Now()
 		limit := g.begin(began)
 		for i := 0; i < limit && time.Since(began) < maxBuildTime; i++ {
-			if granted := g.next((i+1)%oldestEvery == 0); granted == nil || !yield(granted) {
+			if granted := g.next(base, (i+1)%oldestEvery == 0); granted == nil || !yield(granted) {
 				return
 			}
 		}
@@ -142,10 +144,10 @@ func (g *Gate[T]) begin(now time.Time) int {
 	return shortChain
 }
 
-func (g *Gate[T]) next(oldest bool) chan T {
+func (g *Gate[T]) next(base uint64, oldest bool) chan T {
 	for {
 		arrival := g.arrival.Next()
-		granted, expected := g.take(oldest)
+		granted, expected := g.take(base, oldest)
 		if granted != nil || !expected {
 			return granted
 		}
@@ -157,15 +159,16 @@ func (g *Gate[T]) next(oldest bool) chan T {
 	}
 }
 
-func (g *Gate[T]) take(oldest bool) (granted chan T, expected bool) {
+func (g *Gate[T]) take(base uint64, oldest bool) (granted chan T, expected bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	hasTime := g.hasTime()
-	i := slices.IndexFunc(g.waiting, hasTime)
+	fits := func(w waiter[T]) bool { return w.needs <= base && hasTime(w) }
+	i := slices.IndexFunc(g.waiting, fits)
 	if i < 0 {
 		return nil, g.retries > 0
 	}
-	if last := len(g.waiting) - 1; !oldest && time.Since(g.waiting[i].since) > longWait && hasTime(g.waiting[last]) {
+	if last := len(g.waiting) - 1; !oldest && time.Since(g.waiting[i].since) > longWait && fits(g.waiting[last]) {
 		i = last
 	}
 	granted = g.waiting[i].granted

@@ -279,6 +279,13 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 	}
 }
 
+// Trip is how long the leader usually takes to answer, or 0 if it never has.
+func (c *Courier) Trip() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trip
+}
+
 func (c *Courier) suspicion() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 // The caller must Release it.
 func (r *Replica) Show(ctx context.Context, index uint64) (Snapshot, error) {
 	r.touch()
-	reached := func() bool { return r.safeIndex() >= index || !r.State().Usable() }
+	reached := func() bool { return r.SafeIndex() >= index || !r.State().Usable() }
 	if !reached() {
 		// Syncing only when a state is about to be seen keeps the disk off the path of commits that nobody reads.
 		r.securing.Kick()
@@ -26,7 +26,8 @@ func (r *Replica) Show(ctx context.Context, index uint64) (Snapshot, error) {
 	return r.safe, nil
 }
 
-func (r *Replica) safeIndex() uint64 {
+// SafeIndex is that of the newest snapshot that can have been shown.
+func (r *Replica) SafeIndex() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.safe.State == nil {

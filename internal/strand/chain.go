@@ -1,11 +1,9 @@
 package strand
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
@@ -45,29 +43,6 @@ type chainLink struct {
 	changes pages.Changes
 }
 
-// Commit closes tx, releases the reading that it ran on, and has the leader validate it. If write is false, nothing
-// is committed. It returns a conflict once the replica holds the state that the next attempt needs.
-func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bool) (Receipt, error) {
-	request := Request{Program: tx.Program(write), Harmless: !write}
-	end := sync.OnceFunc(func() { tx.Close(); r.Release() })
-	defer end()
-	receipt, err := s.request(ctx, request, func(ctx context.Context) (Receipt, error) {
-		chained := r.place != nil && ctx.Err() == nil && r.place.take(request, tx)
-		if end(); chained {
-			return s.collect(ctx, r.place, write)
-		}
-		return s.submit(ctx, request.transaction(), write)
-	})
-	conflict := errors.Is(err, failure.Conflict)
-	if r.level == Optimistic {
-		s.gate.Note(conflict)
-	}
-	if conflict {
-		err = cmp.Or(s.WaitApplied(ctx, receipt.Index), err)
-	}
-	return receipt, err
-}
-
 // take adds a finished transaction to the chain, unless that has gone on without it.
 func (p *place) take(r Request, tx *engine.Tx) bool {
 	link := chainLink{tx: r.transaction()}
@@ -105,7 +80,8 @@ func (s *Strand) awaitPlace(ctx context.Context) (*Reading, error) {
 	}
 	defer done()
 	before := s.outage.Load()
-	r, err := s.gate.Wait(ctx, s.chaining.Kick)
+	// A chain that is already being built may be older than what this device has since shown or acknowledged.
+	r, err := s.gate.Wait(ctx, max(s.replica.SafeIndex(), s.acknowledged.Load()), s.chaining.Kick)
 	if outage := s.outage.Load(); r == nil && err == nil && outage != before {
 		return nil, outage // it has waited out one search for a quorum already
 	}
@@ -129,13 +105,17 @@ func (s *Strand) sendChains() {
 }
 
 func (s *Strand) buildChain() (*chain, error) {
-	base, err := s.read(s.ctx, Optimistic)
+	own := s.acknowledged.Load()
+	base, err := s.read(s.ctx, Chained)
 	if err != nil {
 		return nil, err
 	}
 	defer base.Release()
+	if base.snapshot.Index < own {
+		return nil, failure.New(failure.CatchingUp, "the replica lacks this device's own commits")
+	}
 	c := &chain{base: base, sent: make(chan struct{}), answered: make(chan struct{})}
-	for granted := range s.gate.Admit() {
+	for granted := range s.gate.Admit(base.snapshot.Index) {
 		r := s.readingAtEnd(c)
 		granted <- r
 		s.gate.Left(c.await(r.place))
@@ -150,6 +130,7 @@ func (s *Strand) readingAtEnd(c *chain) *Reading {
 	r := *c.base
 	r.snapshot.Retain()
 	s.freshen(&r.Env)
+	r.LacksOwnWrites = r.snapshot.Index < s.acknowledged.Load()
 	if len(c.changes.Pages) > 0 {
 		r.Base.Pages, r.Base.Provisional = pages.Overlay{Base: r.Base.Pages, Changes: c.changes}, true
 	}
@@ -197,9 +178,6 @@ func (s *Strand) sendChain(c *chain) error {
 	close(c.answered)
 	if c.err != nil {
 		return c.err
-	}
-	if f := s.follower.Load(); f != nil && conflicts > 0 {
-		f.Prefer(s.courier.Leader()) // the next chain needs the round's pages, which other voters get half a round trip later
 	}
 	return s.WaitApplied(s.ctx, index)
 }

@@ -23,17 +23,18 @@ const (
 	Fresh Level = iota
 	// Stale reads the local replica, after a moment's wait for this device's own commits.
 	Stale
-	// Optimistic is Stale, for a transaction that the leader will validate.
-	// While the device is contended it waits for a place in a chain instead, and sees the transactions before it there.
+	// Optimistic is Stale, for a transaction that [Strand.Commit] will validate.
 	Optimistic
+	// Chained is Optimistic, unless the device is contended. Then it waits for a place in a chain, and sees the
+	// transactions before it there, which may yet fail. So it must be validated however it ends.
+	Chained
+	// Retried is Chained, for a transaction that runs again by itself after a conflict.
+	// It doesn't wait for the device's own commits until a conflict has shown that they may matter.
+	Retried
 )
 
-const (
-	// ownWritesWait is how long a stale read waits for the device's own commits.
-	ownWritesWait = 500 * time.Millisecond
-	// With other transactions in flight there is always a newer commit to wait for, so a new one waits less.
-	busyOwnWritesWait = 25 * time.Millisecond
-)
+// ownWritesWait is how long a read that isn't fresh waits for the device's own commits.
+const ownWritesWait = 500 * time.Millisecond
 
 // Reading is a snapshot that may be shown to an application. Release it.
 type Reading struct {
@@ -48,6 +49,11 @@ type Reading struct {
 	place *place
 }
 
+// Covers reports whether the reading is of committed state that has reached a log index. No reading covers 0.
+func (r *Reading) Covers(index uint64) bool {
+	return index != 0 && r.snapshot.Index >= index && !r.Base.Provisional
+}
+
 // Release lets go of the snapshot.
 func (r *Reading) Release() {
 	r.snapshot.Release()
@@ -58,7 +64,7 @@ func (r *Reading) Release() {
 
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
 func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
-	if level == Optimistic && s.gate.Closed() {
+	if level >= Chained && s.gate.Closed() {
 		if r, err := s.awaitPlace(ctx); r != nil || err != nil {
 			return r, err
 		}
@@ -119,15 +125,11 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 	if s.Removed() {
 		return nil
 	}
-	wait := ownWritesWait
-	if level == Optimistic {
+	if level >= Optimistic {
 		s.courier.Warm()
-		if s.direct.busy() {
-			wait = busyOwnWritesWait
-		}
 	}
-	if own := s.acknowledged.Load(); s.replica.State().Index < own {
-		s.waitBriefly(ctx, wait, own)
+	if own := s.acknowledged.Load(); s.replica.State().Index < own && (level != Retried || s.conflicted.Load()) {
+		s.waitBriefly(ctx, ownWritesWait, own)
 	}
 	return nil
 }
@@ -154,17 +156,23 @@ func (s *Strand) freshen(env *engine.Env) {
 	}
 }
 
-// catchUp returns once the replica holds every commit acknowledged before the call.
-func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
+// readIndex returns a log index that covers every commit acknowledged before the call.
+func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 	if s.Removed() {
 		return 0, errRemoved
 	}
-	disk := s.device.Witness.Disk()
 	s.need(0)
 	index, err := s.courier.ReadIndex(ctx)
 	if errors.Is(err, failure.Removed) {
 		s.noteRemoval()
 	}
+	return index, err
+}
+
+// catchUp returns once the replica holds every commit acknowledged before the call.
+func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
+	disk := s.device.Witness.Disk()
+	index, err := s.readIndex(ctx)
 	if err == nil {
 		err = s.WaitApplied(ctx, index)
 	}

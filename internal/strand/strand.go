@@ -92,6 +92,8 @@ type Strand struct {
 	outage atomic.Pointer[failure.Error]
 	// acknowledged is the log index of this device's latest commit.
 	acknowledged atomic.Uint64
+	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
+	conflicted atomic.Bool
 
 	saving     sync.Mutex
 	membership atomic.Pointer[wire.Membership]

@@ -170,12 +170,6 @@ func (n *numbering) number(txs ...*wire.Transaction) (*wire.Submit, error) {
 	return &wire.Submit{Incarnation: n.last.Incarnation, Floor: n.floor, Transactions: txs}, nil
 }
 
-func (n *numbering) busy() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return len(n.open) > 0
-}
-
 func (n *numbering) release(id outbox.ID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -100,14 +100,23 @@ func (t *Tx) Run(ctx context.Context, statements ...Stmt) (Reply, error) {
 func (t *Tx) Commit(ctx context.Context, last ...Stmt) (Reply, error) { return t.send(ctx, last, true) }
 
 // Rollback ends the transaction. It does nothing if the transaction has ended.
+// A conflict says that the transaction saw pending writes that did not come true.
 func (t *Tx) Rollback(ctx context.Context) error {
 	baton := t.baton
 	t.begin, t.baton = "", ""
 	if baton == "" {
 		return nil
 	}
-	_, _, err := t.db.Pipeline(ctx, hrana.Pipeline{Baton: baton, Requests: []hrana.Request{{Op: hrana.Close}}}, "")
-	return err
+	answer, _, err := t.db.Pipeline(ctx, hrana.Pipeline{Baton: baton, Requests: []hrana.Request{{Op: hrana.Close}}}, "")
+	return cmp.Or(err, closingError(answer))
+}
+
+// closingError returns the error of the close that ends a pipeline, if there is either.
+func closingError(answer hrana.Reply) error {
+	if n := len(answer.Responses); n > 0 && answer.Responses[n-1].Err != nil {
+		return answer.Responses[n-1].Err.Failure()
+	}
+	return nil
 }
 
 func (t *Tx) send(ctx context.Context, statements []Stmt, commit bool) (Reply, error) {
@@ -138,7 +147,7 @@ func (t *Tx) send(ctx context.Context, statements []Stmt, commit bool) (Reply, e
 	}
 	results, err := resultsOf(answer.Responses[0], len(steps))
 	if err != nil {
-		return Reply{Stamp: stamp}, err
+		return Reply{Stamp: stamp}, cmp.Or(closingError(answer), err)
 	}
 	return Reply{Stamp: stamp, Results: results[first : first+len(statements)]}, nil
 }

@@ -166,7 +166,7 @@ func (c client) contend() {
 
 // attempt decides in the application, from balances that may be old or provisional. Its request begins with the commit.
 func (c client) attempt(t check.Transfer) failure.Code {
-	reading, err := c.strand.Read(c.ctx, strand.Optimistic)
+	reading, err := c.strand.Read(c.ctx, strand.Chained)
 	if err != nil {
 		return check.NotSent
 	}

@@ -1,0 +1,66 @@
+package api_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// Each writer sets a balance to a mark of its own, and a one-shot keeps spoiling their chains. It runs until a rollback fails.
+func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
+	db := startBank(t).DB("bank", client.Fresh)
+	ctx, told := context.WithCancel(t.Context())
+	defer told()
+	var committed, trusted sync.Map
+	var clients sync.WaitGroup
+	loop := func(step func(n int64) error) {
+		clients.Go(func() {
+			for n := int64(0); ctx.Err() == nil; n++ {
+				if err := step(n); err != nil && !errors.Is(err, failure.Conflict) {
+					t.Error(err)
+					told()
+				}
+			}
+		})
+	}
+	begin := func() (*client.Tx, int64, error) {
+		tx := db.BeginImmediate()
+		reply, err := tx.Exec(t.Context(), "SELECT balance FROM accounts WHERE id = 1")
+		if err != nil {
+			return nil, 0, err
+		}
+		return tx, reply.Rows()[0][0].(int64), nil
+	}
+	const writers, firstMark = 16, 1000
+	loop(func(n int64) error {
+		return errOf(db.Exec(t.Context(), "UPDATE accounts SET balance = ? WHERE id = 1", n%firstMark))
+	})
+	for w := range int64(writers) {
+		loop(func(n int64) error {
+			tx, saw, err := begin()
+			if err != nil {
+				return err
+			}
+			if mark := firstMark + n*writers + w; n%2 == 0 {
+				if _, err = tx.Commit(t.Context(), client.SQL("UPDATE accounts SET balance = ? WHERE id = 1", mark)); err == nil {
+					committed.Store(mark, true)
+				}
+			} else if err = tx.Rollback(t.Context()); err == nil {
+				trusted.Store(saw, true)
+			} else {
+				told()
+			}
+			return err
+		})
+	}
+	clients.Wait()
+	for saw := range trusted.Range {
+		if _, ok := committed.Load(saw); !ok && saw.(int64) >= firstMark {
+			t.Errorf("a rollback succeeded after seeing %d, which was never committed", saw)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package strandline_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+// onePayer simulates a broadband strand with one device, and a flag that is 0.
+func onePayer(t *testing.T, test func(b *busyStrand, device, leader *strandline.Strand)) {
+	simulate(t, broadband, load.Economy{Accounts: 2, Members: 1}, func(b *busyStrand) {
+		device, leader := b.payers[0].(load.Embedded).Strand, b.voters[0].Strands()[0]
+		must(leader.Batch(b.Context(), []strandline.Statement{{SQL: "CREATE TABLE flag(n)"}, {SQL: "INSERT INTO flag VALUES (0)"}}))
+		id := must(leader.Status(b.Context())).Leader
+		for _, n := range b.voters {
+			if n.Device() == id {
+				leader = n.Strands()[0]
+			}
+		}
+		must(device.Query(b.Context(), strandline.SQL("SELECT 1")))
+		test(b, device, leader)
+	})
+}
+
+func flagIn(tx *strandline.Tx) (n int) {
+	if err := tx.QueryRow("SELECT n FROM flag").Scan(&n); err != nil {
+		panic(err)
+	}
+	return n
+}
+
+// conflictOften makes a device contended after 11 times.
+func conflictOften(b *busyStrand, device *strandline.Strand, times int) {
+	for range times {
+		tx := must(device.Begin(b.Context(), strandline.Chained()))
+		flagIn(tx)
+		must(tx.Exec("UPDATE flag SET n = n"))
+		must(device.Exec(b.Context(), "UPDATE flag SET n = n + 1"))
+		if _, err := tx.Commit(b.Context()); !errors.Is(err, strandline.ErrConflict) {
+			b.Fatalf("want a conflict, got %v", err)
+		}
+	}
+}
+
+var errDeclined = errors.New("declined")
+
+func TestAGuardThatFlipsCostsNoSecondRoundTrip(t *testing.T) {
+	cases := map[string]struct {
+		// The leader sets the flag from one value to the other, lead before a payment that needs it to be 1.
+		from, to int
+		lead     time.Duration
+		want     error
+	}{
+		"to a decline":      {1, 0, 10 * time.Millisecond, errDeclined},
+		"to a payment":      {0, 1, 65 * time.Millisecond, nil},
+		"too late to count": {0, 1, 0, errDeclined},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
+				conflictOften(b, device, 1) // it now follows the leader
+				for range 20 {
+					must(device.Exec(b.Context(), "UPDATE flag SET n = ?", c.from))
+				}
+				must(leader.Exec(b.Context(), "UPDATE flag SET n = n")) // so that its next write needs no probe
+				time.Sleep(100 * time.Millisecond)
+				go func() { must(leader.Exec(b.Context(), "UPDATE flag SET n = ?", c.to)) }()
+				time.Sleep(c.lead)
+				began := time.Now()
+				_, err := device.Update(b.Context(), func(tx *strandline.Tx) error {
+					if flagIn(tx) == 0 {
+						return errDeclined
+					}
+					return errOf(tx.Exec("UPDATE flag SET n = 2"))
+				})
+				if took := time.Since(began); !errors.Is(err, c.want) || took > 150*time.Millisecond {
+					b.Errorf("got %v after %v, want %v in little over a round trip of 100 ms", err, took, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestADeclineNeverRestsOnAStateBeforeAnAcknowledgedCommit(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
+		for want := 1; want <= 20; want++ {
+			must(leader.Exec(b.Context(), "UPDATE flag SET n = ?", want))
+			var saw int
+			_, err := device.Update(b.Context(), func(tx *strandline.Tx) error {
+				if tx.QueryRow("SELECT n FROM flag").Scan(&saw) != nil {
+					saw = -1
+				}
+				return errDeclined
+			})
+			if !errors.Is(err, errDeclined) || saw != want {
+				b.Fatalf("got %v having seen %d, want a decline on %d", err, saw, want)
+			}
+		}
+	})
+}
+
+func TestNoEndingHidesThatPendingWritesFailed(t *testing.T) {
+	endings := map[string]func(*busyStrand, *strandline.Tx) error{
+		"Rollback": func(_ *busyStrand, tx *strandline.Tx) error { return tx.Rollback() },
+		"Commit":   func(b *busyStrand, tx *strandline.Tx) error { return errOf(tx.Commit(b.Context())) },
+		"Commit after OR ROLLBACK": func(b *busyStrand, tx *strandline.Tx) error {
+			_, _ = tx.Exec("INSERT OR ROLLBACK INTO account VALUES (1, 0, 0)")
+			return errOf(tx.Commit(b.Context()))
+		},
+	}
+	for name, end := range endings {
+		for _, spoiled := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
+					conflictOften(b, device, 11)
+					must(leader.Query(b.Context(), strandline.SQL("SELECT 1"))) // so that its next write needs no probe
+					first := must(device.Begin(b.Context(), strandline.Chained()))
+					must(first.Exec("UPDATE flag SET n = ?", -flagIn(first)))
+					if spoiled {
+						go func() { must(leader.Exec(b.Context(), "UPDATE flag SET n = 0")) }()
+					}
+					time.AfterFunc(time.Millisecond, func() { _, _ = first.Commit(b.Context()) })
+					second := must(device.Begin(b.Context(), strandline.Chained()))
+					if saw := flagIn(second); saw != -11 || !second.Stamp().Provisional {
+						b.Fatalf("the second in the chain saw %d as %+v", saw, second.Stamp())
+					}
+					plain := must(device.Begin(b.Context(), strandline.Optimistic()))
+					if saw := flagIn(plain); saw != 11 || plain.Rollback() != nil {
+						b.Errorf("a transaction that did not ask to be chained saw %d", saw)
+					}
+					if err := end(b, second); errors.Is(err, strandline.ErrConflict) != spoiled {
+						b.Errorf("with the first spoiled: %v, the second ended with %v", spoiled, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAChainNeverGoesBehindWhatItsDeviceHasShown(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
+		conflictOften(b, device, 11)
+		must(leader.Exec(b.Context(), "UPDATE flag SET n = 100")) // the device hears of it in 30 ms
+		first := must(device.Begin(b.Context(), strandline.Chained()))
+		time.Sleep(45 * time.Millisecond)
+		shown := must(device.Query(b.Context(), strandline.SQL("SELECT 1"), strandline.Stale())).Position
+		time.AfterFunc(time.Millisecond, first.Discard)
+		second := must(device.Begin(b.Context(), strandline.Chained()))
+		defer second.Discard()
+		if before, after := first.Stamp().Position, second.Stamp().Position; before >= shown || after < shown {
+			b.Errorf("the positions were %d, %d and %d", before, shown, after)
+		}
+	})
+}
