@@ -38,3 +38,22 @@ proves itself.
 
 That still let every device take a recovery from a voter that it knew, so one removed voter could capture a device that
 had slept through the removal. A device with a roster now believes only an admin: see [the audit](audit.md).
+
+## An admin that has left
+
+That left the ex-admin. It needed to send one message before the sleeper had caught up, and the sleeper was lost for good.
+
+It can't be closed. Take two histories that agree until a device falls asleep. In one, the voters then burn and admin X recovers. In the other, X is removed, signs the same recovery,
+and the network drops what the voters send. The device receives the same bytes in both, so a rule that follows the true recovery follows the false one.
+
+| Option | Why not, or why |
+|---|---|
+| The voters issue short-lived permits to recover | A true recovery is shown long after the last permit too, so the sleeper must accept old ones |
+| Two admins must sign | Most strands have one, and the second may be what was lost |
+| Each member confirms a recovery by hand | Sound if they ask someone first. But every unattended host and phone stays down until then |
+| Believe at once, and go back when the voters object | Meanwhile the liar acknowledges payments, and going back breaks monotonic positions |
+| Any one old voter may veto | One ex-voter could then block a true recovery for ever |
+| **Ask the old voters first** | A fresh read brings the removal. Only silence lets the old roster decide |
+
+The silence must last 12 s, which covers a look-up at the relays for voters that have all changed, and the bearer must keep answering throughout, so a device that merely went offline concludes nothing.
+The liar now needs an outage or the network as well, at the sleeper's first waking. The price is 12 s for each device after a true recovery. Its commits wait that out and don't fail.

@@ -84,6 +84,7 @@ type Courier struct {
 	busy      time.Time // when the leader last said that it was
 	searching time.Time // when the present search began
 	probed    time.Time
+	expecting time.Time     // when new voters were last said to be on their way
 	trip      time.Duration // of a request to the leader, smoothed
 	lag       time.Duration // of the latest answer to a probe
 	lagged    time.Time     // when that came
@@ -392,7 +393,7 @@ func (c *Courier) findRoute(ctx context.Context, d time.Duration, deadline time.
 		if r, ok := c.usableRoute(d); ok {
 			return r, nil
 		}
-		if time.Now().After(deadline) {
+		if time.Now().After(deadline) && !c.expects() {
 			return route{}, c.noQuorum()
 		}
 		select {
@@ -402,6 +403,26 @@ func (c *Courier) findRoute(ctx context.Context, d time.Duration, deadline time.
 			return route{}, context.Cause(ctx)
 		}
 	}
+}
+
+// ExpectVoters keeps searches from giving up for a while, because a recovery is about to be believed or disproved.
+func (c *Courier) ExpectVoters() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.expecting = time.Now()
+}
+
+func (c *Courier) expects() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.expecting) < answerLife
+}
+
+// MajorityAnswers reports whether most voters have just answered a probe.
+func (c *Courier) MajorityAnswers() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.answering() >= council.Majority(c.Council)
 }
 
 // Find waits until a majority has vouched for a leader.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -131,34 +132,64 @@ func TestJoiningAgainFromALaggingDonorIsNotUndone(t *testing.T) {
 	})
 }
 
+// forgeRecovery stops a device, and returns a function that tells another, in its name, of a recovery that it has signed.
+func (d *device) forgeRecovery() (tell func(*device)) {
+	id := d.strand().ID()
+	d.stop()
+	disk, err := store.Open("/data", store.Options{FS: d.fs})
+	d.must(err)
+	key := disk.Key()
+	d.must(disk.Close())
+	forged := council.New(1, 0, d.id)
+	forged.Signatures = []*wire.Signature{council.Sign(key, id, forged)}
+	claim := &wire.Standing{Councils: []*wire.Council{forged}, Term: 1 << council.EpochShift, Leading: true, Voting: true}
+	liar, err := d.net.Connect(key, deaf{})
+	d.must(err)
+	d.Cleanup(func() { liar.Close() })
+	return func(to *device) {
+		liar.SetCircle(id, link.Circle{Peers: []ids.Device{to.id}})
+		liar.Send(to.id, link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Standing{Standing: claim}}))
+	}
+}
+
 func TestASleeperIgnoresAnExVotersRecovery(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		admin, exVoter, sleeper := c.devices[0], c.devices[2], c.devices[3]
 		sleeper.wantCount(strand.Fresh, 0)
 		sleeper.stop()
 		admin.remove(exVoter)
-		id := admin.strand().ID()
-		exVoter.stop()
-		disk, err := store.Open("/data", store.Options{FS: exVoter.fs})
-		c.must(err)
-		key := disk.Key()
-		c.must(disk.Close())
-		liar, err := c.net.Connect(key, deaf{})
-		c.must(err)
-		defer liar.Close()
-		liar.SetCircle(id, link.Circle{Peers: []ids.Device{sleeper.id}})
-
-		forged := council.New(1, 0, exVoter.id)
-		forged.Signatures = []*wire.Signature{council.Sign(key, id, forged)}
-		claim := &wire.Standing{Councils: []*wire.Council{forged}, Term: 1 << council.EpochShift, Leading: true, Voting: true}
+		lieTo := exVoter.forgeRecovery()
 		c.isolate(admin, c.devices[1])
 		sleeper.start()
-		liar.Send(sleeper.id, link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Standing{Standing: claim}}))
+		lieTo(sleeper)
 		time.Sleep(time.Second)
 		c.net.SetFate(healthy)
 		sleeper.mustExec(increment)
 		admin.wantCount(strand.Fresh, 1)
 	})
+}
+
+func TestASleeperIgnoresAnExAdminsRecovery(t *testing.T) {
+	for _, outage := range []time.Duration{0, 10 * time.Second} {
+		t.Run(fmt.Sprint("the voters are out of reach for ", outage), func(t *testing.T) {
+			run(t, 3, 0, func(c *cluster) {
+				admin, exAdmin, sleeper := c.devices[0], c.join("admin"), c.join("write")
+				sleeper.stop()
+				admin.remove(exAdmin)
+				lieTo := exAdmin.forgeRecovery()
+				c.isolate(c.devices[:3]...)
+				sleeper.start()
+				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+					if time.Since(began) >= outage {
+						c.net.SetFate(healthy)
+					}
+					lieTo(sleeper)
+				}
+				sleeper.mustExec(increment)
+				admin.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
 }
 
 type deaf struct{}

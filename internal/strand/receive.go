@@ -55,6 +55,7 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 		s.receiveProbe(from, body.Probe)
 	case *wire.Envelope_Standing:
 		s.courier.Standing(from, body.Standing)
+		s.noteClaim(from, body.Standing.GetCouncils())
 	case *wire.Envelope_ReadIndex:
 		s.receiveReadIndex(from, body.ReadIndex)
 	case *wire.Envelope_ReadIndexReply:

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/council"
@@ -77,6 +76,7 @@ type Strand struct {
 	steward *task.Worker
 	busy    sync.WaitGroup
 	chores  chores
+	inquiry inquiry
 
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]
@@ -253,17 +253,6 @@ func (s *Strand) keepLog() (keep bool, pinned uint64) {
 	}
 	state := s.replica.State()
 	return state.Roster == nil || state.Roster.Devices[s.device.Self].Storage, pinned
-}
-
-// mayRecover believes only an admin, or a voter that was removed while this device slept could claim a recovery
-// and be followed for good. A device with no roster knows no admins, and takes a voter's word.
-func (s *Strand) mayRecover(d ids.Device, votes bool) bool {
-	r := s.replica.State().Roster
-	if r == nil {
-		return votes
-	}
-	_, allowed, err := r.Authority(d)
-	return err == nil && allowed.Has(caps.Admin)
 }
 
 // ID returns the strand's identity.
