@@ -35,6 +35,47 @@ usual case, where only phones are left. Nothing survives to check pages against,
 let a read wait as long as its sender did, which then reported `no_quorum`; a wait now ends after 3 s as `overloaded`. With 200 endless reads sent at once from one
 device, another's remote reads took 24 ms at the median and 45 ms at worst, and no voter passed 60 MB (one run on loopback, load average 168).
 
+## Against the sources
+
+A second model, which had written none of the code either, read it beside the libraries and the specification that it relies on: Pebble 2.1.7,
+quic-go 0.64.1, go-libp2p 0.52.0, go-yamux 5.1.0 and libSQL's `docs/HRANA_3_SPEC.md` at 10b0591. SQLite 3.54.1 comes only as translated
+WebAssembly, so each suspicion about it was tried on the real build. Each fix has a test that failed before it.
+
+| We assumed | The source | What went wrong | Now |
+|---|---|---|---|
+| A hop needs no clock | go-libp2p's certificate starts an hour before it is made (`tls/crypto.go:280`), and the other end checks it by its own clock (`:184`) | **A device over an hour ahead of a relay, or behind its start, couldn't connect.** No simulation saw it: their skewed clocks stop above TLS | Valid from 1970 to 9999 |
+| Connection ids are unique | quic-go draws 4 random bytes (`protocol/params.go:108`). On a collision it drops the new route or overwrites the old (`transport.go:760`, `:797`), and tells nobody | **By arithmetic, 5 pairs are equal at a relay with 50,000 connections of 4 ids.** One connection gets the other's packets | 8 bytes |
+| Every inserted row is checked | `INSERT INTO t SELECT * FROM u` copies records, and skips the checks that both tables share | **A member copied rows past `CHECK (signer = strand_member())`** | Compiled behind a `WITH`, which turns the shortcut off |
+| A `CHECK` is a fact about its row | `quick_check` runs them all again | Such a strand's export was refused by `create --from` as damaged | Import skips them |
+| Nobody asks `last_insert_rowid()` across transactions | To its client, a Hrana stream is one SQLite connection | `INSERT …; INSERT INTO child VALUES (last_insert_rowid())` stored 0 | It and `changes()` fail before the first write |
+| Only files are synced | Pebble syncs its folder for each new log (`wal/standalone_manager.go:194`) and panics if that fails (`db.go:2835`, `atomicfs/marker.go:231`) | One refused sync killed the node | Waited out, like any other |
+| What a restart finds is durable | Only a writable `Open` flushes the logs that it replays (`open.go:533`) | After a crash on a full disk, a position could be shown and then lost to a power cut | The logs are synced |
+| Go's `log10` is C's | It multiplies a natural logarithm | `log10(1e15)` was 14.999999999999998 | Exact for powers of ten |
+
+Found and left:
+
+| What | Why |
+|---|---|
+| quic-go makes every stream below the highest that it sees (`streams_map_incoming.go:142`). One byte on stream 32,768 cost an endpoint 51 MB, before any pass | The limit can't be raised after the handshake, and a server needs thousands of circuits. Closing sooner wouldn't bound connections that strike together. It is in the security model |
+| It refuses a finished handshake if 32 wait to be accepted (`server.go:909`) | The accepting loop does nothing else, and the caller tries again |
+| An `UPDATE` runs only the checks that name a changed column. A trigger's own `INSERT … SELECT *` still takes the shortcut | The first is SQLite's meaning of `CHECK`, and the manual now says so. The second is the schema's own doing |
+| A subquery's sixth column of one name is renamed at random, so reading it always conflicts | It is loud, and the generator isn't reachable |
+| Hrana calls an unexpected named argument an error, and here it is ignored | A batch's statements may share their arguments |
+
+What held:
+
+| Source | Checked |
+|---|---|
+| Pebble | Unsynced batches become durable in order, since one log is closed and synced before the next exists (`db.go:2805`). Only the last log may end torn (`open.go:509`). A chunk vouches only for bytes already synced (`record/log_writer.go:729`), so a torn tail isn't taken for damage. Each `Fatalf` that a disk can cause is behind `patientFS` (`db.go:885`, `version_set.go:671`). A batch made without a database is sized when applied (`db.go:834`) |
+| SQLite | A table's own `REPLACE` reaches the hook for unique, row id and `WITHOUT ROWID` keys. `pragma_optimize` meets the authorizer. No table shows a connection's insides (`sqlite_stmt`, `dbstat`, `bytecode`). Empty, NUL-bearing and malformed text, empty blobs and the least integer come back as sent. Every way of asking the time gets the transaction's |
+| Hrana | Batons, every request type, conditions on skipped steps, named over positional arguments, cursors' entries, integers as strings |
+| TLS and QUIC | No resumption (`tls/crypto.go:99`) and no 0-RTT, and a handshake that showed no key is closed. A failed handshake frees its place, since its context is cancelled (`server.go:793`) |
+| Noise | The only messages taken from a first flight are probes, read indexes and Raft's, which may all be repeated |
+| yamux | It never has more unanswered opens than the other end's backlog, and a stuck farewell is cut short |
+
+**The race detector.** Go 1.26 fires a bubble's timers in one context of the detector (`runtime/time.go:1190`), which crashes if two threads do so at once.
+Eight packages still ran such tests on several cores, one of them with 43 nodes. All now go through `bubble.Test`, and the linter refuses the direct call.
+
 ## The design
 
 A payment goes `Update` → `engine.Tx` → `strand.Commit` → `courier` → `sequencer` → `consensus` → `replica`, and its verdict comes back through the
