@@ -83,6 +83,8 @@ type Outbox struct {
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
 	failures int
+	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
+	recall context.CancelFunc
 }
 
 // Entries are stored by ordinal, and found by id or by key through an index.
@@ -119,7 +121,7 @@ func (o *Outbox) keyIndex(key string) []byte {
 
 // Open loads the outbox. It sends nothing until the first Kick or Add.
 func Open(options Options) (*Outbox, error) {
-	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}}
+	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}}
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
@@ -314,6 +316,7 @@ func (o *Outbox) Drain(ctx context.Context) error {
 func (o *Outbox) Cancel(ctx context.Context, id string) (Write, error) {
 	err := o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
 		if w.GetVerdict() == nil {
+			o.recall()
 			w.Transaction.Cancel = true
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 		}

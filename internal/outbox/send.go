@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -46,7 +47,9 @@ func (o *Outbox) send() {
 
 // sendOldest delivers a run of writes of one incarnation. The next run waits for it, which keeps them in order.
 func (o *Outbox) sendOldest() error {
-	ordinals, m, err := o.oldest()
+	ctx, recall := context.WithCancel(o.ctx)
+	defer recall()
+	ordinals, m, err := o.oldest(recall)
 	if err != nil || len(ordinals) == 0 {
 		return err
 	}
@@ -54,7 +57,7 @@ func (o *Outbox) sendOldest() error {
 	if err := o.Disk.Sync(); err != nil {
 		return err
 	}
-	answers, undelivered := o.Courier.Deliver(o.ctx, m)
+	answers, undelivered := o.Courier.Deliver(ctx, m)
 	if err := o.record(ordinals, answers); err != nil {
 		return err
 	}
@@ -71,9 +74,10 @@ func (o *Outbox) sendOldest() error {
 	return undelivered
 }
 
-func (o *Outbox) oldest() (ordinals []uint64, m *wire.Submit, err error) {
+func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.Submit, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.recall = recall
 	bytes := 0
 	for _, ordinal := range o.waiting[:min(len(o.waiting), writesPerMessage)] {
 		w, err := o.load(ordinal)
