@@ -217,6 +217,54 @@ func TestUpdate(t *testing.T) {
 	wantCode(t, errOf(p.phone.Exec(take(1))), "removed")
 }
 
+func wantIn(t *testing.T, text string, parts ...string) {
+	t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			t.Errorf("%s lacks %s", text, part)
+		}
+	}
+}
+
+func TestMembershipFromInvitationToForgetting(t *testing.T) {
+	p := startPair(t)
+	equal(t, p.phone.ID(), p.server.ID())
+	wantIn(t, must(p.phone.StatusJSON()), `"member":"`+p.phone.Member(), `"strand":"`+p.phone.Name())
+	wantIn(t, must(p.phoneNode.StatusJSON()), `"device":"`+p.phoneNode.Device(), p.phone.ID())
+	wantIn(t, must(p.serverNode.DoctorJSON()), "storage")
+
+	unused := must(p.server.Invite(nil))
+	must(p.server.Revoke(unused.ID))
+	wantCode(t, errOf(open(t, t.TempDir(), "").Join(unused.Link, "cleo")), "invite_invalid")
+
+	must(p.server.Grant("ben", "read"))
+	wantCode(t, errOf(p.phone.Exec(take(1))), "forbidden")
+	wantIn(t, must(p.phone.MembersJSON(mobile.ReadFresh)), `"name":"ben","can":"read"`)
+
+	wantCode(t, p.phoneNode.Forget("jar"), "invalid")
+	must(p.phone.Leave())
+	check(p.phoneNode.Forget("jar"))
+	wantCode(t, errOf(p.phoneNode.Strand("jar")), "not_found")
+}
+
+func TestCancelAndDismiss(t *testing.T) {
+	p := startPair(t)
+	p.phoneNode.Suspend()
+	id := must(p.phone.Queue(mobile.NewBatch().Add(take(1))))
+	wantCode(t, p.phone.Dismiss(id), "invalid")
+	check(p.phone.Cancel(id))
+	check(p.phoneNode.SyncOnce(patience))
+	equal(t, states(p.phone), mobile.WriteRejected)
+	check(p.phone.Dismiss(id))
+	equal(t, states(p.phone), "")
+	equal(t, coins(p.server, mobile.ReadFresh), 10)
+}
+
+func TestErrorID(t *testing.T) {
+	equal(t, mobile.ErrorID("unknown_outcome: no verdict came id=00ab-7"), "00ab-7")
+	equal(t, mobile.ErrorID("rejected: a trigger said id=7"), "")
+}
+
 func TestValuesAndMistakes(t *testing.T) {
 	t.Parallel()
 	s := must(open(t, t.TempDir(), "").Create("alone", nil))

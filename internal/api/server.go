@@ -134,9 +134,6 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 // URL is where a program on this machine reaches the API. It has no path.
 func (s *Server) URL() string { return s.url }
 
-// Token is the bearer token that every request needs.
-func (s *Server) Token() string { return s.guard.token }
-
 // Shutdown lets requests finish until ctx ends, then cuts them off and rolls back open transactions.
 // It leaves the node open.
 func (s *Server) Shutdown(ctx context.Context) error {
