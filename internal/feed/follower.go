@@ -18,7 +18,7 @@ import (
 const (
 	// A follower that knows of newer entries, and gets none for stalledAfter, asks again and then asks elsewhere.
 	stalledAfter = 300 * time.Millisecond
-	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next used.
+	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
 	// For livelyFor after a use, a source that fails is soon replaced.
 	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
 	// A device wakes for one strand, and often only for a moment. The others subscribe between dozeFor and twice that later,
@@ -63,16 +63,18 @@ type Follower struct {
 	wantedAt time.Time     // since when the replica has been behind it without progress
 	heard    time.Time
 	asked    time.Time // zero unless an answer is awaited
-	used     time.Time
-	switched time.Time // by Prefer
-	dozing   time.Time // until when an unused strand stays unsubscribed
+	interest
+	pace     time.Duration // as the source was last told
+	hurry    bool          // the source is yet to be told of an index that can't wait for that
+	switched time.Time     // by Prefer
+	dozing   time.Time     // until when an unused strand stays unsubscribed
 	failures int
 	paused   bool
 }
 
 // NewFollower starts following.
 func NewFollower(o FollowerOptions) *Follower {
-	f := &Follower{FollowerOptions: o, used: time.Now().Add(livelyCheck*4 - livelyFor)}
+	f := &Follower{FollowerOptions: o, interest: interest{read: time.Now().Add(livelyCheck*4 - livelyFor)}}
 	f.worker = task.NewWorker(f.work)
 	f.timer = time.AfterFunc(IdleCheck, f.worker.Kick)
 	f.worker.Kick()
@@ -85,13 +87,24 @@ func (f *Follower) Close() {
 	f.timer.Stop()
 }
 
-// Need says that the strand is in use, and that index is committed.
+// Need says that the strand is being read, and that index is committed.
 func (f *Follower) Need(index uint64) {
+	f.use(index, func(now time.Time) { f.read = now })
+}
+
+// Wrote says that this device's transaction has its verdict at index.
+func (f *Follower) Wrote(index uint64) {
+	f.use(index, func(now time.Time) { f.wrote, f.wroteEarlier = now, f.wrote })
+}
+
+func (f *Follower) use(index uint64, note func(now time.Time)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, applied := time.Now(), f.Replica.State().Index
-	fallsBehind, wasIdle := index > applied && f.wanted <= applied, now.Sub(f.used) > livelyFor || now.Before(f.dozing)
-	f.used, f.wanted, f.dozing = now, max(f.wanted, index), time.Time{}
+	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || now.Before(f.dozing)
+	note(now)
+	f.wanted, f.dozing = max(f.wanted, index), time.Time{}
+	f.hurry = f.hurry || index > applied && f.pace == idlePace
 	if fallsBehind {
 		f.wantedAt = now
 	}
@@ -99,7 +112,7 @@ func (f *Follower) Need(index uint64) {
 	case wasIdle || f.source.IsZero() && fallsBehind:
 		f.failures = 0
 		f.worker.Kick()
-	case f.asked.IsZero() && now.Sub(f.heard) > livelyCheck:
+	case f.hurry || f.interest.pace(now, false) < f.pace || f.asked.IsZero() && f.read.Sub(f.heard) > livelyCheck:
 		f.worker.Kick()
 	case fallsBehind:
 		f.timer.Reset(stalledAfter)
@@ -126,10 +139,18 @@ func (f *Follower) Prefer(source ids.Device) {
 	}
 	f.mu.Unlock()
 	if move {
-		f.send(source, &wire.Follow{Applied: f.Replica.State().Index, Restart: true})
+		f.follow(source, true)
 		f.send(previous, &wire.Follow{Stop: true})
 		f.worker.Kick()
 	}
+}
+
+func (f *Follower) follow(source ids.Device, restart bool) {
+	f.mu.Lock()
+	f.pace, f.hurry = f.interest.pace(time.Now(), f.Replica.Watched()), false
+	m := &wire.Follow{Applied: f.Replica.State().Index, Restart: restart, PaceMs: uint32(f.pace.Milliseconds()), Wanted: f.wanted}
+	f.mu.Unlock()
+	f.send(source, m)
 }
 
 func (f *Follower) send(to ids.Device, m *wire.Follow) {
@@ -150,7 +171,7 @@ func (f *Follower) Pause(paused bool) {
 	f.mu.Lock()
 	source := f.source
 	if f.paused && !paused {
-		f.dozing = time.Now().Add(dozeFor + rand.N(dozeFor))
+		f.dozing, f.interest = time.Now().Add(dozeFor+rand.N(dozeFor)), interest{read: f.read}
 	}
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
 	clear(f.former[:])
@@ -198,7 +219,7 @@ func (f *Follower) work() {
 		source = f.choose(step == moveOn)
 	}
 	if step != wait && !source.IsZero() {
-		f.send(source, &wire.Follow{Applied: f.Replica.State().Index, Restart: step != acknowledge})
+		f.follow(source, step != acknowledge)
 	}
 }
 
@@ -265,14 +286,14 @@ func (f *Follower) plan(r report) step {
 		f.timer.Reset(f.dozing.Sub(now))
 		return wait
 	}
-	lively := now.Sub(f.used) < livelyFor || watched
+	lively := f.lively(now) || watched
 	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry)
 	switch {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(stalledAfter)
-	case watched || f.used.Sub(f.heard) > livelyCheck:
+		due = f.wantedAt.Add(stalledAfter + min(f.pace, writerPace))
+	case watched || f.read.Sub(f.heard) > livelyCheck:
 		due = f.heard.Add(livelyCheck)
 	}
 	next := wait
@@ -284,7 +305,7 @@ func (f *Follower) plan(r report) step {
 		next = lookAround
 	case f.asked.IsZero() && (r.gap || !now.Before(due)):
 		next = askAgain
-	case r.acknowledge:
+	case r.acknowledge || f.hurry || f.interest.pace(now, watched) < f.pace:
 		next = acknowledge
 	}
 	if next == moveOn || next > acknowledge && f.asked.IsZero() {

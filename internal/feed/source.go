@@ -2,6 +2,7 @@
 package feed
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -14,9 +15,7 @@ import (
 
 const (
 	// newsFor is how long a commit shows that there is a quorum. After that it is a backlog, though it may be the latest.
-	newsFor = 250 * time.Millisecond
-	// pace is the least time between two messages to a subscriber. It bounds a busy strand's cost at the relays.
-	pace         = 10 * time.Millisecond
+	newsFor      = 250 * time.Millisecond
 	messageBytes = 128 << 10
 	// A subscriber is sent to package catchup, which takes turns, yields to live traffic and resumes in the middle of
 	// an entry, if it needs an entry larger than both largeEntry and its window. So is a newcomer that needs more than
@@ -31,6 +30,8 @@ type Source struct {
 	send    wire.Sender
 	current func() bool
 	pump    *task.Worker
+	born    time.Time
+	slot    *time.Timer // for the next subscriber whose pace holds entries back
 
 	mu          sync.Mutex
 	subscribers map[ids.Device]*subscriber
@@ -61,18 +62,23 @@ func (h *horizon) observe(index uint64, now time.Time) {
 // NewSource returns a Source with no subscribers. It declines them unless current says that Raft keeps the replica so:
 // a subscriber can't tell an ex-voter that hears nothing from a strand in which nothing happens.
 func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Source {
-	s := &Source{replica: r, send: send, current: current, subscribers: map[ids.Device]*subscriber{}}
+	s := &Source{replica: r, send: send, current: current, born: time.Now(), subscribers: map[ids.Device]*subscriber{}}
 	s.horizon.last = r.State().Index
 	s.pump = task.NewWorker(func() {
 		if s.push() {
-			time.Sleep(pace)
+			time.Sleep(readerPace)
 		}
 	})
+	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
+	s.slot.Stop()
 	return s
 }
 
 // Close stops the feed.
-func (s *Source) Close() { s.pump.Close() }
+func (s *Source) Close() {
+	s.pump.Close()
+	s.slot.Stop()
+}
 
 // Follow starts or renews a member's subscription.
 func (s *Source) Follow(from ids.Device, m *wire.Follow) {
@@ -88,6 +94,7 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 		s.subscribers[from] = sub
 	}
 	sub.heard(m.GetApplied(), time.Now())
+	sub.setPace(time.Duration(m.GetPaceMs())*time.Millisecond, m.GetWanted())
 	s.pump.Kick()
 }
 
@@ -116,6 +123,7 @@ func (s *Source) push() (sent bool) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	s.horizon.observe(state.Index, now)
+	soonest := time.Duration(math.MaxInt64)
 	for device, sub := range s.subscribers {
 		if !state.Admits(device) || !state.Usable() || !s.current() {
 			s.drop(device, &wire.Feed{Declined: true})
@@ -126,6 +134,10 @@ func (s *Source) push() (sent bool) {
 			continue
 		}
 		if !sub.owed && (sub.sent >= state.Index || sub.inFlight >= sub.window) {
+			continue
+		}
+		if wait := sub.holdFor(now); wait > 0 {
+			soonest = min(soonest, wait)
 			continue
 		}
 		c, ok := chunks[sub.sent]
@@ -139,6 +151,9 @@ func (s *Source) push() (sent bool) {
 		}
 		s.feed(device, sub, c, state.Index, now)
 		sent = sent || len(c.entries) > 0
+	}
+	if soonest <= idlePace {
+		s.slot.Reset(soonest)
 	}
 	return sent
 }
@@ -155,6 +170,8 @@ func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint6
 	s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	if sub.sent < applied {
 		s.pump.Kick()
+	} else if sub.pace > readerPace {
+		sub.notBefore = nextSlot(s.born, now, sub.pace)
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	growWithin, shrinkAfter = 150 * time.Millisecond, 400 * time.Millisecond
 	// An acknowledgement is asked for after a quarter of the window or after ackEvery. It must come within dropAfter,
 	// plus the time that a link of slowestRate bytes a second needs for what it covers.
-	ackEvery, dropAfter = 3 * time.Second, 6 * time.Second
+	ackEvery, dropAfter = 20 * time.Second, 6 * time.Second
 	slowestRate         = 64 << 10
 	entryOverhead       = 16
 )
@@ -30,10 +30,29 @@ type subscriber struct {
 	askedBytes int
 	acked      time.Time
 	quickest   time.Duration
+	// Once it is up to date it gets nothing more before notBefore, unless that is on the way to the index that it wants.
+	pace      time.Duration
+	notBefore time.Time
+	wanted    uint64
 	// owed is set when the subscriber should hear something even if there is nothing new.
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
 	admitted bool
+}
+
+func (sub *subscriber) setPace(pace time.Duration, wanted uint64) {
+	if pace < sub.pace {
+		sub.notBefore = time.Time{}
+	}
+	sub.pace, sub.wanted = min(pace, idlePace), wanted
+}
+
+// holdFor says how much longer the subscriber's pace holds its next message back.
+func (sub *subscriber) holdFor(now time.Time) time.Duration {
+	if sub.owed || sub.sent < sub.wanted {
+		return 0
+	}
+	return sub.notBefore.Sub(now)
 }
 
 // suits reports whether the feed should carry the subscriber's next entries, given the index up to which they are old.

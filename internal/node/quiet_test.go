@@ -135,3 +135,52 @@ func TestAMomentAwakeCostsAnUnusedStrandNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFeedGoesAtThePaceOfItsUse(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, leader := c.devices[3], c.leader()
+		// fed returns the feed's messages during 10 s of 20 commits a second, which the phone sees whole.
+		fed := func(everySecond func()) (n int) {
+			for _, e := range c.overhear(nil, func() {
+				for i := range 200 {
+					if i%20 == 0 {
+						everySecond()
+					}
+					leader.mustExec(increment)
+					time.Sleep(10 * time.Millisecond)
+				}
+			}) {
+				if e.GetFeed() != nil {
+					n++
+				}
+			}
+			time.Sleep(3 * time.Second)
+			if got, want := phone.strand().Status().Position, leader.strand().Status().Position; got != want {
+				c.Fatalf("the phone is at %d of %d", got, want)
+			}
+			return n
+		}
+		time.Sleep(time.Minute)
+		fed(func() {})
+		idle := fed(func() {})
+		writing := fed(func() { phone.mustExec(increment) })
+		reading := fed(func() { _, _ = phone.count(strand.Stale) })
+		if idle > 7 || writing < 30 || writing > 55 || reading < 190 {
+			c.Fatalf("idle it got %d messages, writing %d, and reading %d", idle, writing, reading)
+		}
+	})
+}
+
+func TestAPhoneThatSleepsRightAfterPayingHasItsPayment(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		for range 10 {
+			time.Sleep(time.Minute)
+			c.devices[0].mustExec(increment)
+			position := phone.mustExec(increment).Position
+			if time.Sleep(5 * oneWay); phone.strand().Status().Position != position {
+				c.Fatal("the phone lacks its own commit")
+			}
+		}
+	})
+}

@@ -215,7 +215,7 @@ func (s *Strand) probeSoon() {
 	}
 }
 
-// need tells the feed that the strand is in use, and that index is committed.
+// need tells the feed that the strand is being read, and that index is committed.
 func (s *Strand) need(index uint64) {
 	if f := s.follower.Load(); f != nil {
 		f.Need(index)

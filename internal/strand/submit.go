@@ -53,8 +53,6 @@ func (s *Strand) request(ctx context.Context, r Request, deliver func(context.Co
 		return Receipt{}, errJoining
 	}
 	began := time.Now()
-	s.courier.Warm()
-	s.need(0) // so that the feed is there to bring the commit
 	receipt, err := deliver(ctx)
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
@@ -129,7 +127,9 @@ func (s *Strand) settled(id outbox.ID, answer courier.Answer) {
 	case why.Is(failure.Removed):
 		s.noteRemoval()
 	case answer.Verdict != nil:
-		s.need(answer.Index)
+		if f := s.follower.Load(); f != nil {
+			f.Wrote(answer.Index)
+		}
 		for why == nil {
 			old := s.acknowledged.Load()
 			if old >= answer.Index || s.acknowledged.CompareAndSwap(old, answer.Index) {

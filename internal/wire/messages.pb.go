@@ -1271,7 +1271,10 @@ type Follow struct {
 	// Start again after applied, whatever is in flight.
 	Restart bool `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"`
 	// End the subscription.
-	Stop          bool `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
+	Stop bool `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
+	// How often the subscriber wants to be fed, at most. Entries up to wanted are sent at once.
+	PaceMs        uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	Wanted        uint64 `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1328,20 @@ func (x *Follow) GetStop() bool {
 		return x.Stop
 	}
 	return false
+}
+
+func (x *Follow) GetPaceMs() uint32 {
+	if x != nil {
+		return x.PaceMs
+	}
+	return 0
+}
+
+func (x *Follow) GetWanted() uint64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
 }
 
 // Feed carries committed entries.
@@ -2229,11 +2246,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eReadIndexReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
-	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"P\n" +
+	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"\x81\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
-	"\x04stop\x18\x03 \x01(\bR\x04stop\"\xca\x01\n" +
+	"\x04stop\x18\x03 \x01(\bR\x04stop\x12\x17\n" +
+	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x16\n" +
+	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\"\xca\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12 \n" +

@@ -1,0 +1,40 @@
+package feed
+
+import "time"
+
+// A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
+// and most subscribers are not looking.
+const (
+	// readerPace is for a strand that is being read or watched.
+	readerPace = 10 * time.Millisecond
+	// writerPace is for one that is only written to, again and again. It keeps the news that spares each write a probe.
+	writerPace = newsFor
+	idlePace   = 2 * time.Second
+)
+
+// interest is what an application has lately done with a strand.
+type interest struct {
+	read                time.Time
+	wrote, wroteEarlier time.Time
+}
+
+func (i interest) lively(now time.Time) bool {
+	return now.Sub(i.read) < livelyFor || now.Sub(i.wrote) < livelyFor
+}
+
+func (i interest) pace(now time.Time, watched bool) time.Duration {
+	switch {
+	case watched || now.Sub(i.read) < livelyFor:
+		return readerPace
+	case now.Sub(i.wroteEarlier) < livelyFor:
+		return writerPace
+	default:
+		return idlePace
+	}
+}
+
+// nextSlot is when a source that started at born may next feed at a pace. Its subscribers share the slots,
+// so that one packet to a relay serves many of them, while a server's strands don't all send at once.
+func nextSlot(born, now time.Time, pace time.Duration) time.Time {
+	return born.Add(now.Sub(born).Truncate(pace) + pace)
+}
