@@ -102,6 +102,7 @@ type Endpoint struct {
 	gate       Gate
 	socket     net.PacketConn
 	simulated  bool
+	sent       *atomic.Int64
 	quic       *quic.Transport
 	tcp        net.Listener
 	handshakes atomic.Int32
@@ -117,11 +118,13 @@ type Port struct {
 	// TCP takes calls by TCP as well as by QUIC.
 	TCP     bool
 	Sockets Sockets
+	// Sent, if set, counts every byte that leaves the port, with an estimate of the packets' headers.
+	Sent *atomic.Int64
 }
 
 // Listen opens a port.
 func Listen(identity *Identity, p Port, gate Gate) (*Endpoint, error) {
-	e := &Endpoint{identity: identity, gate: gate, simulated: p.Sockets != nil}
+	e := &Endpoint{identity: identity, gate: gate, simulated: p.Sockets != nil, sent: p.Sent}
 	err := e.bind(p)
 	// The port that the system picks for UDP may be taken for TCP.
 	if _, port, _ := net.SplitHostPort(p.Address); port == "0" {

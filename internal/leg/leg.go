@@ -41,6 +41,8 @@ type Conn interface {
 	// OverUDP reports whether this is QUIC, whose addresses are worth punching.
 	OverUDP() bool
 	RoundTrip() time.Duration
+	// Queueing is how far round trips now exceed the quickest, or 0 if that isn't known.
+	Queueing() time.Duration
 	// Loss is the share of the packets sent that were lost, or 0 if that isn't known.
 	Loss() float64
 	// Received grows whenever anything arrives.
@@ -58,8 +60,8 @@ type Stream interface {
 	CloseWrite() error
 	// Reset abandons both directions.
 	Reset()
-	// Yield lets the connection's other streams go first.
-	Yield()
+	// Yield lets the connection's streams of a lower rank go first. Ranks go from 0, at first, to 4.
+	Yield(rank uint8)
 	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
 }

@@ -53,7 +53,7 @@ type arrivalKey struct{}
 
 func (e *Endpoint) serveQUIC() error {
 	e.quic = &quic.Transport{
-		Conn:               e.socket,
+		Conn:               meter(e.socket, e.sent),
 		ConnectionIDLength: connectionIDBytes,
 		StatelessResetKey:  &e.identity.reset,
 		// Under pressure callers must prove their address, so that forged packets can't fill every place.
@@ -170,6 +170,11 @@ func (c *quicConn) RoundTrip() time.Duration { return c.conn.ConnectionStats().S
 func (c *quicConn) Received() uint64         { return c.conn.ConnectionStats().PacketsReceived }
 func (c *quicConn) Close(code Code)          { _ = c.conn.CloseWithError(quic.ApplicationErrorCode(code), "") }
 
+func (c *quicConn) Queueing() time.Duration {
+	stats := c.conn.ConnectionStats()
+	return stats.SmoothedRTT - stats.MinRTT
+}
+
 func (c *quicConn) Loss() float64 {
 	stats := c.conn.ConnectionStats()
 	return float64(stats.PacketsLost) / float64(stats.PacketsSent+1)
@@ -192,9 +197,9 @@ type quicStream struct{ *quic.Stream }
 
 func (s quicStream) CloseWrite() error { return s.Close() }
 
-func (s quicStream) Yield() {
-	const leastUrgent = 7
-	s.SetPriority(leastUrgent, true)
+func (s quicStream) Yield(rank uint8) {
+	const defaultUrgency = 3
+	s.SetPriority(defaultUrgency+int8(rank), true)
 }
 
 func (s quicStream) Reset() {

@@ -55,7 +55,7 @@ func (e *Endpoint) acceptTCP(raw net.Conn) (Conn, error) {
 	config, identify := e.identity.config("")
 	config.NextProtos = tcpProtocols
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, e.checkName(hello) }
-	counted := &countedConn{Conn: raw, rw: raw}
+	counted := &countedConn{Conn: raw, rw: raw, sent: e.sent}
 	secure := tls.Server(counted, config)
 	if err := secure.Handshake(); err != nil {
 		return nil, err
@@ -110,9 +110,15 @@ type countedConn struct {
 	net.Conn
 	rw       io.ReadWriter
 	received atomic.Uint64
+	sent     *atomic.Int64 // or nil
 }
 
-func (c *countedConn) Write(b []byte) (int, error) { return c.rw.Write(b) }
+func (c *countedConn) Write(b []byte) (int, error) {
+	if c.sent != nil {
+		c.sent.Add(onWire(len(b), tcpHeaders))
+	}
+	return c.rw.Write(b)
+}
 
 func (c *countedConn) Read(b []byte) (int, error) {
 	n, err := c.rw.Read(b)
@@ -130,6 +136,7 @@ func (c *tcpConn) Peer() ids.Device         { return c.peer }
 func (c *tcpConn) Remote() netip.AddrPort   { return addrPort(c.raw.RemoteAddr()) }
 func (c *tcpConn) OverUDP() bool            { return false }
 func (c *tcpConn) RoundTrip() time.Duration { return c.session.RTT() }
+func (c *tcpConn) Queueing() time.Duration  { return 0 }
 func (c *tcpConn) Loss() float64            { return 0 }
 func (c *tcpConn) Received() uint64         { return c.raw.received.Load() }
 
@@ -157,6 +164,6 @@ func (c *tcpConn) Accept() (Stream, error) {
 type tcpStream struct{ *yamux.Stream }
 
 // Yield does nothing, since yamux has no priorities.
-func (s tcpStream) Yield() {}
+func (s tcpStream) Yield(uint8) {}
 
 func (s tcpStream) Reset() { _ = s.Stream.Reset() }

@@ -24,11 +24,14 @@ const (
 	deepSearch = 4
 	// hold is how long messages wait for a peer with no session at all.
 	hold = 2 * time.Second
+	// These bound storage's searches for the devices that it serves.
+	callsBackPerSecond, callsBackBurst = 50, 100
 )
 
 var (
-	errNoRelay = errors.New("no relay is known through which to call the device")
-	errOffline = errors.New("the device is not at its relays, so it is probably offline")
+	errNoRelay    = errors.New("no relay is known through which to call the device")
+	errCallsSpent = errors.New("too many devices are being looked for; this one will call when it is back")
+	errOffline    = errors.New("the device is not at its relays, so it is probably offline")
 )
 
 // calling is the state of a peer's search for a session of one class.
@@ -67,6 +70,14 @@ func (p *peer) call(c class) {
 			again, notBefore = p.endRound(c, problem, began)
 		}
 	}(state.answered, time.Now(), state.notBefore)
+}
+
+// mayCall rations storage's searches for the devices that it serves. They call when they need something, and when a
+// relay dies thousands of them can't be found for a while.
+func (p *peer) mayCall(c class) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.served || (p.current[live] != nil && p.calls[c].failures == 0) || p.up.callsBack.Allow()
 }
 
 // pause waits for d, and reports whether a session is still to be found.
@@ -175,6 +186,9 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 // round tries routes in order, each as soon as the one before has failed or is slow, until a session is in use.
 // Attempts are never cancelled, since the callee may already be answering on one.
 func (p *peer) round(c class, answered chan struct{}) (problem error) {
+	if !p.mayCall(c) {
+		return errCallsSpent
+	}
 	routes, depth := p.candidates(c)
 	results, pending := make(chan error, len(routes)), 0
 	problem = errNoRelay

@@ -129,9 +129,10 @@ type assembler struct {
 		message []byte // nil while skipping one that is over the limit
 		missing int
 	}
-	// The caller takes these: the messages completed, and how many were over the limit.
+	// The caller takes these: the messages completed, how many were over the limit, and whether a ping came.
 	arrived []arrival
 	skipped int
+	pinged  bool
 }
 
 func (a *assembler) feed(record []byte, limit int) error {
@@ -141,7 +142,7 @@ func (a *assembler) feed(record []byte, limit int) error {
 		case lane > control:
 			ok = false
 		case kind == framePing:
-			record = rest
+			record, a.pinged = rest, true
 		case kind == frameTwin:
 			record, ok = a.takeTwin(lane, rest)
 		case kind == frameStart:

@@ -28,7 +28,10 @@ func (p *peer) attempt(c class, r route) error {
 	}
 	defer r.station.release()
 	defer time.AfterFunc(livePatience, r.station.check).Stop()
-	err = p.greet(ctx, c, r, func(first []byte) (leg.Stream, error) { return client.Connect(ctx, p.id, c == bulk, first) })
+	p.mu.Lock()
+	class := c.atRelays(p.served)
+	p.mu.Unlock()
+	err = p.greet(ctx, c, r, func(first []byte) (leg.Stream, error) { return client.Connect(ctx, p.id, class, first) })
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errStalled
 	}
@@ -54,9 +57,6 @@ func (p *peer) greet(ctx context.Context, c class, r route, open opener) error {
 	var theirs *meshpb.Hello
 	if err := leg.Within(ctx, stream, func() (err error) { theirs, err = h.read(stream); return err }); err != nil {
 		return err
-	}
-	if c == bulk {
-		stream.Yield()
 	}
 	s := p.newSession(r, stream, h, c, theirs)
 	// The callee can't tell this call from a replay until it gets a record.
@@ -140,9 +140,6 @@ func (up *uplink) accept(from ids.Device, stream leg.Stream, r route, known bool
 		return
 	}
 	c := class(theirs.GetClass())
-	if c == bulk {
-		stream.Yield()
-	}
 	p := up.lockPeer(from)
 	s := p.newSession(r, stream, h, c, theirs)
 	s.stranger, s.owed = !known, time.Now()

@@ -406,7 +406,7 @@ func TestSilentStrangersDoNotHoldUpMembers(t *testing.T) {
 		var calls errgroup.Group
 		for _, client := range slices.Repeat(strangers, 16) {
 			calls.Go(func() error {
-				_, err := client.Connect(t.Context(), b.id, false, nil)
+				_, err := client.Connect(t.Context(), b.id, relay.Live, nil)
 				return err
 			})
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -26,6 +27,18 @@ const (
 	mirror
 	classes
 )
+
+// atRelays returns the class of a session's circuit. Between voters the steady lane is what commits wait on.
+func (c class) atRelays(serving bool) relay.Class {
+	switch {
+	case c == bulk:
+		return relay.Bulk
+	case c == steady && serving:
+		return relay.Feed
+	default:
+		return relay.Live
+	}
+}
 
 // heavySteady is how many bytes in the steady lane make a session of its own worth while.
 const heavySteady = 32 << 10
@@ -69,6 +82,7 @@ type peer struct {
 	// instance is the run of the device that spoke last. Sessions with other runs are not written to.
 	instance uint64
 	filter   *twinFilter // that run's
+	served   bool        // this device was serving that run
 	calls    [classes]calling
 	punch    punching
 	slowness time.Duration
@@ -147,7 +161,7 @@ func (p *peer) adopt(s *session) {
 		p.sessions[oldest].end()
 	}
 	p.sessions = append(p.sessions, s)
-	p.instance, p.filter, p.problem = s.instance, s.filter, nil
+	p.instance, p.filter, p.problem, p.served = s.instance, s.filter, nil, s.serving
 	p.calls[s.class].reset()
 	p.bulkOnLive = false
 	// A new session usually means that its caller has lost faith in the old.

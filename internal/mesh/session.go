@@ -10,21 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/task"
 )
 
-// A session that receives data answers within ackDelay, with data or an empty record. So a sender that hears nothing
-// for much longer knows that the path has stalled, and an idle session sends nothing at all.
 const (
-	ackDelay = 150 * time.Millisecond
-	// livePatience is how long silence is borne beyond a few round trips. Then messages wait for another session.
-	livePatience = 600 * time.Millisecond
-	// bulkPatience allows for queues at a relay's cap.
-	bulkPatience = 5 * time.Second
-	// A peer that proves to have been slow, not gone, gets that much more patience for a while. New sessions would only
-	// make it slower.
-	maxSlowness, slownessMemory = 4 * time.Second, 20 * time.Second
-	// A silent session is kept this much longer, in case it was only slow.
-	relayedGrace = 10 * time.Second
-	directGrace  = 3 * time.Second
-
 	idleLife = 2 * time.Minute
 	// storageIdleLife keeps the paths between voters warm. An idle relayed session costs no traffic.
 	storageIdleLife = 30 * time.Minute
@@ -45,6 +31,14 @@ type route struct {
 func (r route) isDirect() bool { return r.direct != nil }
 
 func (r route) isLeaving() bool { return r.station != nil && r.station.leaving.Load() }
+
+// received grows whenever a packet arrives on the first hop.
+func (r route) received() uint64 {
+	if r.isDirect() {
+		return r.direct.conn.Received()
+	}
+	return r.station.packets()
+}
 
 func (r route) retain() {
 	if r.isDirect() {
@@ -76,14 +70,16 @@ type session struct {
 	outbound  bool
 	stranger  bool // counted among the strangers' sessions
 	storage   bool // the other end stores a strand of this device's
+	serving   bool // this end stores for the other, which stores nothing for it
 
 	roundTrip time.Duration
 	heard     time.Time // when anything last arrived
 	active    time.Time // when a message last passed
-	// owed is when the oldest write that has had no answer was made, and ackDue when this side must write.
+	// owed is when the oldest ping that has had no answer was sent, and ackDue when this side must write.
 	owed, ackDue time.Time
-	writing      bool
+	writing      bool // a record with a ping is on its way into the stream
 	pingWanted   bool
+	inquiry      inquiry
 
 	suspect   bool
 	finishing bool // this side has nothing more to say
@@ -100,11 +96,13 @@ func (p *peer) newSession(r route, stream leg.Stream, h *handshake, c class, the
 	return &session{
 		peer: p, route: r, class: c, instance: theirs.GetInstance(), stream: stream, ciphers: h.ciphers,
 		wake: make(chan struct{}, 1), storage: theirs.GetStorage(), heard: now, active: now,
+		serving: !theirs.GetStorage() && p.up.directory.storesFor(p.id),
 	}
 }
 
 func (s *session) start() {
 	up := s.peer.up
+	s.class.atRelays(s.serving).Rank(s.stream)
 	s.route.retain()
 	up.metrics.sessions(s.route).Add(1)
 	if s.stranger {
@@ -144,79 +142,6 @@ func (s *session) arm(at time.Time) {
 		wait := max(time.Until(at), 0)
 		s.armed = time.Now().Add(wait)
 		s.timer.Reset(wait)
-	}
-}
-
-func (s *session) patience() time.Duration {
-	if s.class == bulk {
-		return bulkPatience
-	}
-	patience := livePatience + 3*min(s.roundTrip, time.Second)
-	if p := s.peer; p.slowness > 0 && time.Since(p.slowAt) < slownessMemory {
-		patience += p.slowness
-	}
-	return patience
-}
-
-// expectAnswer notes a write that the other end must acknowledge.
-func (s *session) expectAnswer(now time.Time) {
-	if s.owed.IsZero() {
-		s.owed = now
-		s.arm(now.Add(s.patience()))
-	}
-}
-
-// hear notes that bytes arrived. With data among them, they must be acknowledged.
-func (s *session) hear(now time.Time, data bool, messages int) {
-	p := s.peer
-	if s.roundTrip == 0 && !s.owed.IsZero() { // the caller's first record, which answers the handshake
-		s.roundTrip = now.Sub(s.owed)
-	}
-	if waited := now.Sub(s.owed); s.suspect && s.class != bulk && waited > s.patience() {
-		p.slowness, p.slowAt = min(waited, maxSlowness), now
-	}
-	s.heard, s.owed = now, time.Time{}
-	if s.writing || s.finishing {
-		s.expectAnswer(now)
-	}
-	if data && s.ackDue.IsZero() {
-		s.ackDue = now.Add(ackDelay)
-		s.arm(s.ackDue)
-	}
-	changed := s.suspect
-	s.suspect = false
-	if messages > 0 {
-		s.active = now
-		p.punch.messages += messages
-		if current := p.current[s.class]; current != s {
-			// The peer prefers this session, perhaps because it found the other dead.
-			if current != nil && now.Sub(current.heard) > livePatience/2 {
-				current.doubtRoute(now, s)
-			}
-			p.instance, p.filter, changed = s.instance, s.filter, true
-		}
-	}
-	if changed {
-		p.choose()
-	}
-}
-
-// doubt stops using the session until it answers a ping. The caller then has the peer choose again.
-func (s *session) doubt(now time.Time) {
-	if !s.suspect {
-		s.suspect, s.pingWanted = true, true
-		s.expectAnswer(now)
-		task.Notify(s.wake)
-	}
-}
-
-// doubtRoute doubts every session that is likely to share this one's fate, but for one known to work.
-// Two direct connections to a peer cross the same network.
-func (s *session) doubtRoute(now time.Time, working *session) {
-	for _, other := range s.peer.sessions {
-		if other != working && other.route.station == s.route.station {
-			other.doubt(now)
-		}
 	}
 }
 
@@ -289,7 +214,7 @@ func (s *session) tick() {
 			next.reached(now.Add(shortIdleLife))
 		} else {
 			s.finish()
-			next.reached(s.owed.Add(s.patience()))
+			next.reached(s.owed.Add(s.patience() / 2))
 		}
 	}
 	p.choose()
@@ -299,36 +224,6 @@ func (s *session) tick() {
 	if !s.ended {
 		s.armed = next.at
 		s.timer.Reset(next.at.Sub(now))
-	}
-}
-
-func (s *session) watchSilence(next *earliest) {
-	grace := relayedGrace
-	if s.route.isDirect() {
-		grace = directGrace
-	}
-	due := s.owed.Add(s.patience() + s.peer.up.allowance())
-	switch {
-	case !next.reached(due):
-	case next.reached(due.Add(grace)):
-		s.end()
-	case !s.suspect && !s.finishing:
-		s.stalled(next.now)
-	}
-}
-
-// stalled doubts all that shares the session's route, and looks for another way at once.
-func (s *session) stalled(now time.Time) {
-	p := s.peer
-	p.up.metrics.stalls.Add(1)
-	wasCurrent := p.current[s.class] == s
-	s.doubtRoute(now, nil)
-	if !s.route.isDirect() {
-		s.route.station.check()
-	}
-	if p.choose(); wasCurrent && p.current[s.class] == nil {
-		p.problem = errStalled
-		p.call(s.class)
 	}
 }
 

@@ -116,6 +116,16 @@ func (st *station) acquire(ctx context.Context) (*relay.Client, error) {
 	return st.client, nil
 }
 
+// packets grows whenever anything arrives from the relay.
+func (st *station) packets() uint64 {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	if st.client == nil {
+		return 0
+	}
+	return st.client.Received()
+}
+
 func (st *station) retain() {
 	st.up.mu.Lock()
 	defer st.up.mu.Unlock()
@@ -238,7 +248,12 @@ func (st *station) watch(next *earliest) {
 		return
 	}
 	due := st.pingedAt.Add(3*st.client.RoundTrip() + st.up.allowance())
-	if next.reached(due.Add(st.probe.silent)) && !st.silent {
+	// While packets come, the answer is likelier queued than lost.
+	quiet, patience := st.client.Received() == st.received, idleProbe.silent
+	if quiet {
+		patience = st.probe.silent
+	}
+	if next.reached(due.Add(patience)) && !st.silent {
 		st.silent = true
 		go st.up.eachSession(func(s *session) {
 			if s.route.station == st {
@@ -246,7 +261,7 @@ func (st *station) watch(next *earliest) {
 			}
 		})
 	}
-	dead := next.reached(due.Add(st.probe.dead)) && st.client.Received() == st.received
+	dead := next.reached(due.Add(st.probe.dead)) && quiet
 	if dead || next.reached(due.Add(stalledRelay)) {
 		st.hangUp()
 		st.fail(errSilent)

@@ -24,7 +24,10 @@ const (
 // precedence is the order in which lanes fill a record.
 var precedence = [lanes]link.Lane{control, link.Early, link.Urgent, link.Steady, link.Bulk}
 
-var recordBuffers = sync.Pool{New: func() any { return new([lengthBytes + largeRecord + tagBytes]byte) }}
+// recordBuffer has a byte to spare for a ping.
+type recordBuffer [lengthBytes + largeRecord + 1 + tagBytes]byte
+
+var recordBuffers = sync.Pool{New: func() any { return new(recordBuffer) }}
 
 // writeLoop sends all that has queued up since its last write as one record, so a busy session makes few writes.
 func (s *session) writeLoop() {
@@ -38,7 +41,7 @@ func (s *session) writeLoop() {
 }
 
 func (s *session) drain() (finishing bool, err error) {
-	buffer := recordBuffers.Get().(*[lengthBytes + largeRecord + tagBytes]byte)
+	buffer := recordBuffers.Get().(*recordBuffer)
 	defer recordBuffers.Put(buffer)
 	for {
 		plain, due, finishing := s.gather(buffer[lengthBytes:lengthBytes])
@@ -81,25 +84,24 @@ func (s *session) gather(record []byte) (_ []byte, due, finishing bool) {
 		return nil, false, false
 	}
 	now := time.Now()
-	switch {
-	case len(record) > 0:
+	if len(record) > 0 {
 		s.active = now
-	case s.pingWanted:
-		record = append(record, framePing)
-	case now.Before(s.ackDue):
+	} else if !s.pingWanted && now.Before(s.ackDue) {
 		return nil, false, false
 	}
-	s.pingWanted, s.ackDue = false, time.Time{}
-	if s.writing = len(record) > 0; s.writing {
+	if s.writing = s.pingWanted || (len(record) > 0 && s.wantsAnswer(now)); s.writing {
+		record = append(record, framePing)
 		s.expectAnswer(now)
 	}
+	s.pingWanted, s.ackDue = false, time.Time{}
 	return record, true, false
 }
 
 // reader holds what only a session's reading goroutine touches.
 type reader struct {
 	*session
-	partial []byte // the start of a record
+	partial      []byte // the start of a record
+	partialSince time.Time
 	assembler
 }
 
@@ -112,13 +114,12 @@ func (r *reader) consume(b []byte) error {
 	p := r.peer
 	p.up.metrics.receivedBytes.Add(int64(len(b)))
 	known := p.up.directory.knows(p.id)
-	data, err := r.open(b, known)
-	if err != nil {
+	if err := r.open(b, known); err != nil {
 		return err
 	}
 	// The session is chosen first, so that an answer goes back the way that its request came.
 	p.mu.Lock()
-	r.hear(time.Now(), data, len(r.arrived))
+	r.hear(time.Now(), r.pinged || r.isDawdling(), len(r.arrived))
 	r.arrived = slices.DeleteFunc(r.arrived, func(a arrival) bool { return a.twin != 0 && !r.filter.isFirst(a.twin) })
 	p.mu.Unlock()
 	if r.skipped > 0 {
@@ -128,13 +129,18 @@ func (r *reader) consume(b []byte) error {
 		p.receive(a.lane, a.message, known)
 	}
 	clear(r.arrived)
-	r.arrived, r.skipped = r.arrived[:0], 0
+	r.arrived, r.skipped, r.pinged = r.arrived[:0], 0, false
 	return nil
 }
 
-// open decrypts the records that b completes, and reports whether it held anything but acknowledgements.
-// Part of a record counts, since a slow link may take long over the whole.
-func (r *reader) open(b []byte, known bool) (data bool, err error) {
+// isDawdling reports whether a record has been arriving for so long that its sender, whose ping may be at the end of it,
+// should hear something meanwhile.
+func (r *reader) isDawdling() bool {
+	return len(r.partial) > 0 && time.Since(r.partialSince) > ackDelay/3
+}
+
+// open decrypts the records that b completes.
+func (r *reader) open(b []byte, known bool) error {
 	limit := link.MaxMessage
 	if !known {
 		limit = strangerMessage
@@ -147,23 +153,22 @@ func (r *reader) open(b []byte, known bool) (data bool, err error) {
 	whole := len(b)
 	for len(b) >= lengthBytes {
 		end := lengthBytes + int(binary.BigEndian.Uint16(b))
-		data = data || end > lengthBytes+tagBytes
 		if len(b) < end {
 			break
 		}
 		plain, err := r.ciphers.receive.Decrypt(b[lengthBytes:lengthBytes], nil, b[lengthBytes:end])
 		if err != nil {
-			return false, err
+			return err
 		}
 		if err := r.feed(plain, limit); err != nil {
-			return false, err
+			return err
 		}
 		b = b[end:]
 	}
 	if len(b) == 0 {
 		r.partial = nil
 	} else if !carried || len(b) < whole {
-		r.partial = append(r.partial[:0], b...)
+		r.partial, r.partialSince = append(r.partial[:0], b...), time.Now()
 	}
-	return data, nil
+	return nil
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// lossyLink is the share of packets lost from which mirroring pays.
 	lossyLink = 0.002
+	// fullQueue is the delay from which losses are put down to a full link, which second copies would only fill further.
+	fullQueue = 20 * time.Millisecond
 	// mirrorAfter is how many messages pass between looks at the link.
 	mirrorAfter = 8
 	maxTwin     = 1 << 10
@@ -38,7 +40,7 @@ type mirroring struct {
 // that loses packets under load doesn't call all its devices. The peer is locked.
 func (p *peer) considerMirror() {
 	s := p.current[live]
-	if p.smallMessages++; p.smallMessages%mirrorAfter != 0 || p.current[mirror] != nil || s == nil || !s.outbound {
+	if p.smallMessages++; p.smallMessages%mirrorAfter != 0 || p.current[mirror] != nil || s == nil || !s.outbound || s.serving {
 		return
 	}
 	if p.up.isLossy() {
@@ -50,7 +52,7 @@ func (p *peer) considerMirror() {
 func (up *uplink) isLossy() bool {
 	up.mu.Lock()
 	defer up.mu.Unlock()
-	return slices.ContainsFunc(up.connections(), func(c leg.Conn) bool { return c.Loss() >= lossyLink })
+	return slices.ContainsFunc(up.connections(), func(c leg.Conn) bool { return c.Loss() >= lossyLink && c.Queueing() < fullQueue })
 }
 
 // appendTwins moves the small messages at the head of a lane into record, and copies them to the mirror. Both copies

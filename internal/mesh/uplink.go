@@ -47,6 +47,7 @@ type uplink struct {
 	hub       atomic.Bool
 	crowdedAt time.Time // when it last had a hub's number of sessions; only run touches it
 
+	callsBack        *rate.Limiter
 	strangerCalls    *rate.Limiter
 	strangerSessions atomic.Int32
 	// delivering is read-locked around calls to the handler, so that close can wait them out.
@@ -67,6 +68,7 @@ func newUplink(m *Mesh, port leg.Port) (up *uplink, err error) {
 		instance:      ids.Nonce(),
 		kicked:        make(chan struct{}, 1),
 		done:          make(chan struct{}),
+		callsBack:     rate.NewLimiter(callsBackPerSecond, callsBackBurst),
 		strangerCalls: rate.NewLimiter(strangerCallsPerSecond, strangerCallBurst),
 		peers:         map[ids.Device]*peer{},
 		stations:      map[relay.Address]*station{},

@@ -33,7 +33,7 @@ func conclude(s leg.Stream, answer *circuitpb.HopMessage) error {
 	return finish(s)
 }
 
-func (g *guest) serveHop(s leg.Stream, bulk bool) error {
+func (g *guest) serveHop(s leg.Stream, class Class) error {
 	var request circuitpb.HopMessage
 	if err := leg.ReadMessage(s, &request, maxMessage); err != nil {
 		return conclude(s, statusMessage(circuitpb.Status_MALFORMED_MESSAGE))
@@ -49,7 +49,7 @@ func (g *guest) serveHop(s leg.Stream, bulk bool) error {
 		if err != nil {
 			return conclude(s, statusMessage(circuitpb.Status_MALFORMED_MESSAGE))
 		}
-		return g.connect(s, to, bulk)
+		return g.connect(s, to, class)
 	default:
 		return conclude(s, statusMessage(circuitpb.Status_UNEXPECTED_MESSAGE))
 	}
@@ -81,7 +81,7 @@ func (g *guest) voucher(expires time.Time) ([]byte, error) {
 }
 
 // connect runs a circuit from g to another device, until it ends.
-func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
+func (g *guest) connect(caller leg.Stream, to ids.Device, class Class) error {
 	target, done, status := g.server.registry.connect(g, to)
 	if status != circuitpb.Status_OK {
 		if status == circuitpb.Status_RESOURCE_LIMIT_EXCEEDED {
@@ -94,14 +94,10 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
 	if err != nil {
 		return conclude(caller, statusMessage(circuitpb.Status_CONNECTION_FAILED))
 	}
-	if bulk {
-		caller.Yield()
-		callee.Yield()
-	}
 	// What the caller sent ahead goes on without waiting for the callee's consent, which saves a round trip.
 	setDeadline(caller, time.Time{})
 	outbound := make(chan error, 1)
-	go func() { outbound <- g.server.forward(callee, caller, flow{to, bulk}) }()
+	go func() { outbound <- g.server.forward(callee, caller, flow{pair{g.device, to}, class}) }()
 	var inbound error
 	if err := awaitConsent(callee); err != nil {
 		_ = caller.SetWriteDeadline(time.Now().Add(exchangeTimeout))
@@ -111,7 +107,7 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, bulk bool) error {
 	} else {
 		g.server.metrics.opened.Inc()
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
-		inbound = g.server.forward(caller, callee, flow{g.device, bulk})
+		inbound = g.server.forward(caller, callee, flow{pair{to, g.device}, class})
 	}
 	if leg.IsCut(<-outbound) || leg.IsCut(inbound) {
 		g.server.metrics.cut.Inc()
@@ -147,12 +143,9 @@ func awaitConsent(callee leg.Stream) error {
 
 // forward copies one direction of a circuit. A clean end is passed on, and a failure ends both directions.
 func (s *Server) forward(to, from leg.Stream, f flow) error {
-	forwarded := s.metrics.live
-	if f.bulk {
-		forwarded = s.metrics.bulk
-	}
+	f.class.Rank(to)
 	err := leg.Pump(from, func(b []byte) error {
-		forwarded.Add(float64(len(b)))
+		s.metrics.forwarded[f.class].Add(float64(len(b)))
 		return s.shaper.send(to, b, f)
 	})
 	if err == io.EOF { //nolint:errorlint // a connection's failure may wrap EOF, and is no clean end

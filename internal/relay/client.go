@@ -155,11 +155,7 @@ func (c *Client) sendLatest() {
 }
 
 // Connect opens a circuit. The bytes in first travel with the request, and may reach the device even if it fails.
-func (c *Client) Connect(ctx context.Context, to ids.Device, bulk bool, first []byte) (leg.Stream, error) {
-	protocol := hopProtocol
-	if bulk {
-		protocol = bulkProtocol
-	}
+func (c *Client) Connect(ctx context.Context, to ids.Device, class Class, first []byte) (leg.Stream, error) {
 	s, err := c.Open()
 	if err != nil {
 		return nil, explainClose(err)
@@ -167,7 +163,7 @@ func (c *Client) Connect(ctx context.Context, to ids.Device, bulk bool, first []
 	request := &circuitpb.HopMessage{Type: circuitpb.HopMessage_CONNECT.Enum(), Peer: peerOf(to)}
 	return s, leg.Within(ctx, s, func() error {
 		var answer circuitpb.HopMessage
-		if err := exchange(s, protocol, request, first, &answer, maxMessage); err != nil {
+		if err := exchange(s, hopProtocols[class], request, first, &answer, maxMessage); err != nil {
 			return fmt.Errorf("the relay dropped the call: %w", err)
 		}
 		return explainStatus(answer.GetStatus())
@@ -207,7 +203,7 @@ func (c *Client) askBoard(ctx context.Context, request *relaypb.BoardRequest) (*
 	}
 	defer s.Reset()
 	if len(request.GetFile()) > 0 {
-		s.Yield()
+		Bulk.Rank(s)
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,7 @@ const (
 	boardRequestCost = 20
 )
 
-var speakRelay = leg.Speak(ControlProtocol, boardProtocol, hopProtocol, bulkProtocol)
+var speakRelay = leg.Speak(append(hopProtocols[:], ControlProtocol, boardProtocol)...)
 
 // guest is one connection from a device.
 type guest struct {
@@ -116,7 +117,7 @@ func (g *guest) serveStream(s leg.Stream) {
 	case protocol == boardProtocol:
 		err = g.serveBoard(s)
 	default:
-		err = g.serveHop(s, protocol == bulkProtocol)
+		err = g.serveHop(s, Class(slices.Index(hopProtocols[:], protocol)))
 	}
 	if err != nil {
 		s.Reset()
@@ -225,7 +226,7 @@ func (g *guest) serveBoard(s leg.Stream) error {
 			reply.Found = append(reply.Found, encodeFilings(g.server.board.Find(rendezvous.Tag(tag), now))...)
 		}
 	}
-	if err := g.server.shaper.send(s, leg.AppendMessage(nil, reply), flow{g.device, false}); err != nil {
+	if err := g.server.shaper.send(s, leg.AppendMessage(nil, reply), flow{pair{to: g.device}, Live}); err != nil {
 		return err
 	}
 	return finish(s)

@@ -5,7 +5,7 @@ import "github.com/prometheus/client_golang/prometheus"
 type metrics struct {
 	refusals    *prometheus.CounterVec
 	opened, cut prometheus.Counter
-	live, bulk  prometheus.Counter
+	forwarded   [classes]prometheus.Counter
 	all         []prometheus.Collector
 	registerer  prometheus.Registerer
 }
@@ -22,8 +22,9 @@ func newMetrics(s *Server) *metrics {
 		refusals: prometheus.NewCounterVec(counter("refusals_total", "Requests refused, by what was refused."), []string{"what"}),
 		opened:   prometheus.NewCounter(counter("circuits_total", "Circuits opened.")),
 		cut:      prometheus.NewCounter(counter("circuits_cut_total", "Circuits that ended because a connection did.")),
-		live:     forwarded.WithLabelValues("live"),
-		bulk:     forwarded.WithLabelValues("bulk"),
+	}
+	for class := range classes {
+		m.forwarded[class] = forwarded.WithLabelValues(class.String())
 	}
 	m.all = []prometheus.Collector{
 		m.refusals, m.opened, m.cut, forwarded,

@@ -22,9 +22,28 @@ const (
 	boardProtocol   = "/strandline/board/1"
 	hopProtocol     = circuit.ProtoIDv2Hop
 	stopProtocol    = circuit.ProtoIDv2Stop
-	// bulkProtocol is the hop protocol, for a circuit that yields to all others.
-	bulkProtocol = "/strandline/bulk-hop/1"
 )
+
+// Class says whom a circuit yields to, at the relay's cap and on both its connections.
+type Class uint8
+
+const (
+	// Live is for what someone is waiting on.
+	Live Class = iota
+	// Feed is for storage keeping other devices up to date.
+	Feed
+	// Bulk is for catch-up.
+	Bulk
+	classes
+)
+
+// hopProtocols are the hop protocol under a name for each class.
+var hopProtocols = [classes]string{Live: hopProtocol, Feed: "/strandline/feed-hop/1", Bulk: "/strandline/bulk-hop/1"}
+
+func (c Class) String() string { return [classes]string{"live", "feed", "bulk"}[c] }
+
+// Rank gives a stream the class's place on its connection.
+func (c Class) Rank(s leg.Stream) { s.Yield(uint8(c)) }
 
 const (
 	maxMessage      = 4 << 10

@@ -45,7 +45,7 @@ type Config struct {
 	Announce string
 	// MaxReservations is how many devices may be reachable here. Zero means [DefaultMaxReservations].
 	MaxReservations int
-	// Bandwidth caps what the relay forwards, in bytes a second. Zero means no cap.
+	// Bandwidth caps what the relay sends, headers included, in bytes a second. Zero means no cap.
 	Bandwidth int64
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
@@ -105,7 +105,11 @@ func (s *Server) listen(c Config) error {
 		return err
 	}
 	s.metrics = newMetrics(s)
-	if s.endpoint, err = leg.Listen(identity, leg.Port{Address: c.Listen, TCP: true, Sockets: c.Sockets}, leg.Gate{Room: s.hasRoom, Accept: s.serve}); err != nil {
+	port := leg.Port{Address: c.Listen, TCP: true, Sockets: c.Sockets}
+	if s.shaper != nil {
+		port.Sent = &s.shaper.sent
+	}
+	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Accept: s.serve}); err != nil {
 		return err
 	}
 	if s.address.HostPort, err = announced(c.Announce, s.endpoint.Local()); err != nil {

@@ -4,12 +4,11 @@ import (
 	"container/heap"
 	"context"
 	"io"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -20,39 +19,53 @@ const (
 	sliceTime = time.Millisecond
 	minSlice  = 1200
 	maxSlice  = 32 << 10
-	// bulkFloor keeps catch-up alive under a flood of live traffic: it gets one byte for this many.
-	bulkFloor = 19
+	// maxDebt bounds how long circuits pause for what was sent beside them.
+	maxDebt = 100 * time.Millisecond
 )
 
-// flow is the unit of fairness: all that one device receives in one class, over however many circuits.
+// costs say what a byte counts as when classes compete. Under a flood of live traffic, catch-up keeps 5%.
+var costs = [classes]uint64{Live: 1, Feed: 9, Bulk: 19}
+
+// flow is the unit of fairness: all that one device sends another in one class, over however many circuits.
 type flow struct {
-	device ids.Device
-	bulk   bool
+	pair
+	class Class
 }
 
-// shaper shares a bandwidth cap. Live traffic goes first, and within a class devices get equal bytes.
-// A nil shaper has no cap.
+// shaper shares a bandwidth cap among classes, and within each among flows. A nil shaper has no cap.
+//
+// Both use start-time fair queueing: whoever has had least lately goes next. So a flow that sends little never waits
+// for those that send much, however many they are.
 type shaper struct {
 	ctx   context.Context
 	slice int
 	wake  chan struct{}
+	// sent is all that has left the relay's port. Headers, acknowledgements and handshakes can be a third of it.
+	sent atomic.Int64
 
-	mu         sync.Mutex
-	bucket     *rate.Limiter
-	live, bulk fairQueue
-	liveRun    int // live bytes granted while bulk has waited
+	mu      sync.Mutex
+	rate    float64 // bytes a second
+	burst   float64
+	tokens  float64
+	filled  time.Time
+	charged int64 // of sent, or granted and about to be
+	queues  [classes]fairQueue
+	clock   uint64
+	next    [classes]uint64 // when by the clock each class may go again
 }
 
 func newShaper(ctx context.Context, bytesPerSecond int64) *shaper {
 	if bytesPerSecond == 0 {
 		return nil
 	}
-	bytesIn := func(d time.Duration) int { return int(min(float64(bytesPerSecond)*d.Seconds(), 1<<30)) }
-	s := &shaper{ctx: ctx, slice: min(max(bytesIn(sliceTime), minSlice), maxSlice), wake: make(chan struct{}, 1)}
-	s.bucket = rate.NewLimiter(rate.Limit(bytesPerSecond), max(bytesIn(burstTime), 2*s.slice))
+	s := &shaper{ctx: ctx, rate: float64(bytesPerSecond), wake: make(chan struct{}, 1)}
+	s.slice = int(min(max(s.bytesIn(sliceTime), minSlice), maxSlice))
+	s.burst = max(s.bytesIn(burstTime), float64(2*s.slice))
 	go s.run()
 	return s
 }
+
+func (s *shaper) bytesIn(d time.Duration) float64 { return s.rate * d.Seconds() }
 
 // send writes b as the cap allows.
 func (s *shaper) send(w io.Writer, b []byte, f flow) error {
@@ -74,20 +87,11 @@ func (s *shaper) send(w io.Writer, b []byte, f flow) error {
 
 func (s *shaper) await(f flow, bytes int) error {
 	s.mu.Lock()
-	queue := &s.live
-	if f.bulk {
-		queue = &s.bulk
+	t := s.queues[f.class].join(f.pair, bytes)
+	if s.grant() < time.Hour {
+		task.Notify(s.wake)
 	}
-	// Bulk that is waiting doesn't hold live traffic up, unless it is owed its floor.
-	ahead := len(s.live.turns) > 0 || (len(s.bulk.turns) > 0 && (f.bulk || s.bulkIsOwed()))
-	if !ahead && s.bucket.AllowN(time.Now(), bytes) {
-		s.granted(f.bulk, bytes)
-		s.mu.Unlock()
-		return nil
-	}
-	t := queue.join(f.device, bytes)
 	s.mu.Unlock()
-	task.Notify(s.wake)
 	select {
 	case <-t.granted:
 		return nil
@@ -96,21 +100,13 @@ func (s *shaper) await(f flow, bytes int) error {
 	}
 }
 
-func (s *shaper) bulkIsOwed() bool { return s.liveRun > bulkFloor*s.slice }
-
-func (s *shaper) granted(bulk bool, bytes int) {
-	if bulk {
-		s.liveRun = max(0, s.liveRun-bulkFloor*bytes)
-	} else if len(s.bulk.turns) > 0 {
-		s.liveRun += bytes
-	}
-}
-
 func (s *shaper) run() {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
+		s.mu.Lock()
 		timer.Reset(s.grant())
+		s.mu.Unlock()
 		select {
 		case <-timer.C:
 		case <-s.wake:
@@ -120,65 +116,87 @@ func (s *shaper) run() {
 	}
 }
 
-// grant serves all that the bucket allows, and returns when to come back.
+// grant serves all that the tokens allow, and returns when to come back.
 func (s *shaper) grant() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for len(s.live.turns)+len(s.bulk.turns) > 0 {
-		queue := &s.live
-		if len(s.bulk.turns) > 0 && (len(s.live.turns) == 0 || s.bulkIsOwed()) {
-			queue = &s.bulk
+	s.refill()
+	for {
+		class, waiting := s.nextClass()
+		if !waiting {
+			return time.Hour
 		}
-		now, bytes := time.Now(), queue.turns[0].bytes
-		if !s.bucket.AllowN(now, bytes) {
-			return time.Duration((float64(bytes) - s.bucket.TokensAt(now)) / float64(s.bucket.Limit()) * float64(time.Second))
+		if s.tokens < 0 {
+			return time.Duration(-s.tokens/s.rate*float64(time.Second)) + time.Microsecond
 		}
-		s.granted(queue == &s.bulk, bytes)
-		queue.serve()
+		bytes := s.queues[class].serve()
+		s.tokens, s.charged = s.tokens-float64(bytes), s.charged+int64(bytes)
+		s.clock = max(s.clock, s.next[class])
+		s.next[class] = s.clock + uint64(bytes)*costs[class]
 	}
-	return time.Hour
+}
+
+// refill adds the tokens that time has earned, less what was sent without a grant.
+func (s *shaper) refill() {
+	now, beside := time.Now(), max(s.sent.Load()-s.charged, 0)
+	tokens := s.tokens + s.bytesIn(now.Sub(s.filled)) - float64(beside)
+	s.tokens, s.filled, s.charged = min(max(tokens, min(s.tokens, -s.bytesIn(maxDebt))), s.burst), now, s.charged+beside
+}
+
+func (s *shaper) nextClass() (best Class, waiting bool) {
+	for class := range classes {
+		if len(s.queues[class].turns) > 0 && (!waiting || max(s.clock, s.next[class]) < max(s.clock, s.next[best])) {
+			best, waiting = class, true
+		}
+	}
+	return best, waiting
 }
 
 type turn struct {
-	device  ids.Device
-	bytes   int
-	finish  uint64
-	granted chan struct{}
+	start, order uint64
+	bytes        int
+	granted      chan struct{}
 }
 
-// fairQueue is self-clocked fair queueing: turns are served in the order in which they would finish if every
-// waiting device were served at the same rate.
 type fairQueue struct {
-	turns turnHeap
-	clock uint64
-	last  map[ids.Device]uint64 // when each waiting device's last turn finishes
+	turns         turnHeap
+	clock, joined uint64
+	next          map[pair]uint64 // when by the clock each recent flow may go again
+	kept          int             // of those, at the last sweep
 }
 
-func (q *fairQueue) join(device ids.Device, bytes int) *turn {
-	if q.last == nil {
-		q.last = map[ids.Device]uint64{}
+func (q *fairQueue) join(p pair, bytes int) *turn {
+	if q.next == nil {
+		q.next = map[pair]uint64{}
 	}
-	t := &turn{device, bytes, max(q.clock, q.last[device]) + uint64(bytes), make(chan struct{})}
-	q.last[device] = t.finish
+	if len(q.next) > 2*q.kept {
+		maps.DeleteFunc(q.next, func(_ pair, next uint64) bool { return next <= q.clock })
+		q.kept = len(q.next)
+	}
+	q.joined++
+	t := &turn{max(q.clock, q.next[p]), q.joined, bytes, make(chan struct{})}
+	q.next[p] = t.start + uint64(bytes)
 	heap.Push(&q.turns, t)
 	return t
 }
 
-func (q *fairQueue) serve() {
+func (q *fairQueue) serve() (bytes int) {
 	t := heap.Pop(&q.turns).(*turn)
-	q.clock = t.finish
-	if q.last[t.device] == t.finish {
-		delete(q.last, t.device)
+	if q.clock = t.start; len(q.turns) == 0 {
+		q.clock += uint64(t.bytes)
 	}
 	close(t.granted)
+	return t.bytes
 }
 
 type turnHeap []*turn
 
-func (h *turnHeap) Len() int           { return len(*h) }
-func (h *turnHeap) Less(i, j int) bool { return (*h)[i].finish < (*h)[j].finish }
-func (h *turnHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *turnHeap) Push(t any)         { *h = append(*h, t.(*turn)) }
+func (h *turnHeap) Len() int      { return len(*h) }
+func (h *turnHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *turnHeap) Push(t any)    { *h = append(*h, t.(*turn)) }
+
+func (h *turnHeap) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return a.start < b.start || a.start == b.start && a.order < b.order
+}
 
 func (h *turnHeap) Pop() any {
 	t := (*h)[len(*h)-1]

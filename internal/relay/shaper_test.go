@@ -43,7 +43,7 @@ func expectShare(t *testing.T, who string, sent *atomic.Int64, seconds, want flo
 
 func TestCapIsSharedByDeviceNotByCircuit(t *testing.T) {
 	withShaper(t, func(t *testing.T, s *shaper) {
-		greedy, modest := flood(s, flow{numbered(1), true}, 16), flood(s, flow{numbered(2), true}, 1)
+		greedy, modest := flood(s, flow{pair{to: numbered(1)}, Bulk}, 16), flood(s, flow{pair{to: numbered(2)}, Bulk}, 1)
 		time.Sleep(10 * time.Second)
 		expectShare(t, "16 circuits", greedy, 10, 0.5)
 		expectShare(t, "one circuit", modest, 10, 0.5)
@@ -52,7 +52,7 @@ func TestCapIsSharedByDeviceNotByCircuit(t *testing.T) {
 
 func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
 	withShaper(t, func(t *testing.T, s *shaper) {
-		bulk, live := flood(s, flow{numbered(1), true}, 8), flood(s, flow{numbered(2), false}, 8)
+		bulk, live := flood(s, flow{pair{to: numbered(1)}, Bulk}, 8), flood(s, flow{pair{to: numbered(2)}, Live}, 8)
 		time.Sleep(10 * time.Second)
 		expectShare(t, "bulk", bulk, 10, 0.05)
 		expectShare(t, "live", live, 10, 0.95)
@@ -62,13 +62,13 @@ func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
 func TestSmallMessageBarelyWaitsBehindFloods(t *testing.T) {
 	withShaper(t, func(t *testing.T, s *shaper) {
 		for n := range 500 {
-			flood(s, flow{numbered(n), true}, 1)
+			flood(s, flow{pair{to: numbered(n)}, Bulk}, 1)
 		}
-		flood(s, flow{numbered(-1), false}, 16)
+		flood(s, flow{pair{to: numbered(-1)}, Live}, 16)
 		for range 100 {
 			time.Sleep(7 * time.Millisecond)
 			began := time.Now()
-			if _ = s.send(io.Discard, make([]byte, 400), flow{numbered(-2), false}); time.Since(began) > 3*sliceTime {
+			if _ = s.send(io.Discard, make([]byte, 400), flow{pair{to: numbered(-2)}, Live}); time.Since(began) > 3*sliceTime {
 				t.Fatalf("waited %v", time.Since(began))
 			}
 		}
