@@ -90,7 +90,7 @@ func (i *Identity) config(expect peer.ID) (*tls.Config, func() (ids.Device, erro
 type Gate struct {
 	// Room, if set, is asked before any work is spent on a caller.
 	Room func() bool
-	// Name, if set, must approve the TLS server name before the caller sees this endpoint's key.
+	// Name, if set, must approve the TLS server name before the caller sees this endpoint's key. It may block briefly.
 	Name func(string) bool
 	// Accept takes each connection, on a goroutine of its own.
 	Accept func(Conn)
@@ -199,8 +199,9 @@ type Target struct {
 	Key      ids.Device
 	// Name is shown to the other end's [Gate].
 	Name string
-	// KeepAlive has QUIC hold NAT mappings open. Without it the caller must send something every 15 s or so.
-	KeepAlive bool
+	// Direct marks a call to a device, whose NAT mappings the connection holds open by itself.
+	// On one to a relay the caller must send something every 15 s or so.
+	Direct bool
 }
 
 type dialed struct {
@@ -242,7 +243,7 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 	} else if second := <-results; second.err == nil || isRefusal(second.err) || IsImpostor(second.err) {
 		first = second
 	}
-	if first.err == nil && to.Name == "" {
+	if first.err == nil && !to.Direct {
 		next := headStartAfterTCP
 		if first.conn.OverUDP() {
 			next = headStartAfterQUIC

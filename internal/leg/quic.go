@@ -110,7 +110,7 @@ func (e *Endpoint) dialQUIC(ctx context.Context, to Target) (Conn, error) {
 	secure, _ := e.identity.config(PeerID(to.Key))
 	secure.ServerName = to.Name
 	config := quicConfig()
-	if to.KeepAlive {
+	if to.Direct {
 		config.KeepAlivePeriod = keepAlive
 	}
 	conn, err := e.quic.Dial(ctx, net.UDPAddrFromAddrPort(remote), secure, config)
@@ -156,6 +156,16 @@ func isRefusal(err error) bool {
 func IsBusy(err error) bool {
 	refusal, ok := errors.AsType[*quic.TransportError](err)
 	return ok && refusal.ErrorCode == quic.ConnectionRefused
+}
+
+// IsTurnedDown reports whether a dial failed because the other end's [Gate] didn't approve its name.
+func IsTurnedDown(err error) bool {
+	const internalError = 0x100 + 80 // the alert that crypto/tls sends, as QUIC numbers it
+	if refusal, ok := errors.AsType[*quic.TransportError](err); ok {
+		return refusal.Remote && refusal.ErrorCode == internalError
+	}
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error"
 }
 
 type quicConn struct {

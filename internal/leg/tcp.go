@@ -71,7 +71,7 @@ func (e *Endpoint) acceptTCP(raw net.Conn) (Conn, error) {
 
 func (e *Endpoint) dialTCP(ctx context.Context, to Target) (Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1}
-	if to.KeepAlive {
+	if to.Direct {
 		dialer.KeepAlive = keepAlive
 	}
 	if local := e.Local().Addr(); !local.IsUnspecified() {

@@ -222,7 +222,7 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 				budget++
 			}
 			problem = worse(problem, err)
-		case <-time.After(wait + p.up.allowance()):
+		case <-p.up.overdue(wait):
 			if wait > hedge {
 				return worse(problem, errStalled)
 			}

@@ -62,7 +62,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 			if pending == 0 {
 				ask(1)
 			}
-		case <-time.After(hedge + up.allowance()):
+		case <-up.overdue(hedge):
 			ask(1)
 		}
 	}

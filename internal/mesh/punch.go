@@ -156,7 +156,7 @@ func (p *peer) dialDirect(name string, addresses []netip.AddrPort) bool {
 	var first sync.Once
 	for _, a := range addresses {
 		dials.Go(func() {
-			conn, err := p.up.endpoint.Dial(ctx, leg.Target{HostPort: a.String(), Key: p.id, Name: name, KeepAlive: true})
+			conn, err := p.up.endpoint.Dial(ctx, leg.Target{HostPort: a.String(), Key: p.id, Name: name, Direct: true})
 			if err != nil {
 				return
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // probe says how long a relay may take to answer a ping, beyond a few round trips.
@@ -37,6 +38,8 @@ const (
 	minRedialGap, maxRedialGap = 500 * time.Millisecond, 5 * time.Second
 	// maxRedials bounds dials in progress to relays that have failed. When every relay fails, the device's own link is likely congested.
 	maxRedials = 2
+	// A crowded relay is dialled again at these intervals, for so long.
+	firstRequeue, lastRequeue, maxQueueing = 300 * time.Millisecond, 600 * time.Millisecond, 15 * time.Second
 )
 
 var (
@@ -148,11 +151,26 @@ func (st *station) dial(reserve bool) {
 	st.dialing = make(chan struct{})
 	up.metrics.relayDials.Add(1)
 	go func() {
-		client, err := relay.Dial(up.ctx, up.endpoint, st.address, up.instance, reserve)
+		client, err := st.queueUp(reserve)
 		if st.connected(client, err, reserve) {
 			st.disconnected(client, client.Serve(stationEvents{st, client}))
 		}
 	}()
+}
+
+// queueUp dials, and again for as long as the relay is letting in a crowd. Its neighbours are likely as crowded.
+func (st *station) queueUp(reserve bool) (*relay.Client, error) {
+	up := st.up
+	for try, began := 1, time.Now(); ; try++ {
+		client, err := relay.Dial(up.ctx, up.endpoint, st.address, up.instance, reserve)
+		if !errors.Is(err, relay.ErrCrowded) || time.Since(began) > maxQueueing {
+			return client, err
+		}
+		up.crowded.Store(new(time.Now().Add(crowdMemory)))
+		if !task.Sleep(up.ctx, jitter(task.Backoff(try, firstRequeue, lastRequeue))) {
+			return nil, err
+		}
+	}
 }
 
 func (up *uplink) redials() (n int) {

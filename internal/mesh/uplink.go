@@ -27,6 +27,8 @@ const (
 	// oversleep is how late a glance must be, by the wall clock, to mean that the device slept.
 	oversleep    = 5 * time.Second
 	maxAllowance = 2 * time.Second
+	// crowdAllowance applies for crowdMemory after a relay has put a dial off.
+	crowdAllowance, crowdMemory = 4 * time.Second, 2 * time.Second
 	// farewell is how long queued messages get to leave on the way down.
 	farewell = 250 * time.Millisecond
 )
@@ -41,8 +43,9 @@ type uplink struct {
 	kicked   chan struct{}
 	done     chan struct{}
 
-	lag   atomic.Int64  // how late timers have been running
-	twins atomic.Uint64 // numbers the messages that are sent twice
+	lag     atomic.Int64              // how late timers have been running
+	crowded atomic.Pointer[time.Time] // until when this device counts as part of a crowd
+	twins   atomic.Uint64             // numbers the messages that are sent twice
 
 	hub       atomic.Bool
 	crowdedAt time.Time // when it last had a hub's number of sessions; only run touches it
@@ -131,8 +134,28 @@ func (up *uplink) noteLag(late time.Duration) {
 }
 
 // allowance is added to every wait for an answer. A process starved of processor time may not have read the answer
-// yet, and blaming the network would only add handshakes to its load.
-func (up *uplink) allowance() time.Duration { return min(4*time.Duration(up.lag.Load()), maxAllowance) }
+// yet, and blaming the network would only add handshakes to its load. So would looking for a way round a crowd.
+func (up *uplink) allowance() time.Duration {
+	if until := up.crowded.Load(); until != nil && time.Now().Before(*until) {
+		return crowdAllowance
+	}
+	return min(4*time.Duration(up.lag.Load()), maxAllowance)
+}
+
+// overdue returns a channel that is closed after d and the allowance, which may grow meanwhile.
+func (up *uplink) overdue(d time.Duration) <-chan struct{} {
+	over, began := make(chan struct{}), time.Now()
+	var look func()
+	look = func() {
+		if left := d + up.allowance() - time.Since(began); left > 0 && up.ctx.Err() == nil {
+			time.AfterFunc(min(left, hedge), look)
+		} else {
+			close(over)
+		}
+	}
+	time.AfterFunc(d, look)
+	return over
+}
 
 // earliest collects the next moment at which something needs attention.
 type earliest struct{ now, at time.Time }

@@ -58,7 +58,7 @@ type Client struct {
 // Dial connects and sends the pass as request 1, with a reservation if asked. The client is usable at once,
 // before the relay has answered. The caller must call Serve.
 func Dial(ctx context.Context, from *leg.Endpoint, to Address, instance uint64, reserve bool) (*Client, error) {
-	conn, err := from.Dial(ctx, leg.Target{HostPort: to.HostPort, Key: to.Key})
+	conn, err := from.Dial(ctx, leg.Target{HostPort: to.HostPort, Key: to.Key, Name: to.Pass.knock()})
 	if err != nil {
 		return nil, explainDial(err)
 	}
@@ -213,6 +213,8 @@ func (c *Client) askBoard(ctx context.Context, request *relaypb.BoardRequest) (*
 
 func explainDial(err error) error {
 	switch {
+	case leg.IsTurnedDown(err):
+		return ErrCrowded
 	case leg.IsBusy(err):
 		return errors.New("the relay is too busy to take a connection")
 	case leg.IsImpostor(err):

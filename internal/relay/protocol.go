@@ -69,6 +69,8 @@ var (
 	ErrReplaced = errors.New("another running copy of this device took its place at the relay; stop one of them")
 	// ErrShutdown means that the relay stopped in good order.
 	ErrShutdown = errors.New("the relay shut down")
+	// ErrCrowded means that the relay works, and that a dial is worth repeating shortly.
+	ErrCrowded = errors.New("the relay has a crowd of devices to let in")
 	// ErrAbsent means that the device called has no reservation at this relay.
 	ErrAbsent = errors.New("the device is not at this relay")
 	// ErrTurnedAway is like ErrAbsent, from a relay that has been turning devices away.

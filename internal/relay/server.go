@@ -63,6 +63,7 @@ type Server struct {
 	registry *registry
 	board    rendezvous.Board
 	shaper   *shaper
+	door     *door
 	metrics  *metrics
 
 	ready   chan struct{} // closed once the fields above are set
@@ -86,6 +87,7 @@ func Start(c Config) (*Server, error) {
 		instance: ids.Nonce(),
 		log:      cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
 		registry: newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
+		door:     newDoor(pass, c.Bandwidth),
 		ready:    make(chan struct{}),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -109,7 +111,7 @@ func (s *Server) listen(c Config) error {
 	if s.shaper != nil {
 		port.Sent = &s.shaper.sent
 	}
-	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Accept: s.serve}); err != nil {
+	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Name: s.admit, Accept: s.serve}); err != nil {
 		return err
 	}
 	if s.address.HostPort, err = announced(c.Announce, s.endpoint.Local()); err != nil {
@@ -158,6 +160,14 @@ func (s *Server) hasRoom() bool {
 		return true
 	}
 	s.metrics.refused("connection")
+	return false
+}
+
+func (s *Server) admit(name string) bool {
+	if s.door.admit(name) {
+		return true
+	}
+	s.metrics.refused("handshake")
 	return false
 }
 

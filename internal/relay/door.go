@@ -1,0 +1,63 @@
+package relay
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+const (
+	// arrivalsPerCore leaves most of a core for the devices that are already connected.
+	arrivalsPerCore = 500
+	// arrivalBytes is how much of a cap is set aside for each arrival: twice what its handshake and first calls take.
+	arrivalBytes = 12 << 10
+	minArrivals  = 10
+	// doorBurst is how many arrivals may come at once, in time's worth.
+	doorBurst = 50 * time.Millisecond
+	// doorWait is how long a handshake may be held. After 200 ms its caller would send it again.
+	doorWait = 100 * time.Millisecond
+	// Callers that don't knock, such as other libp2p clients, have a door of their own that is this much narrower.
+	strangersShare = 0.25
+)
+
+// knock is the TLS server name by which a caller shows that it has the pass, before any work is spent on it.
+func (p Pass) knock() string {
+	sum := sha256.Sum256(append([]byte("strandline knock"), p[:]...))
+	return ids.Encoding.EncodeToString(sum[:len(p)])
+}
+
+// door paces handshakes, which no shaper sees, so that a crowd gets in quickly without harming those inside.
+// The rest are turned down for the price of one small packet, and come again.
+type door struct {
+	knock              []byte
+	members, strangers *rate.Limiter
+}
+
+func newDoor(pass Pass, bandwidth int64) *door {
+	perSecond := float64(arrivalsPerCore * runtime.GOMAXPROCS(0))
+	if bandwidth > 0 {
+		perSecond = min(perSecond, max(float64(bandwidth)/arrivalBytes, minArrivals))
+	}
+	burst := max(int(perSecond*doorBurst.Seconds()), connectionsPerDevice)
+	return &door{
+		knock:     []byte(pass.knock()),
+		members:   rate.NewLimiter(rate.Limit(perSecond), burst),
+		strangers: rate.NewLimiter(rate.Limit(perSecond*strangersShare), burst),
+	}
+}
+
+func (d *door) admit(name string) bool {
+	pace := d.strangers
+	if subtle.ConstantTimeCompare([]byte(name), d.knock) == 1 {
+		pace = d.members
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), doorWait)
+	defer cancel()
+	return pace.Wait(ctx) == nil // fails at once if the turn is further off
+}
