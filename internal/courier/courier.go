@@ -75,21 +75,22 @@ type Courier struct {
 	fed     atomic.Pointer[time.Time]
 	changed task.Signal // of the route
 
-	mu        sync.Mutex
-	answers   map[ids.Device]answer
-	strangers []ids.Device // found at relays; probed, but believed only for what they prove
-	route     route
-	heard     time.Time // from the leader
-	vouched   time.Time
-	busy      time.Time // when the leader last said that it was
-	searching time.Time // when the present search began
-	probed    time.Time
-	expecting time.Time     // when new voters were last said to be on their way
-	trip      time.Duration // of a request to the leader, smoothed
-	lag       time.Duration // of the latest answer to a probe
-	lagged    time.Time     // when that came
-	parcels   map[parcelID]*parcel
-	reads     map[uint64]*indexRequest
+	mu          sync.Mutex
+	answers     map[ids.Device]answer
+	strangers   []ids.Device // found at relays; probed, but believed only for what they prove
+	route       route
+	heard       time.Time // from the leader
+	vouched     time.Time
+	busy        time.Time // when the leader last said that it was
+	searching   time.Time // when the present search began
+	probed      time.Time
+	expecting   time.Time     // when new voters were last said to be on their way
+	trip        time.Duration // of a request to the leader, smoothed
+	lag         time.Duration // of the latest answer to a probe
+	lagged      time.Time     // when that came
+	appointment time.Time
+	parcels     map[parcelID]*parcel
+	reads       map[uint64]*indexRequest
 }
 
 // reading is the leader's clock at a moment of the local, monotonic one.

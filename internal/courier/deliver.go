@@ -24,6 +24,8 @@ const (
 	promptResends = 2
 	// Nobody is waiting for queued writes, and thousands of devices may be sending theirs at once.
 	queuedResend = 8 * time.Second
+	// MaxHold is the longest that a leader may put a backlog off.
+	MaxHold = 35 * time.Second
 	// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
 	maxWait = 15 * time.Second
 )
@@ -123,6 +125,7 @@ func (d *Delivery) Verdicts() (verdicts []*wire.Verdict, index uint64) {
 
 func (c *Courier) sendParcels(to ids.Device, m *wire.Submit, parcels []parcel) (size int) {
 	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered(), Chain: m.GetChain(), JoinedAt: c.JoinedAt()}
+	out.Backlog = m.GetBacklog()
 	c.mu.Lock()
 	for i := range parcels {
 		if p := &parcels[i]; p.pending() {
@@ -157,6 +160,9 @@ func (c *Courier) Verdicts(from ids.Device, m *wire.Verdicts) {
 	if _, voter := c.answers[from]; !voter && from != c.route.leader {
 		return
 	}
+	if hold := time.Duration(m.GetHoldMs()) * time.Millisecond; hold > 0 {
+		c.appointment = time.Now().Add(min(hold, MaxHold))
+	}
 	// Verdicts that nobody awaits may be very late, and don't show that the leader is still there.
 	awaited := func(v *wire.Verdict) bool { return c.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}] != nil }
 	if from == c.route.leader && m.GetIndex() != 0 && slices.ContainsFunc(m.GetVerdicts(), awaited) {
@@ -175,6 +181,13 @@ func (c *Courier) Verdicts(from ids.Device, m *wire.Verdicts) {
 		}
 		task.Notify(p.signal)
 	}
+}
+
+// Appointment returns when the leader last said that it would take this device's backlog of queued writes.
+func (c *Courier) Appointment() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.appointment
 }
 
 func (c *Courier) noteRefusal(from ids.Device, reason *wire.Failure) {

@@ -83,6 +83,7 @@ type Outbox struct {
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
 	failures int
+	underWay bool // the leader has been told of the present backlog
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
 }

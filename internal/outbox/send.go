@@ -15,6 +15,9 @@ const (
 	writesPerMessage = 256
 	bytesPerMessage  = 512 << 10
 
+	// More than smallBacklog writes start with just one, so that a leader whom a crowd has come back to can put off the rest.
+	smallBacklog = 8
+
 	firstRetry, lastRetry = 250 * time.Millisecond, time.Minute
 )
 
@@ -31,6 +34,10 @@ func (o *Outbox) send() {
 	if !o.Joined() {
 		return
 	}
+	if hold := time.Until(o.Courier.Appointment()); hold > 0 {
+		o.retry.Reset(hold)
+		return
+	}
 	err := o.sendOldest()
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -40,8 +47,10 @@ func (o *Outbox) send() {
 		o.retry.Reset(task.Backoff(o.failures, firstRetry, lastRetry))
 		o.Logger.Debug("queued writes stay queued", "reason", err)
 	case len(o.waiting) > 0:
-		o.failures = 0
+		o.failures, o.underWay = 0, true
 		o.sender.Kick()
+	default:
+		o.underWay = false
 	}
 }
 
@@ -78,8 +87,11 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.recall = recall
-	bytes := 0
-	for _, ordinal := range o.waiting[:min(len(o.waiting), writesPerMessage)] {
+	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(o.waiting) > smallBacklog
+	if opening {
+		count = 1
+	}
+	for _, ordinal := range o.waiting[:min(len(o.waiting), count)] {
 		w, err := o.load(ordinal)
 		if err != nil {
 			return nil, nil, err
@@ -89,7 +101,7 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 			tx.Program = nil
 		}
 		if bytes += len(tx.GetProgram()); m == nil {
-			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered()}
+			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered(), Backlog: opening}
 			if w.GetOrdered() {
 				m.Floor = tx.GetSequence()
 			}

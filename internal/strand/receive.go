@@ -115,6 +115,7 @@ func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
 	case s.replica.Full():
 		sequencer.Refuse(s.send, from, m, m.GetTransactions(), failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full"))
 	default:
+		s.scheduleBacklog(from, m)
 		q.Submit(from, m)
 	}
 }

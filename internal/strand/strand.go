@@ -52,6 +52,8 @@ type Device struct {
 	// Call sends one request and waits for its reply. Only a remote read is promised anything.
 	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
 
+	backlogs backlogs
+
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.
 	NetworkChanged task.Signal

@@ -822,7 +822,9 @@ type Submit struct {
 	// The position at which the sender joined. What it sent before a removal stays rejected after it has joined again.
 	JoinedAt uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
 	// The transactions were run one on top of another, and ask to be judged together in the next round.
-	Chain         bool `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain bool `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
+	// These queued writes open a backlog, for which the sender asks an appointment.
+	Backlog       bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +897,13 @@ func (x *Submit) GetJoinedAt() uint64 {
 func (x *Submit) GetChain() bool {
 	if x != nil {
 		return x.Chain
+	}
+	return false
+}
+
+func (x *Submit) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
 	}
 	return false
 }
@@ -989,9 +998,11 @@ func (x *Transaction) GetCancel() bool {
 type Verdicts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which the verdicts hold, or 0 for refusals.
-	Index         uint64     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	TimeMs        int64      `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Verdicts      []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Index    uint64     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	TimeMs   int64      `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// How long to hold the rest of a backlog.
+	HoldMs        uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1056,13 @@ func (x *Verdicts) GetVerdicts() []*Verdict {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *Verdicts) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
 }
 
 type Verdict struct {
@@ -2211,14 +2229,15 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"probe_sent\x18\n" +
 	" \x01(\x04R\tprobeSent\"\t\n" +
-	"\aSummons\"\xcf\x01\n" +
+	"\aSummons\"\xe9\x01\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12@\n" +
 	"\ftransactions\x18\x04 \x03(\v2\x1c.strandline.wire.TransactionR\ftransactions\x12\x1b\n" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12\x14\n" +
-	"\x05chain\x18\x06 \x01(\bR\x05chain\"\x9c\x01\n" +
+	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog\"\x9c\x01\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2226,11 +2245,12 @@ const file_messages_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x16\n" +
-	"\x06cancel\x18\x06 \x01(\bR\x06cancel\"o\n" +
+	"\x06cancel\x18\x06 \x01(\bR\x06cancel\"\x88\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x18.strandline.wire.VerdictR\bverdicts\"\x9a\x02\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x18.strandline.wire.VerdictR\bverdicts\x12\x17\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\x9a\x02\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
