@@ -57,6 +57,9 @@ type RelayState = link.RelayState
 type Progress struct {
 	DoneBytes  int64 `json:"done_bytes"`
 	TotalBytes int64 `json:"total_bytes"`
+	// PeerBytes is the part of DoneBytes that came from devices other than storage, and DirectBytes the part that no relay carried.
+	PeerBytes   int64 `json:"peer_bytes,omitempty"`
+	DirectBytes int64 `json:"direct_bytes,omitempty"`
 	// Left estimates the time to go. It is 0 when unknown.
 	Left time.Duration `json:"left_ns,omitempty"`
 }
@@ -65,7 +68,7 @@ func progressOf(p *catchup.Progress) *Progress {
 	if p == nil {
 		return nil
 	}
-	return &Progress{DoneBytes: int64(p.Done), TotalBytes: int64(p.Total), Left: p.Left}
+	return &Progress{DoneBytes: int64(p.Done), TotalBytes: int64(p.Total), PeerBytes: int64(p.FromPeers), DirectBytes: int64(p.Direct), Left: p.Left}
 }
 
 // reachTime is how long Status waits to hear who leads.

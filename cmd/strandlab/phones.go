@@ -38,6 +38,8 @@ type homecoming struct {
 	Paid, Settled, CaughtUp time.Duration
 	// UsefulBytes is how much nearer it came to its strand's present state.
 	UsefulBytes int64
+	// Seen is the last progress that it showed.
+	Seen strandline.Progress
 }
 
 type phonesResult struct {
@@ -51,6 +53,9 @@ type phonesResult struct {
 	Finished  int       `json:"finished_phones"`
 	FinishedS []float64 `json:"finished_s,omitempty"`
 	UsefulMB  int64     `json:"useful_mb"`
+	// Of what the phones fetched, these shares came from other members' devices, and past no relay.
+	PeerShare   float64 `json:"peer_share"`
+	DirectShare float64 `json:"direct_share"`
 }
 
 func (ph *phones) addFlags(flags *pflag.FlagSet) {
@@ -218,7 +223,7 @@ func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w l
 			var jobs sync.WaitGroup
 			jobs.Go(func() { h.Paid = one.payFirst(ctx, p, w.From) })
 			jobs.Go(func() { h.Settled = one.settle(online, p, w.From) })
-			h.CaughtUp, h.UsefulBytes = one.catchUp(online, before.Bytes, int64(ph.behindMB)*1e6, w.From)
+			h.CaughtUp, h.UsefulBytes = one.catchUp(online, &h.Seen, before.Bytes, int64(ph.behindMB)*1e6, w.From)
 			jobs.Wait()
 			one.Unaudited = h.CaughtUp < 0 || h.Settled < 0
 		})
@@ -264,7 +269,7 @@ func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) ti
 	return time.Since(start)
 }
 
-func (one *phone) catchUp(ctx context.Context, had, behind int64, start time.Time) (took time.Duration, useful int64) {
+func (one *phone) catchUp(ctx context.Context, seen *strandline.Progress, had, behind int64, start time.Time) (took time.Duration, useful int64) {
 	for load.SleepUntil(ctx, time.Now().Add(phoneStatusPoll/2+rand.N(phoneStatusPoll))) {
 		status, err := one.Strand.Status(ctx)
 		switch {
@@ -272,6 +277,7 @@ func (one *phone) catchUp(ctx context.Context, had, behind int64, start time.Tim
 		case status.State == strandline.Ready && status.CatchUp == nil && status.Bytes >= behind:
 			return time.Since(start), status.Bytes - had
 		case status.CatchUp != nil:
+			*seen = *status.CatchUp
 			useful = max(status.Bytes-had, status.CatchUp.DoneBytes) // the log grows the strand as it arrives
 		default:
 			useful = status.Bytes - had
@@ -291,7 +297,7 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		return d.Round(100 * time.Millisecond).Seconds()
 	}
 	var finished []float64
-	var useful int64
+	var useful, done, fromPeers, direct int64
 	for _, h := range slices.Concat(reports...) {
 		r.CanPayS, r.OutboxSettledS = max(r.CanPayS, seconds(h.Paid)), max(r.OutboxSettledS, seconds(h.Settled))
 		if h.Paid < 0 || h.Settled < 0 {
@@ -301,11 +307,13 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 			finished = append(finished, seconds(h.CaughtUp))
 		}
 		useful += h.UsefulBytes
+		done, fromPeers, direct = done+h.Seen.DoneBytes, fromPeers+h.Seen.PeerBytes, direct+h.Seen.DirectBytes
 	}
 	slices.Sort(finished)
 	for chunk := range slices.Chunk(finished, len(finished)/50+1) {
 		r.FinishedS = append(r.FinishedS, chunk[len(chunk)-1])
 	}
 	r.Finished, r.UsefulMB = len(finished), useful/1e6
+	r.PeerShare, r.DirectShare = load.Ratio(float64(fromPeers), float64(done)), load.Ratio(float64(direct), float64(done))
 	return r, err
 }

@@ -12,11 +12,12 @@ import (
 	"sync"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
 )
 
-// Call makes one attempt at a request on the bulk lane, and returns by the time ctx ends. Many may be in flight.
-type Call func(ctx context.Context, peer ids.Device, request []byte) (reply []byte, err error)
+// Call makes one attempt at a request, and returns by the time ctx ends. Many may be in flight.
+type Call func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) (reply []byte, err error)
 
 const (
 	version = 1

@@ -42,7 +42,7 @@ func TestLargeTransfersWaitAndSmallOnesDont(t *testing.T) {
 		var last uint32
 		for phone := range byte(200) {
 			refusal := donor.ask(phone, openRequest(1e5)).GetRefusal()
-			if (refusal == nil) != (phone < briskSeats) || refusal != nil && refusal.GetRetryAfterMs() < last+100 {
+			if (refusal == nil) != (phone < leastSeats) || refusal != nil && refusal.GetRetryAfterMs() < last+100 {
 				t.Fatalf("phone %d: %v, after a wait of %d ms for the one before", phone, refusal, last)
 			}
 			last = refusal.GetRetryAfterMs()

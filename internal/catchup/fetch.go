@@ -45,6 +45,10 @@ type Options struct {
 	// Untrusted, which may be nil, lists other devices that are likely to be up to date, best first.
 	// They are preferred for the pages of a large transfer.
 	Untrusted func() []ids.Device
+	// Referred, which may be nil, is told of devices that a storage member knows to be up to date. It must not block.
+	Referred func([]ids.Device)
+	// Failed, which may be nil, is called when a storage member has failed, since Trusted may then be out of date.
+	Failed func()
 	// AtLeast is the lowest acceptable Mark.Index.
 	AtLeast uint64
 	// Replica, which may be nil, lets Fetch use the log: after the pages, and instead of them where that is less.
@@ -55,16 +59,26 @@ type Options struct {
 	Progress func(Progress)
 }
 
-// Fetch brings p to a state that a storage member holds, and returns its mark. It keeps trying until that is installed
-// or ctx ends. What it fetched is kept for the next call, in this process or another.
-// Nobody else may advance p meanwhile.
-func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
+func (o *Options) complete() {
 	if o.Untrusted == nil {
 		o.Untrusted = func() []ids.Device { return nil }
+	}
+	if o.Referred == nil {
+		o.Referred = func([]ids.Device) {}
+	}
+	if o.Failed == nil {
+		o.Failed = func() {}
 	}
 	if o.Progress == nil {
 		o.Progress = func(Progress) {}
 	}
+}
+
+// Fetch brings p to a state that a storage member holds, and returns its mark. It keeps trying until that is installed
+// or ctx ends. What it fetched is kept for the next call, in this process or another.
+// Nobody else may advance p meanwhile.
+func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
+	o.complete()
 	f := &fetch{Options: o, pages: p, meter: meter{report: o.Progress}, patience: firstPatience, records: map[ids.Device]*record{}}
 	f.staging.turns = make(chan struct{}, maxUnpacking)
 	problem := errNoDonor
@@ -99,6 +113,7 @@ type fetch struct {
 	fruitful  bool // the latest attempt got more than an offer
 	records   map[ids.Device]*record
 	way       way
+	helped    bool // by a peer, when the latest attempt began
 
 	// incumbent is the storage member that was sending until it fell silent. This device's own link may be at fault,
 	// so it is asked first, and for the same state: on a busy strand a newer one undoes much of the work.
@@ -111,12 +126,16 @@ type fetch struct {
 
 // attempt catches up with one storage member.
 func (f *fetch) attempt(ctx context.Context) (err error) {
+	f.fruitful = false
+	donors := f.whomToAsk()
+	if len(donors) == 0 {
+		return errNoDonor
+	}
 	if f.staging.Staging, err = f.pages.Stage(); err != nil {
 		return err
 	}
-	f.fruitful = false
 	f.AtLeast = max(f.AtLeast, f.applied()) // an earlier attempt may have got further than the next donor
-	anchor, offer, err := f.open(ctx)
+	anchor, offer, err := f.open(ctx, donors, f.openRequest())
 	if err != nil {
 		return err
 	}
@@ -185,10 +204,10 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 }
 
 // open returns the first offer from a storage member. It doesn't wait long for one that may be dead.
-func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.Offer, err error) {
+func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchuppb.Request) (anchor ids.Device, offer *catchuppb.Offer, err error) {
 	type answer struct {
 		from  ids.Device
-		offer *catchuppb.Offer
+		reply *catchuppb.Reply
 		took  time.Duration
 		err   *donorError
 	}
@@ -197,12 +216,8 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	donors, request, patience := f.available(f.Trusted()), f.openRequest(), f.patience
-	if i := slices.Index(donors, f.incumbent); i > 0 {
-		donors = slices.Insert(slices.Delete(donors, i, i+1), 0, f.incumbent)
-	}
+	patience := f.patience
 	answers := make(chan answer, len(donors))
-	err = errNoDonor
 	for asked, answered := 0, 0; answered < len(donors); {
 		var next <-chan time.Time
 		if asked < len(donors) {
@@ -215,14 +230,15 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
-				answers <- answer{donor, reply.GetOffer(), time.Since(began), err}
+				answers <- answer{donor, reply, time.Since(began), err}
 			})
 		}
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				f.recordOf(a.from).opening = a.took
-				return a.from, a.offer, nil
+				r := f.recordOf(a.from)
+				r.opening, r.committing = a.took, a.reply.GetCommitting()
+				return a.from, a.reply.GetOffer(), nil
 			}
 			answered, err = answered+1, a.err
 			f.blame(a.err, false)
@@ -232,17 +248,31 @@ func (f *fetch) open(ctx context.Context) (anchor ids.Device, offer *catchuppb.O
 	return ids.Device{}, nil, err
 }
 
+// whomToAsk lists the storage members to ask for an offer now. A receiver that a new peer can help needn't wait for a seat.
+func (f *fetch) whomToAsk() (donors []ids.Device) {
+	trusted := f.Trusted()
+	helped := f.way != byLog && len(f.available(f.Untrusted())) > 0
+	if helped && !f.helped {
+		for _, d := range trusted {
+			if r := f.recordOf(d); r.queueing {
+				r.notBefore = time.Time{}
+			}
+		}
+	}
+	f.helped, donors = helped, f.available(trusted)
+	if i := slices.Index(donors, f.incumbent); i > 0 {
+		donors = slices.Insert(slices.Delete(donors, i, i+1), 0, f.incumbent)
+	}
+	return donors
+}
+
 func (f *fetch) openRequest() *catchuppb.Request {
-	// After a timeout the link may be too slow for a whole strand in one reply.
-	open := &catchuppb.Open{
-		AtLeast: f.AtLeast, Applied: f.applied(), Empty: f.staging.Extent() == 0 && f.patience == firstPatience, Resume: f.unfinishedState(),
-	}
-	request := &catchuppb.Request{Version: version, Kind: &catchuppb.Request_Open{Open: open}}
-	if f.way == byLog || len(f.available(f.Untrusted())) == 0 {
-		// There is no point in comparing anything without a seat.
-		request.Remaining = uint32(f.remaining)
-	}
-	return request
+	extent := f.staging.Extent()
+	return &catchuppb.Request{Version: version, Remaining: uint32(f.remaining), Kind: &catchuppb.Request_Open{Open: &catchuppb.Open{
+		AtLeast: f.AtLeast, Applied: f.applied(), Resume: f.unfinishedState(), Extent: extent, Helped: f.helped,
+		// After a timeout the link may be too slow for a whole strand in one reply.
+		Empty: extent == 0 && f.patience == firstPatience,
+	}}}
 }
 
 func (f *fetch) stageInline(anchor ids.Device, offer *catchuppb.Offer) error {

@@ -167,7 +167,7 @@ func TestBadPeersAreDropped(t *testing.T) {
 				bad, storage := w.add().commit(2000, 0), w.add().commit(2000, 0)
 				spoil(bad)
 				w.add().mustReach(storage, 5*time.Second, Options{Trusted: list(storage), Untrusted: list(bad)})
-				if asked := bad.requests.Load(); asked == 0 || asked > 2*firstWindow/minWindow {
+				if asked := bad.requests.Load(); asked == 0 || asked > 32 {
 					t.Errorf("the bad peer was asked %d times", asked)
 				}
 			})
@@ -197,7 +197,7 @@ func TestACrowdIsServedAFewAtATime(t *testing.T) {
 		fetches.Wait()
 		slices.Sort(took)
 		ideal := time.Duration(phones * count * wirePage / donor.uplink.rate * float64(time.Second))
-		if t.Log(took); took[briskSeats-1] > ideal*6/10 || took[phones-1] > ideal*5/4 {
+		if t.Log(took); took[3] > ideal*6/10 || took[phones-1] > ideal*5/4 {
 			t.Errorf("phones finished after %v; the link needs %v for all", took, ideal)
 		}
 	})

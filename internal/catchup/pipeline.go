@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -25,11 +26,16 @@ type source struct {
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
 	r := f.recordOf(anchor)
-	return &source{device: anchor, window: window{size: r.window, opening: r.opening}}
+	s := &source{device: anchor, window: newWindow(mannerFor(r.committing))}
+	s.size = min(s.size, cmp.Or(r.window, s.size))
+	if !r.committing { // a gentle window would take a page's own time on the wire for a queue
+		s.opening = r.opening
+	}
+	return s
 }
 
 // giveUp remembers a window that had shrunk, so that the next attempt doesn't swamp the same slow link.
-func (f *fetch) giveUp(s *source) { f.recordOf(s.device).window = min(s.size, firstWindow) }
+func (f *fetch) giveUp(s *source) { f.recordOf(s.device).window = s.size }
 
 // fill calls send for as long as a request is due and it sends one. It returns wake, or when the next is due if sooner.
 func (s *source) fill(now, wake time.Time, send func() bool) time.Time {
@@ -63,13 +69,14 @@ type pipeline[T any] struct {
 }
 
 type outcome[T any] struct {
-	from      *source
-	weight    int // in the window
-	sent      time.Time
-	roundTrip time.Duration
-	seatings  uint32
-	result    T
-	err       error
+	from       *source
+	weight     int // in the window
+	sent       time.Time
+	roundTrip  time.Duration
+	seatings   uint32
+	committing bool
+	result     T
+	err        error
 }
 
 func newPipeline[T any](f *fetch) pipeline[T] {
@@ -84,7 +91,7 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, now time
 		o.result, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
 			began := time.Now()
 			reply, err := p.asker(ctx, s.device, patience)(request)
-			o.roundTrip, o.seatings = time.Since(began), reply.GetSeatings()
+			o.roundTrip, o.seatings, o.committing = time.Since(began), reply.GetSeatings(), reply.GetCommitting()
 			return reply, err
 		})
 		if errors.Is(o.err, errBadReply) {
@@ -130,6 +137,7 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 		s.inFlight -= o.weight
 		return
 	}
+	s.manner = mannerFor(o.committing)
 	if s.answered(o.weight, o.roundTrip, time.Now()); o.seatings > s.seatings {
 		s.drain()
 		s.seatings = o.seatings

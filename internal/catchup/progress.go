@@ -12,6 +12,8 @@ type Progress struct {
 	Done, Total uint64
 	// FromPeers is the part of Done that untrusted devices sent.
 	FromPeers uint64
+	// Direct is about how much of Done no relay carried. Only the caller knows, and may fill it in.
+	Direct uint64
 	// Left is the time to go at the recent rate, or 0 if unknown.
 	Left time.Duration
 	// Waiting says that no donor is sending just now, and Problem says why, in plain words.

@@ -11,15 +11,19 @@ import (
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 )
 
 // record is how a donor has behaved.
 type record struct {
 	notBefore time.Time
+	queueing  bool // it is only a seat that must be waited for
 	pause     time.Duration
-	// window is where the next transfer from it starts. It is lower after one that timed out.
-	window  float64
-	opening time.Duration // the round trip of its last offer
+	// window is where the last transfer from it ended, if that was given up.
+	window float64
+	// These came with its last offer.
+	opening    time.Duration // the round trip
+	committing bool
 }
 
 // donorError is a failure that is a donor's rather than this device's.
@@ -60,7 +64,7 @@ func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.R
 	defer cancel()
 	encoded, err := proto.Marshal(request)
 	if err == nil {
-		encoded, err = f.Call(ctx, donor, encoded)
+		encoded, err = f.Call(ctx, donor, laneOf(request), encoded)
 	}
 	if err != nil {
 		if ctx.Err() != nil {
@@ -72,15 +76,35 @@ func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.R
 	if proto.Unmarshal(encoded, reply) != nil {
 		return nil, &donorError{donor: donor, err: errBadReply}
 	}
+	if request.GetOpen() != nil && len(reply.GetPeers()) > 0 {
+		f.Referred(devicesOf(reply.GetPeers()))
+	}
 	if refusal := reply.GetRefusal(); refusal != nil {
 		return nil, &donorError{donor, refusal, errors.New("refused")}
 	}
 	return reply, nil
 }
 
+// laneOf asks for a seat on the live circuit, so that thousands who wait for one need no circuit for bulk.
+func laneOf(request *catchuppb.Request) link.Lane {
+	if open := request.GetOpen(); open != nil && !open.GetEmpty() {
+		return link.Urgent
+	}
+	return link.Bulk
+}
+
+func devicesOf(encoded [][]byte) (devices []ids.Device) {
+	for _, b := range encoded {
+		if len(b) == len(ids.Device{}) {
+			devices = append(devices, ids.Device(b))
+		}
+	}
+	return devices
+}
+
 func (f *fetch) recordOf(donor ids.Device) *record {
 	if f.records[donor] == nil {
-		f.records[donor] = &record{window: firstWindow}
+		f.records[donor] = new(record)
 	}
 	return f.records[donor]
 }
@@ -96,18 +120,21 @@ func (f *fetch) blame(e *donorError, peer bool) {
 	var wait time.Duration
 	switch {
 	case e.timedOut() && e.donor == f.incumbent:
-	case e.busy():
-		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, firstPause), maxReturnIn)
 	case peer && errors.Is(e.err, errBadReply):
 		wait = forever
 	case peer:
 		wait = peerPause
+	case e.busy():
+		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, firstPause), maxReturnIn)
 	default:
 		r.pause = min(max(2*r.pause, firstPause), maxPause)
 		wait = r.pause
 	}
 	if until := time.Now().Add(wait); until.After(r.notBefore) {
 		r.notBefore = until
+	}
+	if r.queueing = e.busy(); !peer && !e.busy() {
+		f.Failed()
 	}
 }
 

@@ -29,6 +29,10 @@ type Holdings struct {
 	Head func() *store.Snapshot
 	// Log may be nil.
 	Log Log
+	// Peers, which may be nil, picks a few up-to-date devices that the receiver might ask instead.
+	Peers func() []ids.Device
+	// Pressing lets the receiver go ahead of those who wait, as a storage member should.
+	Pressing bool
 }
 
 // Serve answers one request. It may block, so give it a goroutine. The caller checks that from is a member.
@@ -82,15 +86,17 @@ func refuse(reason catchuppb.Refusal_Reason) *catchuppb.Reply {
 type job struct {
 	request  *catchuppb.Request
 	log      Log
+	claim    claim
 	visit    *visit
 	snapshot *store.Snapshot // retained
 	tail     *tail
 }
 
 func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
-	j := &job{request: r, log: h.Log}
+	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
+	j := &job{request: r, log: h.Log, claim: claim{weight, r.GetRemaining(), h.Pressing}}
 	if refusal := d.receive(who, h, j); refusal != nil {
-		return refusal, nil
+		return j.refer(refusal, h), nil
 	}
 	defer j.snapshot.Release()
 
@@ -100,6 +106,9 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 		<-d.workers
 	case <-ctx.Done():
 		err = ctx.Err()
+	}
+	if err == nil {
+		j.refer(reply, h)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -112,7 +121,7 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
 		d.seats.leave(&j.visit.ticket)
 	}
-	reply.Seatings = d.seats.seatings
+	reply.Seatings, reply.Committing = d.seats.seatings, d.isCommitting()
 	return reply, nil
 }
 
@@ -132,7 +141,34 @@ func (d *Donor) receive(who visitor, h Holdings, j *job) (refusal *catchuppb.Rep
 	if head == nil || head.Mark().Index < max(r.GetOpen().GetAtLeast(), r.GetTail().GetAfter()) {
 		return refuse(catchuppb.Refusal_BEHIND)
 	}
+	if open := r.GetOpen(); open.GetHelped() {
+		j.claim.remaining = 0
+	} else if open != nil && r.GetRemaining() == 0 {
+		j.claim.remaining = estimate(head, h.Log, open)
+	}
 	return d.admit(who, head, j)
+}
+
+// estimate guesses how many pages a receiver needs, so that one that must wait hears so before it has compared any.
+func estimate(head *store.Snapshot, log Log, open *catchuppb.Open) uint32 {
+	count := head.Count()
+	if log == nil || open.GetApplied() == 0 {
+		return count - min(count, open.GetExtent())
+	}
+	if size, ok := log.SizeAfter(open.GetApplied()); ok {
+		return min(count, uint32(logWeight(size)))
+	}
+	return count
+}
+
+// refer adds peers to the answer to an Open for a large transfer. A receiver with no pages has no roster to call them by.
+func (j *job) refer(reply *catchuppb.Reply, h Holdings) *catchuppb.Reply {
+	if j.request.GetOpen().GetExtent() > 0 && j.claim.remaining > smallTransfer && h.Peers != nil {
+		for _, peer := range h.Peers() {
+			reply.Peers = append(reply.Peers, peer[:])
+		}
+	}
+	return reply
 }
 
 // admit queues a job and fills it in, or else returns a refusal.
@@ -148,8 +184,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 		return refuse(catchuppb.Refusal_GONE)
 	}
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
-	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
-	admitted := d.queued < maxQueued && (r.GetCompare() != nil || d.seats.admit(&v.ticket, weight, r.GetRemaining(), now))
+	admitted := d.queued < maxQueued && (r.GetCompare() != nil || d.seats.admit(&v.ticket, j.claim, now))
 	switch {
 	case r.GetOpen() != nil:
 		if v.tail = nil; !v.holds(r.GetOpen().GetResume()) || r.GetOpen().GetResume().GetIndex() < r.GetOpen().GetAtLeast() {

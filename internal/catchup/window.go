@@ -7,42 +7,80 @@ import (
 )
 
 const (
-	// targetDelay is the queue that a transfer may add at its bottleneck, be that a link, a disk or a CPU.
-	targetDelay = 15 * time.Millisecond
-
 	// Windows are in pages. The largest bounds the receiver's memory, and allows 100 MB/s at 150 ms.
-	minWindow, firstWindow, maxWindow = 2, 32, 4096
-	// requestsPerWindow keeps one reply's time on the wire a small part of targetDelay.
-	requestsPerWindow = 16
-
+	minWindow, maxWindow = 2, 4096
 	// The path's own round trip is the least seen in the last few periods, so a longer path is soon accepted.
 	basePeriod, basePeriods = 10 * time.Second, 3
-	// paceGain lets the window grow while requests are spaced out, and paceSlack allows for coarse timers.
-	paceGain, paceSlack = 1.5, 2 * time.Millisecond
+	// Jitter is filtered over runs of replies that last about this long.
+	filterTime = 15 * time.Millisecond
+	// paceSlack allows for coarse timers.
+	paceSlack = 2 * time.Millisecond
 )
+
+// manner is how hard a transfer presses on its bottleneck, be that a link, a disk or a CPU.
+type manner struct {
+	// target is the queue that it may add.
+	target time.Duration
+	// It starts with a window of first pages, which grows by the share growth in each round trip until a queue forms.
+	// Each round trip with no queue then brings it nearer that rate again, by boldness.
+	first, growth, boldness float64
+	// step is the pages added in each round trip after that, which makes rival transfers converge on equal shares.
+	step float64
+	// A request asks for what the window moves in replyTime, so that one reply is a small part of the queue.
+	replyTime  time.Duration
+	leastPages int
+}
+
+var (
+	brisk = manner{target: 15 * time.Millisecond, first: 32, growth: 0.5, boldness: 0.02, step: 0.5, replyTime: 4 * time.Millisecond, leastPages: 2}
+	// gentle is for a donor that is also committing. A commit crosses three such uplinks, and waits at each.
+	gentle = manner{target: 2 * time.Millisecond, first: 4, growth: 0.25, boldness: 0.01, step: 0.1, replyTime: time.Millisecond, leastPages: 1}
+)
+
+func mannerFor(committing bool) manner {
+	if committing {
+		return gentle
+	}
+	return brisk
+}
 
 // window limits the pages in flight from one donor. Like LEDBAT, it reads a rising round trip as a queue forming,
 // and so yields to other traffic without knowing any link's capacity.
 type window struct {
+	manner
 	size     float64
 	inFlight int
-	settled  bool      // the opening, fast growth is over
+	surge    float64   // the share by which it grows in a round trip because no queue has been seen for a while
 	next     time.Time // when the next request is due
 
-	latest [4]time.Duration // filtering these hides jitter
+	// Jitter only ever adds to a round trip, so the least of the recent ones shows the queue that stands.
+	recent [2]least
 	bases  [basePeriods]time.Duration
 	// opening is the round trip of the offer, if any. It precedes the first windows of rivals that start together.
 	opening time.Duration
 	period  time.Time // when bases[0] began
 }
 
-// chunk is the number of pages that one request should ask for.
-func (w *window) chunk() int { return min(maxGet, max(minWindow, int(w.size)/requestsPerWindow)) }
+// least is the shortest of a run of round trips.
+type least struct {
+	roundTrip time.Duration
+	samples   int
+	since     time.Time
+}
 
-func (w *window) hasRoom() bool { return w.inFlight+w.chunk() <= int(w.size) }
+func newWindow(m manner) window { return window{manner: m, size: m.first, surge: m.growth} }
+
+// chunk is the number of pages that one request should ask for.
+func (w *window) chunk() int {
+	const leastRequests = 4 // in a window
+	share := min(float64(w.replyTime)/float64(cmp.Or(w.roundTrip(), w.opening, time.Second)), 1.0/leastRequests)
+	return min(maxGet, max(w.leastPages, int(w.size*share+0.5)))
+}
+
+func (w *window) hasRoom() bool { return float64(w.inFlight)+float64(w.chunk())/2 <= w.size }
 
 // roundTrip is the recent round trip, or 0 if none is known.
-func (w *window) roundTrip() time.Duration { return slices.Min(w.latest[:]) }
+func (w *window) roundTrip() time.Duration { return min(w.recent[0].roundTrip, w.recent[1].roundTrip) }
 
 // sent notes a request. Requests are paced, or a pause would be followed by a whole window at once.
 func (w *window) sent(pages int, now time.Time) {
@@ -50,7 +88,7 @@ func (w *window) sent(pages int, now time.Time) {
 	if earliest := now.Add(-paceSlack); w.next.Before(earliest) {
 		w.next = earliest
 	}
-	w.next = w.next.Add(time.Duration(float64(w.roundTrip()) * float64(pages) / w.size / paceGain))
+	w.next = w.next.Add(time.Duration(float64(w.roundTrip()) * float64(pages) / w.size / (1 + w.growth)))
 }
 
 // answered notes a reply, and moves the window halfway to the target in each round trip.
@@ -60,12 +98,13 @@ func (w *window) answered(pages int, roundTrip time.Duration, now time.Time) {
 	w.sample(max(roundTrip, 1), now)
 
 	delay := w.roundTrip() - slices.Min(w.bases[:])
-	w.settled = w.settled || delay > targetDelay/2
-	growth := 0.5
-	if w.settled {
-		// The page added in each round trip is what makes rival transfers converge on equal shares.
-		growth = min(growth, 0.5*float64(targetDelay-delay)/float64(w.roundTrip())+0.5/w.size)
+	if delay > w.target {
+		w.resize(w.size / (1 + w.surge)) // it has grown by that since the queue formed
+		w.surge = 0
+	} else if used {
+		w.surge = min(w.growth, w.surge+w.boldness*float64(pages)/w.size)
 	}
+	growth := min(w.growth, w.surge+0.5*float64(w.target-delay)/float64(w.roundTrip())+w.step/w.size)
 	if growth < 0 || used {
 		w.resize(w.size + growth*float64(pages))
 	}
@@ -73,16 +112,16 @@ func (w *window) answered(pages int, roundTrip time.Duration, now time.Time) {
 
 func (w *window) sample(roundTrip time.Duration, now time.Time) {
 	if w.period.IsZero() {
-		w.period = now.Truncate(basePeriod)
-		for i := range w.latest {
-			w.latest[i] = roundTrip
-		}
+		w.period, w.recent[0].roundTrip, w.recent[1].roundTrip = now.Truncate(basePeriod), roundTrip, roundTrip
 		for i := range w.bases {
 			w.bases[i] = min(roundTrip, cmp.Or(w.opening, roundTrip))
 		}
 	}
-	copy(w.latest[1:], w.latest[:])
-	w.latest[0] = roundTrip
+	if run := w.recent[0]; run.samples >= 2 && now.Sub(run.since) >= min(run.roundTrip/2, filterTime) {
+		w.recent = [2]least{{roundTrip: roundTrip, since: now}, run}
+	}
+	w.recent[0].roundTrip = min(w.recent[0].roundTrip, roundTrip)
+	w.recent[0].samples++
 	// Periods follow the wall clock, so that rivals at a relay drain at about the same time.
 	if period := now.Truncate(basePeriod); !period.Equal(w.period) {
 		w.drain()
@@ -95,14 +134,14 @@ func (w *window) sample(roundTrip time.Duration, now time.Time) {
 // drain gives up enough of the window for its queue to empty. A queue that never did would pass for part of the path,
 // and the delay would creep up.
 func (w *window) drain() {
-	if base := slices.Min(w.bases[:]); w.settled {
-		w.resize(w.size * float64(base) / float64(base+2*targetDelay))
+	if base := slices.Min(w.bases[:]); w.surge < w.growth {
+		w.resize(w.size * float64(base) / float64(base+2*w.target))
 	}
 }
 
 // halve is the answer to a lost request.
 func (w *window) halve() {
-	w.settled = true
+	w.surge = 0
 	w.resize(w.size / 2)
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/store"
 )
@@ -46,6 +47,7 @@ type world struct {
 	rng       *rand.Rand
 	roundTrip time.Duration
 	loss      float64
+	jitter    time.Duration // the mean
 }
 
 func newWorld(t testing.TB) *world {
@@ -69,11 +71,12 @@ type device struct {
 	// smallEdits makes commit change a few bytes of a page, as a payment does.
 	smallEdits bool
 
-	log             memoryLog
-	uplink          uplink
-	dead            atomic.Bool
-	tamper          func(reply []byte) []byte
-	requests, bytes atomic.Int64
+	subscribers      []*device
+	log              memoryLog
+	uplink, downlink uplink
+	dead             atomic.Bool
+	tamper           func(reply []byte) []byte
+	requests, bytes  atomic.Int64
 }
 
 func (w *world) add() *device { return w.addOn(vfs.NewCrashableMem(), "data") }
@@ -164,7 +167,9 @@ func changed(c pages.Changes, before uint32) map[uint32]bool {
 	return set
 }
 
-func (d *device) holdings() Holdings { return Holdings{d.pages.Head, &d.log} }
+func (d *device) holdings() Holdings {
+	return Holdings{Head: d.pages.Head, Log: &d.log, Peers: list(d.subscribers...)}
+}
 
 func list(devices ...*device) func() []ids.Device {
 	var listed []ids.Device
@@ -203,10 +208,11 @@ func (d *device) mustReach(donor *device, within time.Duration, o Options) {
 	}
 }
 
-func (d *device) call(ctx context.Context, peer ids.Device, request []byte) ([]byte, error) {
+func (d *device) call(ctx context.Context, peer ids.Device, _ link.Lane, request []byte) ([]byte, error) {
 	w, donor := d.world, d.world.devices[peer]
 	w.mu.Lock()
 	oneWay, lost := w.roundTrip/2, w.rng.Float64() < w.loss
+	late := time.Duration(w.rng.ExpFloat64() * float64(w.jitter))
 	w.mu.Unlock()
 	donor.requests.Add(1)
 	if lost || donor.dead.Load() {
@@ -223,7 +229,7 @@ func (d *device) call(ctx context.Context, peer ids.Device, request []byte) ([]b
 		reply = donor.tamper(reply)
 	}
 	donor.bytes.Add(int64(len(reply)))
-	return reply, sleep(ctx, donor.uplink.send(len(reply))+oneWay)
+	return reply, sleep(ctx, max(donor.uplink.send(len(reply)), d.downlink.send(len(reply)))+oneWay+late)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

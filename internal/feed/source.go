@@ -2,7 +2,10 @@
 package feed
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +25,7 @@ const (
 	// a message of old entries. They become old between livePeriod and twice that.
 	largeEntry = 256 << 10
 	livePeriod = 5 * time.Second
+	referEvery = 5 * time.Second
 )
 
 // Source feeds one strand's subscribers from the local replica. It is safe for concurrent use.
@@ -90,7 +94,8 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	defer s.mu.Unlock()
 	sub := s.subscribers[from]
 	if sub == nil || m.GetRestart() {
-		sub = &subscriber{window: firstWindow, owed: true, admitted: sub != nil && sub.admitted}
+		old := cmp.Or(sub, new(subscriber))
+		sub = &subscriber{window: firstWindow, owed: true, admitted: old.admitted, referred: old.referred}
 		s.subscribers[from] = sub
 	}
 	sub.heard(m.GetApplied(), time.Now())
@@ -112,6 +117,21 @@ func (s *Source) Unsubscribe(d ids.Device) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.subscribers, d)
+}
+
+// Refer picks subscribers that a device which is far behind might take pages from: one that is preferred, and one other.
+// Each is picked only now and then, so that a crowd doesn't all call it.
+func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, picked := time.Now(), map[bool]ids.Device{}
+	for device, sub := range s.subscribers {
+		kind := preferred(device)
+		if _, taken := picked[kind]; !taken && sub.admitted && now.Sub(sub.referred) >= referEvery {
+			picked[kind], sub.referred = device, now
+		}
+	}
+	return slices.Collect(maps.Values(picked))
 }
 
 // push sends each subscriber its next message, and reports whether any entries went out.

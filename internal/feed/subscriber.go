@@ -38,6 +38,7 @@ type subscriber struct {
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
 	admitted bool
+	referred time.Time
 }
 
 func (sub *subscriber) setPace(pace time.Duration, wanted uint64) {

@@ -17,6 +17,8 @@ const (
 
 	// More than smallBacklog writes start with just one, so that a leader whom a crowd has come back to can put off the rest.
 	smallBacklog = 8
+	// For so long after being put off, a message holds no more than that, since each becomes a burst in the feed.
+	crowdLasts = 5 * time.Second
 
 	firstRetry, lastRetry = 250 * time.Millisecond, time.Minute
 )
@@ -90,6 +92,8 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(o.waiting) > smallBacklog
 	if opening {
 		count = 1
+	} else if time.Since(o.Courier.Appointment()) < crowdLasts {
+		count = smallBacklog
 	}
 	for _, ordinal := range o.waiting[:min(len(o.waiting), count)] {
 		w, err := o.load(ordinal)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/catchup"
@@ -15,7 +16,6 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
-	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -44,7 +44,7 @@ func (s *Strand) copyPages(ctx context.Context) error {
 	s.copying.Store(new(catchup.Progress))
 	defer s.copying.Store(nil)
 	err := s.fetch(ctx, catchup.Options{
-		Trusted: s.donors, Untrusted: s.peerDonors, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
+		Trusted: s.donors, Failed: s.probeSoon, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
 	})
 	if err == nil {
 		s.mustCopy.Store(false)
@@ -94,19 +94,31 @@ func (s *Strand) lowestAcceptable() uint64 {
 
 // fetch catches up over the bulk lane, and shows its progress.
 func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
-	var metered atomic.Int64
-	o.Progress = func(p catchup.Progress) { s.copying.Store(&p) }
+	var metered, direct, all atomic.Int64 // bytes of replies
+	peers := &peerDonors{strand: s}
+	callOwn := sync.OnceFunc(func() { peers.consider(ctx, s.otherOwnDevices()) })
+	o.Untrusted, o.Referred = peers.list, func(devices []ids.Device) { peers.consider(ctx, devices) }
+	o.Progress = func(p catchup.Progress) {
+		p.Direct = uint64(float64(p.Done) * float64(direct.Load()) / float64(max(all.Load(), 1)))
+		if s.copying.Store(&p); !p.Waiting && p.Total-p.Done > worthAPeer {
+			callOwn()
+		}
+	}
 	o.Reserve = func(bytes int64) error { return s.device.Quota.Reserve(s.id, bytes) }
-	o.Call = func(ctx context.Context, peer ids.Device, request []byte) ([]byte, error) {
+	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 		err := s.device.NetworkChanged.Until(ctx, func() bool {
 			return !s.device.Suspended.Load() && (!s.device.Metered.Load() || metered.Load() < meteredAllowance)
 		})
 		if err != nil {
 			return nil, err
 		}
-		reply, err := s.device.Call(ctx, peer, link.Bulk, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}}, nil)
+		reply, err := s.device.Call(ctx, peer, lane, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}}, nil)
+		size := int64(len(reply.GetBody()))
+		if all.Add(size); s.device.Network.Path(peer).Kind == "direct" {
+			direct.Add(size)
+		}
 		if s.device.Metered.Load() {
-			metered.Add(int64(len(reply.GetBody())))
+			metered.Add(size)
 		}
 		return reply.GetBody(), err
 	}
@@ -116,28 +128,11 @@ func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 
 // donors lists the voters, with the leader last since it has other work.
 func (s *Strand) donors() []ids.Device {
-	voters, leader := s.sources(true), s.courier.Leader()
+	voters, leader := s.sources(false), s.courier.Leader()
 	if i := slices.Index(voters, leader); i >= 0 {
 		voters = append(slices.Delete(voters, i, i+1), leader)
 	}
 	return voters
-}
-
-// peerDonors lists other devices that may spare the relays: this member's own, and those on a direct path.
-func (s *Strand) peerDonors() (devices []ids.Device) {
-	r := s.replica.State().Roster
-	if r == nil {
-		return nil
-	}
-	others := r.Active(func(d roster.Device) bool { return !d.Storage && d.ID != s.device.Self })
-	for _, d := range others {
-		if d.Member == r.Devices[s.device.Self].Member {
-			devices = slices.Insert(devices, 0, d.ID)
-		} else if s.device.Network.Path(d.ID).Kind == "direct" {
-			devices = append(devices, d.ID)
-		}
-	}
-	return devices
 }
 
 // keepAbandoned saves the replica to a file if it holds commits that a recovery went on without.

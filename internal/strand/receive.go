@@ -6,15 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
-	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -223,10 +220,7 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if s.device.Metered.Load() && s.voter.Load() == nil {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")
 	}
-	body, err := s.device.Donor.Serve(ctx, from, s.id, catchup.Holdings{Log: feed.Backlog{Replica: s.replica}, Head: func() *store.Snapshot {
-		head, _ := s.replica.Head() // nil says that it can't serve
-		return head.Snapshot
-	}}, call.GetPages())
+	body, err := s.device.Donor.Serve(ctx, from, s.id, s.holdings(from), call.GetPages())
 	if err != nil {
 		return nil, err
 	}

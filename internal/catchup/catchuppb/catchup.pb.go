@@ -85,6 +85,7 @@ type Request struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// How many pages the receiver expects to ask this donor for later. A large transfer needs a seat.
+	// In an Open, 0 leaves the estimate to the donor.
 	Remaining uint32 `protobuf:"varint,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// The offered state that Compare or Get is about. A Get without it is about the donor's head.
 	State *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
@@ -282,7 +283,11 @@ type Open struct {
 	// The index of the receiver's state, if it could go on from there by the log.
 	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// A state that the receiver has part of. A donor that still holds it for this receiver offers it again.
-	Resume        *State `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume *State `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// The receiver has no page from this number on.
+	Extent uint32 `protobuf:"varint,5,opt,name=extent,proto3" json:"extent,omitempty"`
+	// The receiver has a peer to take the pages from, and so needs no seat yet.
+	Helped        bool `protobuf:"varint,6,opt,name=helped,proto3" json:"helped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +348,20 @@ func (x *Open) GetResume() *State {
 		return x.Resume
 	}
 	return nil
+}
+
+func (x *Open) GetExtent() uint32 {
+	if x != nil {
+		return x.Extent
+	}
+	return 0
+}
+
+func (x *Open) GetHelped() bool {
+	if x != nil {
+		return x.Helped
+	}
+	return false
 }
 
 // Compare gives the receiver's digests of consecutive groups of pages.
@@ -524,7 +543,11 @@ type Reply struct {
 	Kind isReply_Kind `protobuf_oneof:"kind"`
 	// How many seats the donor has ever given out. When it changes, receivers let their queues drain for a moment,
 	// so that the newcomer can measure the empty path.
-	Seatings      uint32 `protobuf:"varint,5,opt,name=seatings,proto3" json:"seatings,omitempty"`
+	Seatings uint32 `protobuf:"varint,5,opt,name=seatings,proto3" json:"seatings,omitempty"`
+	// In answer to an Open for a large transfer: some devices that are up to date.
+	Peers [][]byte `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The donor has just taken part in a commit, in any strand, so receivers should keep its queues shorter still.
+	Committing    bool `protobuf:"varint,8,opt,name=committing,proto3" json:"committing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +639,20 @@ func (x *Reply) GetSeatings() uint32 {
 		return x.Seatings
 	}
 	return 0
+}
+
+func (x *Reply) GetPeers() [][]byte {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *Reply) GetCommitting() bool {
+	if x != nil {
+		return x.Committing
+	}
+	return false
 }
 
 type isReply_Kind interface {
@@ -967,12 +1004,14 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04kind\"9\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x84\x01\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xb4\x01\n" +
 	"\x04Open\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x14\n" +
 	"\x05empty\x18\x02 \x01(\bR\x05empty\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x121\n" +
-	"\x06resume\x18\x04 \x01(\v2\x19.strandline.catchup.StateR\x06resume\"D\n" +
+	"\x06resume\x18\x04 \x01(\v2\x19.strandline.catchup.StateR\x06resume\x12\x16\n" +
+	"\x06extent\x18\x05 \x01(\rR\x06extent\x12\x16\n" +
+	"\x06helped\x18\x06 \x01(\bR\x06helped\"D\n" +
 	"\aCompare\x12\x1f\n" +
 	"\vfirst_group\x18\x01 \x01(\rR\n" +
 	"firstGroup\x12\x18\n" +
@@ -983,14 +1022,18 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04Tail\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\xc2\x02\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xf8\x02\n" +
 	"\x05Reply\x127\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.strandline.catchup.RefusalH\x00R\arefusal\x121\n" +
 	"\x05offer\x18\x02 \x01(\v2\x19.strandline.catchup.OfferH\x00R\x05offer\x12C\n" +
 	"\vdifferences\x18\x03 \x01(\v2\x1f.strandline.catchup.DifferencesH\x00R\vdifferences\x121\n" +
 	"\x05pages\x18\x04 \x01(\v2\x19.strandline.catchup.PagesH\x00R\x05pages\x121\n" +
 	"\x05piece\x18\x06 \x01(\v2\x19.strandline.catchup.PieceH\x00R\x05piece\x12\x1a\n" +
-	"\bseatings\x18\x05 \x01(\rR\bseatingsB\x06\n" +
+	"\bseatings\x18\x05 \x01(\rR\bseatings\x12\x14\n" +
+	"\x05peers\x18\a \x03(\fR\x05peers\x12\x1e\n" +
+	"\n" +
+	"committing\x18\b \x01(\bR\n" +
+	"committingB\x06\n" +
 	"\x04kind\"\xc6\x01\n" +
 	"\aRefusal\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".strandline.catchup.Refusal.ReasonR\x06reason\x12$\n" +
