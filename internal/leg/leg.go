@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 // MaxStreams is how many streams the other end may have open on one connection.
@@ -41,7 +42,7 @@ type Conn interface {
 	// OverUDP reports whether this is QUIC, whose addresses are worth punching.
 	OverUDP() bool
 	RoundTrip() time.Duration
-	// Queueing is how far round trips now exceed the quickest, or 0 if that isn't known.
+	// Queueing is how far the latest round trip exceeded the quickest, or 0 if that isn't known.
 	Queueing() time.Duration
 	// Loss is the share of the packets sent that were lost, or 0 if that isn't known.
 	Loss() float64
@@ -57,11 +58,12 @@ type Conn interface {
 // Stream is a reliable byte stream. Every stream must end in Reset, or in CloseWrite and a read that fails.
 type Stream interface {
 	io.ReadWriter
+	Conn() Conn
 	CloseWrite() error
 	// Reset abandons both directions.
 	Reset()
-	// Yield lets the connection's streams of a lower rank go first. Ranks go from 0, at first, to 4.
-	Yield(rank uint8)
+	// Yield lets the connection's streams of earlier classes go first.
+	Yield(shaper.Class)
 	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
 }

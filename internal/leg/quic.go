@@ -13,6 +13,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 const (
@@ -182,7 +183,7 @@ func (c *quicConn) Close(code Code)          { _ = c.conn.CloseWithError(quic.Ap
 
 func (c *quicConn) Queueing() time.Duration {
 	stats := c.conn.ConnectionStats()
-	return stats.SmoothedRTT - stats.MinRTT
+	return stats.LatestRTT - stats.MinRTT
 }
 
 func (c *quicConn) Loss() float64 {
@@ -192,7 +193,7 @@ func (c *quicConn) Loss() float64 {
 
 func (c *quicConn) Open() (Stream, error) {
 	s, err := c.conn.OpenStream()
-	return quicStream{s}, err
+	return quicStream{s, c}, err
 }
 
 func (c *quicConn) Accept() (Stream, error) {
@@ -200,16 +201,21 @@ func (c *quicConn) Accept() (Stream, error) {
 	if closed, ok := errors.AsType[*quic.ApplicationError](err); ok && closed.Remote {
 		err = ClosedError{Code(closed.ErrorCode)}
 	}
-	return quicStream{s}, err
+	return quicStream{s, c}, err
 }
 
-type quicStream struct{ *quic.Stream }
+type quicStream struct {
+	*quic.Stream
+	conn Conn
+}
+
+func (s quicStream) Conn() Conn { return s.conn }
 
 func (s quicStream) CloseWrite() error { return s.Close() }
 
-func (s quicStream) Yield(rank uint8) {
+func (s quicStream) Yield(class shaper.Class) {
 	const defaultUrgency = 3
-	s.SetPriority(defaultUrgency+int8(rank), true)
+	s.SetPriority(defaultUrgency+int8(class), true)
 }
 
 func (s quicStream) Reset() {

@@ -15,6 +15,7 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 var (
@@ -150,7 +151,7 @@ func (c *tcpConn) Open() (Stream, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	s, err := c.session.OpenStream(ctx)
-	return tcpStream{s}, err
+	return tcpStream{s, c}, err
 }
 
 func (c *tcpConn) Accept() (Stream, error) {
@@ -158,12 +159,17 @@ func (c *tcpConn) Accept() (Stream, error) {
 	if closed, ok := errors.AsType[*yamux.GoAwayError](err); ok && closed.Remote {
 		err = ClosedError{Code(closed.ErrorCode)}
 	}
-	return tcpStream{s}, err
+	return tcpStream{s, c}, err
 }
 
-type tcpStream struct{ *yamux.Stream }
+type tcpStream struct {
+	*yamux.Stream
+	conn Conn
+}
+
+func (s tcpStream) Conn() Conn { return s.conn }
 
 // Yield does nothing, since yamux has no priorities.
-func (s tcpStream) Yield(uint8) {}
+func (s tcpStream) Yield(shaper.Class) {}
 
 func (s tcpStream) Reset() { _ = s.Stream.Reset() }

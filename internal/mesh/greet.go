@@ -29,7 +29,7 @@ func (p *peer) attempt(c class, r route) error {
 	defer r.station.release()
 	defer time.AfterFunc(livePatience, r.station.check).Stop()
 	p.mu.Lock()
-	class := c.atRelays(p.served)
+	class := c.rank(p.served)
 	p.mu.Unlock()
 	err = p.greet(ctx, c, r, func(first []byte) (leg.Stream, error) { return client.Connect(ctx, p.id, class, first) })
 	if errors.Is(err, context.DeadlineExceeded) {

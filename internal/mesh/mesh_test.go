@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
@@ -406,7 +407,7 @@ func TestSilentStrangersDoNotHoldUpMembers(t *testing.T) {
 		var calls errgroup.Group
 		for _, client := range slices.Repeat(strangers, 16) {
 			calls.Go(func() error {
-				_, err := client.Connect(t.Context(), b.id, relay.Live, nil)
+				_, err := client.Connect(t.Context(), b.id, shaper.Live, nil)
 				return err
 			})
 		}

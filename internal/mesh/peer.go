@@ -10,7 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/shaper"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -28,15 +28,15 @@ const (
 	classes
 )
 
-// atRelays returns the class of a session's circuit. Between voters the steady lane is what commits wait on.
-func (c class) atRelays(serving bool) relay.Class {
+// rank says whom a session yields to. Between voters the steady lane is what commits wait on.
+func (c class) rank(serving bool) shaper.Class {
 	switch {
 	case c == bulk:
-		return relay.Bulk
+		return shaper.Bulk
 	case c == steady && serving:
-		return relay.Feed
+		return shaper.Feed
 	default:
-		return relay.Live
+		return shaper.Live
 	}
 }
 

@@ -32,14 +32,6 @@ func (r route) isDirect() bool { return r.direct != nil }
 
 func (r route) isLeaving() bool { return r.station != nil && r.station.leaving.Load() }
 
-// received grows whenever a packet arrives on the first hop.
-func (r route) received() uint64 {
-	if r.isDirect() {
-		return r.direct.conn.Received()
-	}
-	return r.station.packets()
-}
-
 func (r route) retain() {
 	if r.isDirect() {
 		r.direct.retain()
@@ -102,7 +94,7 @@ func (p *peer) newSession(r route, stream leg.Stream, h *handshake, c class, the
 
 func (s *session) start() {
 	up := s.peer.up
-	s.class.atRelays(s.serving).Rank(s.stream)
+	s.stream.Yield(s.class.rank(s.serving))
 	s.route.retain()
 	up.metrics.sessions(s.route).Add(1)
 	if s.stranger {

@@ -119,13 +119,13 @@ func (s *session) watchSilence(next *earliest) {
 		if !next.reached(s.owed.Add(half)) {
 			return
 		}
-		s.inquiry = inquiry{next.now, s.route.received()}
+		s.inquiry = inquiry{next.now, s.stream.Conn().Received()}
 		if !s.route.isDirect() {
 			s.route.station.check()
 		}
 	}
 	due, grace := s.inquiry.began.Add(half), relayedGrace
-	if s.route.received() != s.inquiry.received {
+	if s.stream.Conn().Received() != s.inquiry.received {
 		due = due.Add(queuePatience)
 	}
 	if s.route.isDirect() {

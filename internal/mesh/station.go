@@ -119,16 +119,6 @@ func (st *station) acquire(ctx context.Context) (*relay.Client, error) {
 	return st.client, nil
 }
 
-// packets grows whenever anything arrives from the relay.
-func (st *station) packets() uint64 {
-	st.up.mu.Lock()
-	defer st.up.mu.Unlock()
-	if st.client == nil {
-		return 0
-	}
-	return st.client.Received()
-}
-
 func (st *station) retain() {
 	st.up.mu.Lock()
 	defer st.up.mu.Unlock()

@@ -53,7 +53,7 @@ func (s *session) drain() (finishing bool, err error) {
 			return false, err
 		}
 		binary.BigEndian.PutUint16(record, uint16(len(record)-lengthBytes))
-		if _, err := s.stream.Write(record); err != nil {
+		if err := s.write(record); err != nil {
 			return false, err
 		}
 		s.peer.up.metrics.sentBytes.Add(int64(len(record)))

@@ -40,6 +40,7 @@ type uplink struct {
 	stop     context.CancelFunc
 	instance uint64
 	endpoint *leg.Endpoint
+	spare    spare
 	kicked   chan struct{}
 	done     chan struct{}
 
@@ -79,6 +80,7 @@ func newUplink(m *Mesh, port leg.Port) (up *uplink, err error) {
 		directs:       map[leg.Conn]struct{}{},
 	}
 	up.ctx, up.stop = context.WithCancel(context.Background())
+	port.Sent = &up.spare.sent
 	gate := leg.Gate{Room: up.isPunching, Name: up.expects, Accept: up.acceptDirect}
 	if up.endpoint, err = leg.Listen(m.identity, port, gate); err != nil {
 		up.stop()
@@ -197,6 +199,9 @@ func (up *uplink) doubtEverything() {
 }
 
 func (up *uplink) send(to ids.Device, lane link.Lane, message []byte) bool {
+	if lane == link.Urgent {
+		up.spare.live.Store(true)
+	}
 	for {
 		p := up.findPeer(to)
 		if p == nil {

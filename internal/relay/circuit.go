@@ -11,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 const (
@@ -33,7 +34,7 @@ func conclude(s leg.Stream, answer *circuitpb.HopMessage) error {
 	return finish(s)
 }
 
-func (g *guest) serveHop(s leg.Stream, class Class) error {
+func (g *guest) serveHop(s leg.Stream, class shaper.Class) error {
 	var request circuitpb.HopMessage
 	if err := leg.ReadMessage(s, &request, maxMessage); err != nil {
 		return conclude(s, statusMessage(circuitpb.Status_MALFORMED_MESSAGE))
@@ -81,7 +82,7 @@ func (g *guest) voucher(expires time.Time) ([]byte, error) {
 }
 
 // connect runs a circuit from g to another device, until it ends.
-func (g *guest) connect(caller leg.Stream, to ids.Device, class Class) error {
+func (g *guest) connect(caller leg.Stream, to ids.Device, class shaper.Class) error {
 	target, done, status := g.server.registry.connect(g, to)
 	if status != circuitpb.Status_OK {
 		if status == circuitpb.Status_RESOURCE_LIMIT_EXCEEDED {
@@ -97,7 +98,9 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, class Class) error {
 	// What the caller sent ahead goes on without waiting for the callee's consent, which saves a round trip.
 	setDeadline(caller, time.Time{})
 	outbound := make(chan error, 1)
-	go func() { outbound <- g.server.forward(callee, caller, flow{pair{g.device, to}, class}) }()
+	go func() {
+		outbound <- g.server.forward(callee, caller, shaper.Flow{From: g.device, To: to, Class: class})
+	}()
 	var inbound error
 	if err := awaitConsent(callee); err != nil {
 		_ = caller.SetWriteDeadline(time.Now().Add(exchangeTimeout))
@@ -107,7 +110,7 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, class Class) error {
 	} else {
 		g.server.metrics.opened.Inc()
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
-		inbound = g.server.forward(caller, callee, flow{pair{to, g.device}, class})
+		inbound = g.server.forward(caller, callee, shaper.Flow{From: to, To: g.device, Class: class})
 	}
 	if leg.IsCut(<-outbound) || leg.IsCut(inbound) {
 		g.server.metrics.cut.Inc()
@@ -142,11 +145,11 @@ func awaitConsent(callee leg.Stream) error {
 }
 
 // forward copies one direction of a circuit. A clean end is passed on, and a failure ends both directions.
-func (s *Server) forward(to, from leg.Stream, f flow) error {
-	f.class.Rank(to)
+func (s *Server) forward(to, from leg.Stream, f shaper.Flow) error {
+	to.Yield(f.Class)
 	err := leg.Pump(from, func(b []byte) error {
-		s.metrics.forwarded[f.class].Add(float64(len(b)))
-		return s.shaper.send(to, b, f)
+		s.metrics.forwarded[f.Class].Add(float64(len(b)))
+		return s.shaper.Send(to, b, f, nil)
 	})
 	if err == io.EOF { //nolint:errorlint // a connection's failure may wrap EOF, and is no clean end
 		_ = to.SetReadDeadline(time.Now().Add(lingerTimeout))

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/relay/relaypb"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 // maxRinging bounds incoming circuits whose set-up is in progress.
@@ -155,7 +156,7 @@ func (c *Client) sendLatest() {
 }
 
 // Connect opens a circuit. The bytes in first travel with the request, and may reach the device even if it fails.
-func (c *Client) Connect(ctx context.Context, to ids.Device, class Class, first []byte) (leg.Stream, error) {
+func (c *Client) Connect(ctx context.Context, to ids.Device, class shaper.Class, first []byte) (leg.Stream, error) {
 	s, err := c.Open()
 	if err != nil {
 		return nil, explainClose(err)
@@ -203,7 +204,7 @@ func (c *Client) askBoard(ctx context.Context, request *relaypb.BoardRequest) (*
 	}
 	defer s.Reset()
 	if len(request.GetFile()) > 0 {
-		Bulk.Rank(s)
+		s.Yield(shaper.Bulk)
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()

@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/relay/relaypb"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 const (
@@ -117,7 +118,7 @@ func (g *guest) serveStream(s leg.Stream) {
 	case protocol == boardProtocol:
 		err = g.serveBoard(s)
 	default:
-		err = g.serveHop(s, Class(slices.Index(hopProtocols[:], protocol)))
+		err = g.serveHop(s, shaper.Class(slices.Index(hopProtocols[:], protocol)))
 	}
 	if err != nil {
 		s.Reset()
@@ -226,7 +227,7 @@ func (g *guest) serveBoard(s leg.Stream) error {
 			reply.Found = append(reply.Found, encodeFilings(g.server.board.Find(rendezvous.Tag(tag), now))...)
 		}
 	}
-	if err := g.server.shaper.send(s, leg.AppendMessage(nil, reply), flow{pair{to: g.device}, Live}); err != nil {
+	if err := g.server.shaper.Send(s, leg.AppendMessage(nil, reply), shaper.Flow{To: g.device}, nil); err != nil {
 		return err
 	}
 	return finish(s)

@@ -1,11 +1,15 @@
 package relay
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/strandline/strandline/internal/shaper"
+)
 
 type metrics struct {
 	refusals    *prometheus.CounterVec
 	opened, cut prometheus.Counter
-	forwarded   [classes]prometheus.Counter
+	forwarded   [shaper.Classes]prometheus.Counter
 	all         []prometheus.Collector
 	registerer  prometheus.Registerer
 }
@@ -23,7 +27,7 @@ func newMetrics(s *Server) *metrics {
 		opened:   prometheus.NewCounter(counter("circuits_total", "Circuits opened.")),
 		cut:      prometheus.NewCounter(counter("circuits_cut_total", "Circuits that ended because a connection did.")),
 	}
-	for class := range classes {
+	for class := range shaper.Classes {
 		m.forwarded[class] = forwarded.WithLabelValues(class.String())
 	}
 	m.all = []prometheus.Collector{

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/relay/relaypb"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 // A device opens the control stream and shows the pass. It needn't wait for the answer before it opens others, nor
@@ -24,26 +25,10 @@ const (
 	stopProtocol    = circuit.ProtoIDv2Stop
 )
 
-// Class says whom a circuit yields to, at the relay's cap and on both its connections.
-type Class uint8
-
-const (
-	// Live is for what someone is waiting on.
-	Live Class = iota
-	// Feed is for storage keeping other devices up to date.
-	Feed
-	// Bulk is for catch-up.
-	Bulk
-	classes
-)
-
 // hopProtocols are the hop protocol under a name for each class.
-var hopProtocols = [classes]string{Live: hopProtocol, Feed: "/strandline/feed-hop/1", Bulk: "/strandline/bulk-hop/1"}
-
-func (c Class) String() string { return [classes]string{"live", "feed", "bulk"}[c] }
-
-// Rank gives a stream the class's place on its connection.
-func (c Class) Rank(s leg.Stream) { s.Yield(uint8(c)) }
+var hopProtocols = [shaper.Classes]string{
+	shaper.Live: hopProtocol, shaper.Feed: "/strandline/feed-hop/1", shaper.Bulk: "/strandline/bulk-hop/1",
+}
 
 const (
 	maxMessage      = 4 << 10

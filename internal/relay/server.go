@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 // DefaultMaxReservations suits a machine with 8 GB of memory.
@@ -62,7 +64,7 @@ type Server struct {
 	endpoint *leg.Endpoint
 	registry *registry
 	board    rendezvous.Board
-	shaper   *shaper
+	shaper   *shaper.Shaper
 	door     *door
 	metrics  *metrics
 
@@ -91,7 +93,6 @@ func Start(c Config) (*Server, error) {
 		ready:    make(chan struct{}),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.shaper = newShaper(s.ctx, c.Bandwidth)
 	if err := s.listen(c); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("start relay: %w", err)
@@ -108,8 +109,9 @@ func (s *Server) listen(c Config) error {
 	}
 	s.metrics = newMetrics(s)
 	port := leg.Port{Address: c.Listen, TCP: true, Sockets: c.Sockets}
-	if s.shaper != nil {
-		port.Sent = &s.shaper.sent
+	if c.Bandwidth > 0 {
+		port.Sent = new(atomic.Int64)
+		s.shaper = shaper.New(s.ctx, float64(c.Bandwidth), port.Sent)
 	}
 	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Name: s.admit, Accept: s.serve}); err != nil {
 		return err

@@ -27,6 +27,7 @@ import (
 	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/relay/relaypb"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/shaper"
 )
 
 func must[T any](value T, err error) T {
@@ -112,7 +113,7 @@ func TestWrongPassGetsNothing(t *testing.T) {
 	wrong := s.address
 	wrong.Pass[0]++
 	v := visit(t, wrong, 2, true)
-	_, connectErr := v.Connect(t.Context(), member.id, Live, nil)
+	_, connectErr := v.Connect(t.Context(), member.id, shaper.Live, nil)
 	_, findErr := v.Find(t.Context(), []rendezvous.Tag{{}})
 	if err := <-v.ended; !errors.Is(err, ErrWrongPass) || connectErr == nil || findErr == nil || s.Load().Reservations != 1 {
 		t.Errorf("ended with %v; Connect: %v; Find: %v; %+v", err, connectErr, findErr, s.Load())
@@ -128,10 +129,10 @@ func TestFullRelayRefusesWithARetryTimeAndStillTakesCalls(t *testing.T) {
 	if got := <-second.standings; got.Reserved || got.RetryAfter < retryAfter {
 		t.Errorf("standing = %+v", got)
 	}
-	if _, err := first.Connect(t.Context(), second.id, Live, nil); !errors.Is(err, ErrTurnedAway) {
+	if _, err := first.Connect(t.Context(), second.id, shaper.Live, nil); !errors.Is(err, ErrTurnedAway) {
 		t.Errorf("calling the refused device: %v", err)
 	}
-	circuit := must(second.Connect(t.Context(), first.id, Live, []byte("early, ")))
+	circuit := must(second.Connect(t.Context(), first.id, shaper.Live, []byte("early, ")))
 	must(circuit.Write([]byte("late")))
 	_ = circuit.CloseWrite()
 	if echo := must(io.ReadAll(circuit)); string(echo) != "early, late" {
@@ -169,12 +170,12 @@ func TestQuotasGoByDevice(t *testing.T) {
 	callee, greedy, other := visit(t, s.address, 1, true), visit(t, s.address, 2, false), visit(t, s.address, 3, false)
 	<-callee.standings
 	for range circuitsPerPair {
-		must(greedy.Connect(t.Context(), callee.id, Live, nil))
+		must(greedy.Connect(t.Context(), callee.id, shaper.Live, nil))
 	}
-	if _, err := greedy.Connect(t.Context(), callee.id, Live, nil); err == nil {
+	if _, err := greedy.Connect(t.Context(), callee.id, shaper.Live, nil); err == nil {
 		t.Error("no limit on circuits")
 	}
-	must(other.Connect(t.Context(), callee.id, Live, nil))
+	must(other.Connect(t.Context(), callee.id, shaper.Live, nil))
 	for range 3 * connectionsPerDevice {
 		<-visit(t, s.address, 1, false).standings
 	}

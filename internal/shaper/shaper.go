@@ -1,4 +1,5 @@
-package relay
+// Package shaper shares a link among those who send on it.
+package shaper
 
 import (
 	"container/heap"
@@ -9,12 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/task"
 )
 
 const (
 	// burstTime is how much unused bandwidth may be saved up. It covers a late timer.
-	burstTime = 10 * time.Millisecond
+	burstTime = 4 * time.Millisecond
 	// sliceTime is how long one grant may occupy the cap, and so how long live traffic may wait behind bulk.
 	sliceTime = time.Millisecond
 	minSlice  = 1200
@@ -23,59 +25,85 @@ const (
 	maxDebt = 100 * time.Millisecond
 )
 
-// costs say what a byte counts as when classes compete. Under a flood of live traffic, catch-up keeps 5%.
-var costs = [classes]uint64{Live: 1, Feed: 9, Bulk: 19}
+// Class says whom traffic yields to.
+type Class uint8
 
-// flow is the unit of fairness: all that one device sends another in one class, over however many circuits.
-type flow struct {
-	pair
-	class Class
+const (
+	// Live is for what someone is waiting on.
+	Live Class = iota
+	// Feed is for storage keeping other devices up to date.
+	Feed
+	// Bulk is for catch-up.
+	Bulk
+	// Classes is how many there are.
+	Classes
+)
+
+func (c Class) String() string { return [Classes]string{"live", "feed", "bulk"}[c] }
+
+// costs say what a byte counts as when classes compete. Under a flood of live traffic, catch-up keeps 5%.
+var costs = [Classes]uint64{Live: 1, Feed: 9, Bulk: 19}
+
+// Flow is the unit of fairness: all that one device sends another in one class, over however many circuits.
+type Flow struct {
+	From, To ids.Device
+	Class    Class
 }
 
-// shaper shares a bandwidth cap among classes, and within each among flows. A nil shaper has no cap.
+// Shaper shares a rate among classes, and within each among flows. A nil Shaper has no limit.
 //
 // Both use start-time fair queueing: whoever has had least lately goes next. So a flow that sends little never waits
 // for those that send much, however many they are.
-type shaper struct {
-	ctx   context.Context
-	slice int
-	wake  chan struct{}
-	// sent is all that has left the relay's port. Headers, acknowledgements and handshakes can be a third of it.
-	sent atomic.Int64
+type Shaper struct {
+	ctx  context.Context
+	sent *atomic.Int64
+	wake chan struct{}
 
 	mu      sync.Mutex
 	rate    float64 // bytes a second
-	burst   float64
 	tokens  float64
 	filled  time.Time
 	charged int64 // of sent, or granted and about to be
-	queues  [classes]fairQueue
+	queues  [Classes]fairQueue
 	clock   uint64
-	next    [classes]uint64 // when by the clock each class may go again
+	next    [Classes]uint64 // when by the clock each class may go again
+	held    bool
 }
 
-func newShaper(ctx context.Context, bytesPerSecond int64) *shaper {
-	if bytesPerSecond == 0 {
-		return nil
-	}
-	s := &shaper{ctx: ctx, rate: float64(bytesPerSecond), wake: make(chan struct{}, 1)}
-	s.slice = int(min(max(s.bytesIn(sliceTime), minSlice), maxSlice))
-	s.burst = max(s.bytesIn(burstTime), float64(2*s.slice))
+// New returns a shaper that runs until ctx ends. The counter holds all that has left on the link: whatever went
+// without a grant, such as headers, acknowledgements and handshakes, is made up for afterwards.
+func New(ctx context.Context, bytesPerSecond float64, sent *atomic.Int64) *Shaper {
+	s := &Shaper{ctx: ctx, sent: sent, charged: sent.Load(), rate: bytesPerSecond, wake: make(chan struct{}, 1)}
 	go s.run()
 	return s
 }
 
-func (s *shaper) bytesIn(d time.Duration) float64 { return s.rate * d.Seconds() }
+// SetRate changes the rate.
+func (s *Shaper) SetRate(bytesPerSecond float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refill()
+	s.rate = bytesPerSecond
+	task.Notify(s.wake)
+}
 
-// send writes b as the cap allows.
-func (s *shaper) send(w io.Writer, b []byte, f flow) error {
+// Held reports whether anyone has had to wait since it was last called.
+func (s *Shaper) Held() (held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, waiting := s.nextClass()
+	held, s.held = s.held, waiting
+	return held
+}
+
+func (s *Shaper) bytesIn(d time.Duration) float64 { return s.rate * d.Seconds() }
+
+// Send writes b as the rate allows. Once hurry is closed or the shaper has stopped, it writes the rest at once.
+func (s *Shaper) Send(w io.Writer, b []byte, f Flow, hurry <-chan struct{}) error {
 	for len(b) > 0 {
 		n := len(b)
 		if s != nil {
-			n = min(n, s.slice)
-			if err := s.await(f, n); err != nil {
-				return err
-			}
+			n = s.await(f, n, hurry)
 		}
 		if _, err := w.Write(b[:n]); err != nil {
 			return err
@@ -85,22 +113,25 @@ func (s *shaper) send(w io.Writer, b []byte, f flow) error {
 	return nil
 }
 
-func (s *shaper) await(f flow, bytes int) error {
+// await returns how many of the bytes may go.
+func (s *Shaper) await(f Flow, bytes int, hurry <-chan struct{}) int {
 	s.mu.Lock()
-	t := s.queues[f.class].join(f.pair, bytes)
+	t := s.queues[f.Class].join(f, min(bytes, int(min(max(s.bytesIn(sliceTime), minSlice), maxSlice))))
 	if s.grant() < time.Hour {
+		s.held = true
 		task.Notify(s.wake)
 	}
 	s.mu.Unlock()
 	select {
 	case <-t.granted:
-		return nil
+		return t.bytes
+	case <-hurry:
 	case <-s.ctx.Done():
-		return s.ctx.Err()
 	}
+	return bytes
 }
 
-func (s *shaper) run() {
+func (s *Shaper) run() {
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
@@ -117,7 +148,7 @@ func (s *shaper) run() {
 }
 
 // grant serves all that the tokens allow, and returns when to come back.
-func (s *shaper) grant() time.Duration {
+func (s *Shaper) grant() time.Duration {
 	s.refill()
 	for {
 		class, waiting := s.nextClass()
@@ -135,14 +166,14 @@ func (s *shaper) grant() time.Duration {
 }
 
 // refill adds the tokens that time has earned, less what was sent without a grant.
-func (s *shaper) refill() {
+func (s *Shaper) refill() {
 	now, beside := time.Now(), max(s.sent.Load()-s.charged, 0)
 	tokens := s.tokens + s.bytesIn(now.Sub(s.filled)) - float64(beside)
-	s.tokens, s.filled, s.charged = min(max(tokens, min(s.tokens, -s.bytesIn(maxDebt))), s.burst), now, s.charged+beside
+	s.tokens, s.filled, s.charged = min(max(tokens, min(s.tokens, -s.bytesIn(maxDebt))), s.bytesIn(burstTime)), now, s.charged+beside
 }
 
-func (s *shaper) nextClass() (best Class, waiting bool) {
-	for class := range classes {
+func (s *Shaper) nextClass() (best Class, waiting bool) {
+	for class := range Classes {
 		if len(s.queues[class].turns) > 0 && (!waiting || max(s.clock, s.next[class]) < max(s.clock, s.next[best])) {
 			best, waiting = class, true
 		}
@@ -159,21 +190,21 @@ type turn struct {
 type fairQueue struct {
 	turns         turnHeap
 	clock, joined uint64
-	next          map[pair]uint64 // when by the clock each recent flow may go again
+	next          map[Flow]uint64 // when by the clock each recent flow may go again
 	kept          int             // of those, at the last sweep
 }
 
-func (q *fairQueue) join(p pair, bytes int) *turn {
+func (q *fairQueue) join(f Flow, bytes int) *turn {
 	if q.next == nil {
-		q.next = map[pair]uint64{}
+		q.next = map[Flow]uint64{}
 	}
 	if len(q.next) > 2*q.kept {
-		maps.DeleteFunc(q.next, func(_ pair, next uint64) bool { return next <= q.clock })
+		maps.DeleteFunc(q.next, func(_ Flow, next uint64) bool { return next <= q.clock })
 		q.kept = len(q.next)
 	}
 	q.joined++
-	t := &turn{max(q.clock, q.next[p]), q.joined, bytes, make(chan struct{})}
-	q.next[p] = t.start + uint64(bytes)
+	t := &turn{max(q.clock, q.next[f]), q.joined, bytes, make(chan struct{})}
+	q.next[f] = t.start + uint64(bytes)
 	heap.Push(&q.turns, t)
 	return t
 }

@@ -1,4 +1,4 @@
-package relay
+package shaper
 
 import (
 	"context"
@@ -8,17 +8,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 const testCap = 10 << 20
 
+func flowTo(n int, class Class) Flow {
+	return Flow{To: ids.Device{byte(n), byte(n >> 8)}, Class: class}
+}
+
 // flood keeps some circuits of one flow full, and counts what gets through.
-func flood(s *shaper, f flow, circuits int) *atomic.Int64 {
+func flood(s *Shaper, f Flow, circuits int) *atomic.Int64 {
 	var sent atomic.Int64
 	for range circuits {
 		go func() {
-			for chunk := make([]byte, 32<<10); s.send(io.Discard, chunk, f) == nil && s.ctx.Err() == nil; {
+			for chunk := make([]byte, 32<<10); s.Send(io.Discard, chunk, f, nil) == nil && s.ctx.Err() == nil; {
 				sent.Add(int64(len(chunk)))
 			}
 		}()
@@ -26,11 +31,11 @@ func flood(s *shaper, f flow, circuits int) *atomic.Int64 {
 	return &sent
 }
 
-func withShaper(t *testing.T, test func(*testing.T, *shaper)) {
+func withShaper(t *testing.T, test func(*testing.T, *Shaper)) {
 	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		test(t, newShaper(ctx, testCap))
+		test(t, New(ctx, testCap, new(atomic.Int64)))
 	})
 }
 
@@ -42,8 +47,8 @@ func expectShare(t *testing.T, who string, sent *atomic.Int64, seconds, want flo
 }
 
 func TestCapIsSharedByDeviceNotByCircuit(t *testing.T) {
-	withShaper(t, func(t *testing.T, s *shaper) {
-		greedy, modest := flood(s, flow{pair{to: numbered(1)}, Bulk}, 16), flood(s, flow{pair{to: numbered(2)}, Bulk}, 1)
+	withShaper(t, func(t *testing.T, s *Shaper) {
+		greedy, modest := flood(s, flowTo(1, Bulk), 16), flood(s, flowTo(2, Bulk), 1)
 		time.Sleep(10 * time.Second)
 		expectShare(t, "16 circuits", greedy, 10, 0.5)
 		expectShare(t, "one circuit", modest, 10, 0.5)
@@ -51,8 +56,8 @@ func TestCapIsSharedByDeviceNotByCircuit(t *testing.T) {
 }
 
 func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
-	withShaper(t, func(t *testing.T, s *shaper) {
-		bulk, live := flood(s, flow{pair{to: numbered(1)}, Bulk}, 8), flood(s, flow{pair{to: numbered(2)}, Live}, 8)
+	withShaper(t, func(t *testing.T, s *Shaper) {
+		bulk, live := flood(s, flowTo(1, Bulk), 8), flood(s, flowTo(2, Live), 8)
 		time.Sleep(10 * time.Second)
 		expectShare(t, "bulk", bulk, 10, 0.05)
 		expectShare(t, "live", live, 10, 0.95)
@@ -60,15 +65,15 @@ func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
 }
 
 func TestSmallMessageBarelyWaitsBehindFloods(t *testing.T) {
-	withShaper(t, func(t *testing.T, s *shaper) {
+	withShaper(t, func(t *testing.T, s *Shaper) {
 		for n := range 500 {
-			flood(s, flow{pair{to: numbered(n)}, Bulk}, 1)
+			flood(s, flowTo(n, Bulk), 1)
 		}
-		flood(s, flow{pair{to: numbered(-1)}, Live}, 16)
+		flood(s, flowTo(-1, Live), 16)
 		for range 100 {
 			time.Sleep(7 * time.Millisecond)
 			began := time.Now()
-			if _ = s.send(io.Discard, make([]byte, 400), flow{pair{to: numbered(-2)}, Live}); time.Since(began) > 3*sliceTime {
+			if _ = s.Send(io.Discard, make([]byte, 400), flowTo(-2, Live), nil); time.Since(began) > 3*sliceTime {
 				t.Fatalf("waited %v", time.Since(began))
 			}
 		}

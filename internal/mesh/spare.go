@@ -1,0 +1,156 @@
+package mesh
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/shaper"
+	"github.com/strandline/strandline/internal/task"
+)
+
+// Nobody tells a device what its uplink can carry, and QUIC finds out by filling the link's queue, in which every
+// commit then waits. So while a device sends bulk beside live traffic, it works out the link's rate from its
+// connections' delays, and gives bulk and feeds only what live traffic leaves of that.
+const (
+	// heavyRecord is the size of a bulk record that starts the shaping. Requests for pages are smaller.
+	heavyRecord = 4 << 10
+	// shapingMemory is how long the shaping outlasts bulk, or live traffic.
+	shapingMemory = 5 * time.Second
+	// feedPatience bounds what the shaping adds to a feed's lag, however wrong the rate.
+	feedPatience = 250 * time.Millisecond
+	// The delays are read so many times in each step, on so many connections at most.
+	step, looksPerStep, maxWatched = 60 * time.Millisecond, 6, 16
+)
+
+// spare is what an uplink knows of its link.
+type spare struct {
+	sent atomic.Int64
+	// These are set as such traffic passes, and cleared as it is noticed.
+	live, bulk atomic.Bool
+	shaping    atomic.Bool
+	shaper     atomic.Pointer[shaper.Shaper]
+}
+
+// write sends a record, as fast as there is room for its class.
+func (s *session) write(record []byte) error {
+	up, flow := s.peer.up, shaper.Flow{To: s.peer.id, Class: s.class.rank(s.serving)}
+	if flow.Class == shaper.Bulk && len(record) >= heavyRecord {
+		if up.spare.bulk.Store(true); !up.spare.shaping.Swap(true) {
+			go up.shape()
+		}
+	}
+	limit := up.spare.shaper.Load()
+	var hurry <-chan struct{}
+	if flow.Class == shaper.Live {
+		limit = nil
+	} else if flow.Class == shaper.Feed && limit != nil {
+		ctx, cancel := context.WithTimeout(up.ctx, feedPatience)
+		defer cancel()
+		hurry = ctx.Done()
+	}
+	return limit.Send(s.stream, record, flow, hurry)
+}
+
+// shape steers a shaper for as long as there is both bulk and live traffic.
+func (up *uplink) shape() {
+	ctx, stop := context.WithCancel(up.ctx)
+	defer stop()
+	sp, link := &up.spare, newLinkRate()
+	limit := shaper.New(ctx, link.rate, &sp.sent)
+	defer sp.shaping.Store(false)
+	defer sp.shaper.Store(nil)
+	var liveAt time.Time
+	for bulkAt := time.Now(); time.Since(bulkAt) < shapingMemory && ctx.Err() == nil; {
+		began, sent := time.Now(), sp.sent.Load()
+		o := observation{queued: up.watchQueue(ctx)}
+		now := time.Now()
+		o.sent, o.held = float64(sp.sent.Load()-sent)/now.Sub(began).Seconds(), limit.Held()
+		if sp.bulk.Swap(false) {
+			bulkAt = now
+		}
+		if sp.live.Swap(false) {
+			liveAt = now
+		}
+		if now.Sub(liveAt) < shapingMemory {
+			limit.SetRate(link.steer(o))
+			sp.shaper.Store(limit)
+		} else {
+			link = newLinkRate()
+			sp.shaper.Store(nil)
+		}
+	}
+}
+
+const unknown = time.Duration(math.MaxInt64)
+
+// watchQueue returns the least delay that any connection shows during a step. A burst doesn't count then, nor does
+// a queue elsewhere: what all show all the time stands at the uplink.
+func (up *uplink) watchQueue(ctx context.Context) time.Duration {
+	up.mu.Lock()
+	conns := up.connections()
+	up.mu.Unlock()
+	received := map[leg.Conn]uint64{}
+	for _, c := range conns[max(len(conns)-maxWatched, 0):] { // relays come last
+		received[c] = c.Received()
+	}
+	queued := unknown
+	for look := 0; look < looksPerStep && task.Sleep(ctx, step/looksPerStep); look++ {
+		for c, before := range received {
+			if received[c] = c.Received(); received[c] > before+1 { // or else its delay may be old news
+				queued = min(queued, c.Queueing())
+			}
+		}
+	}
+	return queued
+}
+
+const (
+	// queueTarget is a small part of what a busy strand may lose, since a payment crosses three such links.
+	queueTarget = 2 * time.Millisecond
+	// The rate creeps up, and climbs once it has met no queue for climbAfter steps.
+	creep, climb, climbAfter = 1.01, 1.05, 25
+	minCut, maxCut           = 0.06, 0.3
+	// The rate stays above this share of the most that the link has carried lately, since a delay that is no queue
+	// here, such as a radio's or a starved processor's, doesn't go away however far it falls.
+	leastShare = 0.6
+	// peakDecay halves that most in about ten seconds.
+	peakDecay = 0.996
+	// These are in bytes a second.
+	unlimited, leastSpare = 1e12, 32 << 10
+)
+
+// observation is what happened in one step.
+type observation struct {
+	queued time.Duration
+	sent   float64 // bytes a second
+	held   bool    // by the shaper
+}
+
+// linkRate is the highest rate known to leave no queue standing.
+type linkRate struct {
+	rate, mean, peak float64
+	calm             int // steps since the last cut
+}
+
+func newLinkRate() linkRate { return linkRate{rate: unlimited} }
+
+func (l *linkRate) steer(o observation) float64 {
+	l.mean += (o.sent - l.mean) / 4
+	l.peak = max(l.peak*peakDecay, l.mean)
+	switch {
+	case o.queued == unknown:
+	case o.queued > queueTarget:
+		cut := min(minCut+float64(o.queued)/float64(4*step), maxCut)
+		l.rate, l.calm = min(l.rate, max(o.sent, l.mean))*(1-cut), 0
+	case !o.held:
+	case l.calm < climbAfter:
+		l.rate, l.calm = l.rate*creep, l.calm+1
+	default:
+		l.rate *= climb
+	}
+	l.rate = max(l.rate, l.peak*leastShare, leastSpare)
+	return l.rate
+}
