@@ -270,7 +270,8 @@ func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) ti
 }
 
 func (one *phone) catchUp(ctx context.Context, seen *strandline.Progress, had, behind int64, start time.Time) (took time.Duration, useful int64) {
-	for load.SleepUntil(ctx, time.Now().Add(phoneStatusPoll/2+rand.N(phoneStatusPoll))) {
+	for online := true; online; { // the last look is as the window ends
+		online = load.SleepUntil(ctx, time.Now().Add(phoneStatusPoll/2+rand.N(phoneStatusPoll)))
 		status, err := one.Strand.Status(ctx)
 		switch {
 		case err != nil:

@@ -1,6 +1,13 @@
 package feed
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/wire"
+)
 
 // A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
 // and most subscribers are not looking.
@@ -37,4 +44,18 @@ func (i interest) pace(now time.Time, watched bool) time.Duration {
 // so that one packet to a relay serves many of them, while a server's strands don't all send at once.
 func nextSlot(born, now time.Time, pace time.Duration) time.Time {
 	return born.Add(now.Sub(born).Truncate(pace) + pace)
+}
+
+// sharedSlotBytes is the largest message that gains from sharing a packet.
+const sharedSlotBytes = 1200
+
+// offset moves a subscriber's slots away from the others' once its messages are large. A busy strand's would
+// otherwise leave as one burst, and the commits of the next 80 ms would queue behind it.
+func (s *Source) offset(sub *subscriber, last *wire.Feed) time.Duration {
+	if sub.phase == 0 && proto.Size(last) > sharedSlotBytes {
+		// Steps of the golden ratio are evenly spread, however many there are.
+		_, s.phase = math.Modf(s.phase + math.Phi)
+		sub.phase = s.phase
+	}
+	return time.Duration(sub.phase * float64(sub.pace))
 }

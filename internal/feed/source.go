@@ -40,6 +40,7 @@ type Source struct {
 	mu          sync.Mutex
 	subscribers map[ids.Device]*subscriber
 	horizon     horizon
+	phase       float64 // the last given out
 }
 
 // horizon tracks where the live entries begin, without a timer.
@@ -191,7 +192,7 @@ func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint6
 	if sub.sent < applied {
 		s.pump.Kick()
 	} else if sub.pace > readerPace {
-		sub.notBefore = nextSlot(s.born, now, sub.pace)
+		sub.notBefore = nextSlot(s.born.Add(-s.offset(sub, m)), now, sub.pace)
 	}
 }
 

@@ -38,6 +38,8 @@ type subscriber struct {
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
 	admitted bool
+	// phase is how far into each period its slot lies, from 0 to 1.
+	phase    float64
 	referred time.Time
 }
 

@@ -60,3 +60,22 @@ func TestWhoIsSentToCatchUp(t *testing.T) {
 		t.Error("a subscriber that lags, or whose link has proved fast, should stay")
 	}
 }
+
+func TestOnlySmallMessagesShareASlot(t *testing.T) {
+	var source Source
+	small, large := new(wire.Feed), &wire.Feed{Entries: []*wire.Entry{{Data: make([]byte, 2*sharedSlotBytes)}}}
+	var offsets []time.Duration
+	for range 13 {
+		sub := &subscriber{pace: writerPace}
+		if source.offset(sub, small) != 0 {
+			t.Error("a small message has a slot of its own")
+		}
+		offsets = append(offsets, source.offset(sub, large))
+	}
+	slices.Sort(offsets)
+	for i := range offsets[1:] {
+		if gap := offsets[i+1] - offsets[i]; gap < writerPace/13/2 {
+			t.Errorf("two of 13 large messages leave %v apart", gap)
+		}
+	}
+}
