@@ -134,7 +134,7 @@ func (r *Replica) applyBatch(next *State, head pages.Source, data []byte) (chang
 		tables = r.tables
 	}
 	if batch.GetRosterChanged() {
-		err = r.loadRoster(next, pages.Overlay{Base: head, Changes: changes})
+		err = r.loadRoster(next, pages.Overlay{Base: head, Changes: changes}, batch.GetRosterIds())
 	}
 	return changes, tables, err
 }

@@ -144,7 +144,7 @@ func (r *Replica) Reload() error {
 	if err := r.log.restartAt(next.Index, next.Term); err != nil {
 		return err
 	}
-	if err := r.loadRoster(next, head); err != nil {
+	if err := r.loadRoster(next, head, nil); err != nil {
 		return r.Damage(err)
 	}
 	// Readers wait until the replay is over, or they could see a position lower than one already shown.
@@ -171,9 +171,14 @@ func (r *Replica) Reload() error {
 	return nil
 }
 
-func (r *Replica) loadRoster(s *State, src pages.Source) error {
+// loadRoster reads the rows of the touched ids into s, or all rows given none.
+func (r *Replica) loadRoster(s *State, src pages.Source, touched []string) error {
 	return r.Pool.System(r.base(s, src), func(sys engine.System) (err error) {
-		s.Roster, err = roster.Load(sys)
+		if len(touched) == 0 {
+			s.Roster, err = roster.Load(sys)
+		} else {
+			s.Roster, err = s.Roster.Refresh(sys, touched)
+		}
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -39,23 +40,46 @@ type Context struct {
 type change struct {
 	Context
 	*Roster
-	db engine.System
+	db      engine.System
+	touched []string
 	// member and holds are the actor's authority.
 	member string
 	holds  caps.Set
 }
 
-// Apply checks an untrusted Op and applies it. A refusal is a *failure.Error; after any error the caller must undo s.
-// Redeem is the only Op that a stranger may send.
-func Apply(s engine.System, ctx Context, op []byte) (result []byte, err error) {
+// Outcome is what an Op has done.
+type Outcome struct {
+	Result []byte
+	Roster *Roster
+	// Touched lists the members, devices and invitations whose rows have changed, for [Roster.Refresh].
+	Touched []string
+	// OnlyAdds says that nobody has lost anything by it.
+	OnlyAdds bool
+}
+
+// Apply checks an untrusted Op and applies it to s, whose roster is r. A refusal is a *failure.Error; after any error
+// the caller must undo s. Redeem is the only Op that a stranger may send.
+func (r *Roster) Apply(s engine.System, ctx Context, op []byte) (o Outcome, err error) {
 	m, err := decode(op)
 	if err != nil {
-		return nil, err
+		return o, err
 	}
-	c := &change{Context: ctx, db: s}
-	if c.Roster, err = Load(s); err != nil {
-		return nil, err
+	c := &change{Context: ctx, Roster: r.clone(), db: s}
+	if o.Result, err = c.apply(m); err != nil {
+		return o, err
 	}
+	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil
+	o.Roster, err = r.Refresh(s, o.Touched)
+	return o, err
+}
+
+// write changes the rows of one member, device or invitation, whose id is the statement's first parameter.
+func (c *change) write(sql, id string, args ...any) error {
+	c.touched = append(c.touched, id)
+	return c.db.Exec(sql, append([]any{id}, args...)...)
+}
+
+func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	if redeem := m.GetRedeem(); redeem != nil {
 		member, err := c.redeem(redeem)
 		return []byte(member), err

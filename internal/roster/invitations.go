@@ -27,12 +27,12 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
 		return nil, err
 	}
-	if err := c.db.Exec(`INSERT INTO strand_invitations VALUES (?, ?, ?, nullif(?, ''), nullif(?, ''), ?, ?, ?, ?, ?, NULL)`,
+	if err := c.write(`INSERT INTO strand_invitations VALUES (?, ?, ?, nullif(?, ''), nullif(?, ''), ?, ?, ?, ?, ?, NULL)`,
 		v.ID, string(v.Kind), v.Caps.String(), v.Name, v.Member, v.Issuer, v.IssuerDevice.String(),
 		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
 		return nil, err
 	}
-	if err := c.db.Exec(`INSERT INTO strand_private_invitations VALUES (?, ?, ?)`, v.ID, v.Secret[:], c.Position); err != nil {
+	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?)`, v.ID, v.Secret[:], c.Position); err != nil {
 		return nil, err
 	}
 	return proto.Marshal(&rosterpb.Issued{
@@ -172,7 +172,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 	if err := c.close(v.ID, stateUsed); err != nil {
 		return "", err
 	}
-	return member, c.db.Exec(`UPDATE strand_invitations SET member = ?, device = ? WHERE id = ?`, member, c.Actor.String(), v.ID)
+	return member, c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
 }
 
 var errExpired = failure.New(failure.InviteExpired, "the invitation has expired: ask for a new one")
@@ -233,10 +233,10 @@ func (c *change) fate(id string) (state, device string, err error) {
 }
 
 func (c *change) close(id, state string) error {
-	if err := c.db.Exec(`DELETE FROM strand_private_invitations WHERE id = ?`, id); err != nil {
+	if err := c.write(`DELETE FROM strand_private_invitations WHERE id = ?`, id); err != nil {
 		return err
 	}
-	return c.db.Exec(`UPDATE strand_invitations SET state = ? WHERE id = ?`, state, id)
+	return c.write(`UPDATE strand_invitations SET state = ?2 WHERE id = ?1`, id, state)
 }
 
 func (c *change) closeWhere(state string, match func(Invitation) bool) error {

@@ -65,7 +65,7 @@ func (c *change) admitMember(m Member, invitedBy string) error {
 	if err := c.nameIsFree(name); err != nil {
 		return err
 	}
-	return c.db.Exec(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), invitedBy, c.Now.Unix())
+	return c.write(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), invitedBy, c.Now.Unix())
 }
 
 // admitDevice adds a device, or brings back one that was removed.
@@ -73,12 +73,12 @@ func (c *change) admitDevice(d Device) error {
 	if len(c.Devices) >= maxDevices || len(c.DevicesOf(d.Member)) >= maxDevicesPerMember {
 		return failure.New(failure.TooLarge, "a strand may have %d devices, and a member %d", maxDevices, maxDevicesPerMember)
 	}
-	if err := c.db.Exec(`INSERT INTO strand_devices VALUES (?1, ?2, ?3, ?4, nullif(?5, ''), ?6, NULL)
+	if err := c.write(`INSERT INTO strand_devices VALUES (?1, ?2, ?3, ?4, nullif(?5, ''), ?6, NULL)
 		ON CONFLICT DO UPDATE SET member = ?2, storage = ?3, host = ?4, added_by = ?5, joined_at = ?6, removed_at = NULL`,
 		d.ID.String(), d.Member, d.Storage, d.Host, d.AddedBy, c.Now.Unix()); err != nil {
 		return err
 	}
-	return c.db.Exec(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0])
+	return c.write(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0])
 }
 
 func (r *Roster) findActive(who string) (Target, error) {
@@ -120,7 +120,7 @@ func (c *change) grant(m *rosterpb.Grant) error {
 	case can.Has(caps.Storage) && len(devices) != 1:
 		return failure.New(failure.Invalid, "storage belongs to one device, and %s has %d: name the device", m.Who, len(devices))
 	case can.Has(caps.Storage):
-		return c.db.Exec(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, devices[0].ID.String())
+		return c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, devices[0].ID.String())
 	case !t.Device.IsZero():
 		return c.dropStorage(t)
 	default:
@@ -137,7 +137,7 @@ func (c *change) grantMember(member string, can caps.Set) error {
 			return err
 		}
 	}
-	return c.db.Exec(`UPDATE strand_members SET can = ? WHERE id = ?`, readable(can).String(), member)
+	return c.write(`UPDATE strand_members SET can = ?2 WHERE id = ?1`, member, readable(can).String())
 }
 
 // keepsAnAdmin checks that, without t, some device can still act as an admin.
@@ -184,7 +184,7 @@ func (c *change) remove(who string) error {
 		}
 	}
 	if t.Device.IsZero() {
-		if err := c.db.Exec(`UPDATE strand_members SET removed_at = ? WHERE id = ?`, c.Now.Unix(), t.Member); err != nil {
+		if err := c.write(`UPDATE strand_members SET removed_at = ?2 WHERE id = ?1`, t.Member, c.Now.Unix()); err != nil {
 			return err
 		}
 	}
@@ -200,10 +200,10 @@ func (c *change) remove(who string) error {
 func (c *change) removeDevice(d Device) error {
 	d.Removed = true
 	c.Devices[d.ID] = d
-	if err := c.db.Exec(`UPDATE strand_devices SET removed_at = ? WHERE id = ?`, c.Now.Unix(), d.ID.String()); err != nil {
+	if err := c.write(`UPDATE strand_devices SET removed_at = ?2 WHERE id = ?1`, d.ID.String(), c.Now.Unix()); err != nil {
 		return err
 	}
-	return c.db.Exec(`UPDATE strand_private_devices SET since = ? WHERE id = ?`, c.Position, d.ID.String())
+	return c.write(`UPDATE strand_private_devices SET since = ?2 WHERE id = ?1`, d.ID.String(), c.Position)
 }
 
 // rotateDiscoveryKey adds a key, and drops those under which no remaining device joined.

@@ -72,7 +72,7 @@ func Redeemed(result []byte) (member string, err error) {
 }
 
 // IsRedeem reports whether op is a [Redeem] that is signed by the key that it names.
-// Anyone can make a key: only [Apply] knows whether the strand issued it.
+// Anyone can make a key: only [Roster.Apply] knows whether the strand issued it.
 func IsRedeem(op []byte) bool {
 	m, err := decode(op)
 	return err == nil && signed(m.GetRedeem())

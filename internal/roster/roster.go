@@ -1,13 +1,12 @@
 // Package roster keeps a strand's members, devices, capabilities, invitations and relays.
 //
 // They live in system tables of the strand's own database, so they change atomically with its position.
-// A change is an Op: untrusted bytes that the leader checks and applies at their place in the order, with [Apply].
-// Everyone else reads the result with [Load].
+// A change is an Op: untrusted bytes that the leader checks and applies at their place in the order, with [Roster.Apply].
+// Everyone else reads the result with [Load], or what has changed with [Roster.Refresh].
 package roster
 
 import (
 	"crypto/ed25519"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -110,7 +109,12 @@ func (r *Roster) DevicesOf(member string) []Device {
 
 // Active returns the devices that have not been removed and that match, in a fixed order.
 func (r *Roster) Active(match func(Device) bool) []Device {
-	devices := slices.DeleteFunc(slices.Collect(maps.Values(r.Devices)), func(d Device) bool { return d.Removed || !match(d) })
+	var devices []Device
+	for _, d := range r.Devices {
+		if !d.Removed && match(d) {
+			devices = append(devices, d)
+		}
+	}
 	slices.SortFunc(devices, func(a, b Device) int { return a.ID.Compare(b.ID) })
 	return devices
 }

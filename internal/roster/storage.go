@@ -18,7 +18,7 @@ func (c *change) takeSeat(seat uint64) error {
 	if seat == 0 || seat > math.MaxInt64 || len(taken) > 0 {
 		return failure.New(failure.Invalid, "seat %d is not available", seat)
 	}
-	return c.db.Exec(`UPDATE strand_private_devices SET seat = ? WHERE id = ?`, seat, c.Actor.String())
+	return c.write(`UPDATE strand_private_devices SET seat = ?2 WHERE id = ?1`, c.Actor.String(), seat)
 }
 
 // dropStorage takes storage from t's devices, provided that another device is there to keep the strand.
@@ -34,7 +34,7 @@ func (c *change) dropStorage(t Target) error {
 		return failure.New(failure.Overloaded, "no other storage device has copied the strand yet: try again once one has")
 	}
 	for _, d := range leaving {
-		if err := setStorage(c.db, d.ID, 0); err != nil {
+		if err := c.setStorage(d.ID, 0); err != nil {
 			return err
 		}
 	}
@@ -42,11 +42,11 @@ func (c *change) dropStorage(t Target) error {
 }
 
 // setStorage gives a device storage and a seat, or takes both away if seat is 0.
-func setStorage(s engine.System, d ids.Device, seat uint64) error {
-	if err := s.Exec(`UPDATE strand_devices SET storage = ? WHERE id = ?`, seat != 0, d.String()); err != nil {
+func (c *change) setStorage(d ids.Device, seat uint64) error {
+	if err := c.write(`UPDATE strand_devices SET storage = ?2 WHERE id = ?1`, d.String(), seat != 0); err != nil {
 		return err
 	}
-	return s.Exec(`UPDATE strand_private_devices SET seat = ? WHERE id = ?`, seat, d.String())
+	return c.write(`UPDATE strand_private_devices SET seat = ?2 WHERE id = ?1`, d.String(), seat)
 }
 
 // Recover leaves survivor, which must be an admin's device, as the only storage device.
@@ -62,10 +62,11 @@ func Recover(s engine.System, survivor ids.Device, seat uint64) error {
 	if err := need(holds, caps.Admin, "recovering a strand"); err != nil {
 		return err
 	}
+	c := &change{Roster: r, db: s}
 	for _, d := range r.Active(func(d Device) bool { return d.Storage }) {
-		if err := setStorage(s, d.ID, 0); err != nil {
+		if err := c.setStorage(d.ID, 0); err != nil {
 			return err
 		}
 	}
-	return setStorage(s, survivor, seat)
+	return c.setStorage(survivor, seat)
 }

@@ -1,8 +1,12 @@
 package roster
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -39,35 +43,67 @@ const (
 	stateExpired   = "expired"
 )
 
+// table is how to read one kind of row.
+type table struct {
+	query string
+	add   func(*Roster, *row)
+}
+
+var (
+	settingsTable = table{`SELECT settings FROM strand_private_settings`, (*Roster).addSettings}
+	membersTable  = table{`SELECT id, name, can, removed_at IS NOT NULL FROM strand_members`, (*Roster).addMember}
+	devicesTable  = table{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era
+		FROM strand_devices JOIN strand_private_devices USING (id)`, (*Roster).addDevice}
+	invitationsTable = table{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position
+		FROM strand_private_invitations CROSS JOIN strand_invitations USING (id)`, (*Roster).addInvitation}
+)
+
 // Load reads the system tables.
 func Load(s engine.System) (*Roster, error) {
 	r := &Roster{Members: map[string]Member{}, Devices: map[ids.Device]Device{}}
-	for _, table := range []struct {
-		query string
-		add   func(*row)
-	}{
-		{`SELECT settings FROM strand_private_settings`, r.addSettings},
-		{`SELECT id, name, can, removed_at IS NOT NULL FROM strand_members`, r.addMember},
-		{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era
-		  FROM strand_devices JOIN strand_private_devices USING (id)`, r.addDevice},
-		{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position
-		  FROM strand_private_invitations CROSS JOIN strand_invitations USING (id) ORDER BY position, id`, r.addInvitation},
-	} {
-		rows, err := s.Query(table.query)
-		if err != nil {
-			return nil, fmt.Errorf("load roster: %w", err)
-		}
-		for _, values := range rows {
-			row := row{values: values}
-			if table.add(&row); row.err != nil {
-				return nil, fmt.Errorf("load roster: %w", row.err)
-			}
-		}
+	return r.complete(s, "")
+}
+
+// Refresh returns what [Load] would, after Ops that have touched the given ids. It reads only their rows.
+func (r *Roster) Refresh(s engine.System, touched []string) (*Roster, error) {
+	list, _ := json.Marshal(append([]string{}, touched...)) // strings can't fail
+	next := r.clone()
+	next.Invitations = slices.DeleteFunc(next.Invitations, func(v Invitation) bool { return slices.Contains(touched, v.ID) })
+	return next.complete(s, ` WHERE id IN (SELECT value FROM json_each(?))`, string(list))
+}
+
+func (r *Roster) clone() *Roster {
+	c := *r
+	c.Members, c.Devices, c.Invitations, c.Relays = maps.Clone(r.Members), maps.Clone(r.Devices), slices.Clone(r.Invitations), slices.Clone(r.Relays)
+	return &c
+}
+
+// complete reads the settings into r, and the other rows that pass a filter.
+func (r *Roster) complete(s engine.System, filter string, args ...any) (*Roster, error) {
+	r.DiscoveryKeys, r.eras = nil, nil
+	err := r.read(s, settingsTable, "")
+	for _, t := range []table{membersTable, devicesTable, invitationsTable} {
+		err = cmp.Or(err, r.read(s, t, filter, args...))
 	}
-	if len(r.DiscoveryKeys) == 0 {
-		return nil, errors.New("load roster: the strand has no settings")
+	if err == nil && len(r.DiscoveryKeys) == 0 {
+		err = errors.New("the strand has no settings")
 	}
+	if err != nil {
+		return nil, fmt.Errorf("load roster: %w", err)
+	}
+	slices.SortFunc(r.Invitations, func(a, b Invitation) int { return cmp.Compare(a.position, b.position) })
 	return r, nil
+}
+
+func (r *Roster) read(s engine.System, t table, filter string, args ...any) error {
+	rows, err := s.Query(t.query+filter, args...)
+	for _, values := range rows {
+		row := row{values: values}
+		if t.add(r, &row); row.err != nil {
+			return row.err
+		}
+	}
+	return err
 }
 
 func (r *Roster) addSettings(w *row) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -70,11 +71,19 @@ func (w *world) is(err, want error) {
 func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 	w.position++
 	c := Context{Strand: strand, Actor: device(actor), Now: w.now, Position: w.position, Seated: func(d ids.Device) bool { return w.seated[d] }}
+	before, kept := w.roster(), w.roster()
+	var o Outcome
 	err = w.writer.System(func(s engine.System) (err error) {
-		result, err = Apply(s, c, op)
+		o, err = before.Apply(s, c, op)
 		return err
 	})
-	return result, err
+	if !reflect.DeepEqual(before, kept) {
+		w.Fatalf("the roster before the Op changed from %+v to %+v", kept, before)
+	}
+	if loaded := w.roster(); err == nil && fmt.Sprint(o.Roster) != fmt.Sprint(loaded) {
+		w.Fatalf("refreshing %q gave %+v, and loading %+v", o.Touched, o.Roster, loaded)
+	}
+	return o.Result, err
 }
 
 func (w *world) do(actor string, op []byte) error {

@@ -40,7 +40,10 @@ type batch struct {
 	now           time.Time // the strand's time for all of them
 	commits       uint64
 	rosterChanged bool
-	roundEnded    bool
+	rosterIDs     []string
+	// rosterNarrowed says that someone may have lost something by the last change of roster.
+	rosterNarrowed bool
+	roundEnded     bool
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
@@ -82,9 +85,9 @@ func (b *batch) keepResults(position uint64, results []byte) bool {
 	return true
 }
 
-// full reports that nothing more may join. A change of roster ends its batch, so that a removal has an exact place.
+// full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterChanged || b.roundEnded || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
+	return b.rosterNarrowed || b.roundEnded || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
 }
 
 // untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.
@@ -145,7 +148,8 @@ func (h *head) pipe(sum pages.Checksum) {
 		delta, after, err := encoder.Encode(&b.base, sum, b.changes)
 		b.base.base.Release()
 		b.base = layers{}
-		entry := &wire.Batch{Before: uint64(sum), After: uint64(after), Commits: b.commits, Delta: delta, RosterChanged: b.rosterChanged}
+		entry := &wire.Batch{Before: uint64(sum), After: uint64(after), Commits: b.commits, Delta: delta}
+		entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
 		if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, named) {
 			entry.Tables, named = tables, tables
 		}

@@ -227,18 +227,17 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	_, latest := h.Now()
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
-	outcome, changed := engine.Outcome{Wrote: true}, h.roster
-	outcome.Err = h.writer.System(func(s engine.System) (err error) {
-		if outcome.Results, err = roster.Apply(s, context, j.tx.GetOp()); err == nil {
-			changed, err = roster.Load(s)
-		}
+	var done roster.Outcome
+	err := h.writer.System(func(s engine.System) (err error) {
+		done, err = h.roster.Apply(s, context, j.tx.GetOp())
 		return err
 	})
-	h.open.uncertain = true
-	if outcome.Err == nil {
-		h.roster, h.open.rosterChanged = changed, true
+	b := h.open
+	if b.uncertain = true; err == nil {
+		h.roster, b.rosterIDs, b.rosterNarrowed = done.Roster, append(b.rosterIDs, done.Touched...), !done.OnlyAdds
+		b.rosterChanged = b.rosterNarrowed || len(b.rosterIDs) > 0
 	}
-	return h.conclude(outcome)
+	return h.conclude(engine.Outcome{Wrote: true, Results: done.Result, Err: err})
 }
 
 // mayBeSeated errs towards yes: a change of roster that is still in flight may yet give the device a seat.

@@ -14,7 +14,6 @@ const (
 
 	maxQueuedJobs  = 4096 // for one member
 	maxMemberBytes = 64 << 20
-	maxOutsiders   = 256
 	maxTotalBytes  = 256 << 20
 	// bytesPerMillisecond converts the size of a transaction into the leader's time, so that one budget covers both.
 	bytesPerMillisecond = 64 << 10
@@ -59,12 +58,8 @@ func newQueue() queue { return queue{lines: map[string]*line{}} }
 
 func (q *queue) add(member string, j *job) error {
 	l := q.lineOf(member)
-	limit := maxQueuedJobs
-	if member == outsiders {
-		limit = maxOutsiders
-	}
 	crowded := q.bytes > maxTotalBytes && j.size()+l.bytes > bytesPerMillisecond
-	if len(l.jobs) >= limit || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
+	if len(l.jobs) >= maxQueuedJobs || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
 		return failure.New(failure.Overloaded, "the leader has too many of this member's transactions waiting; send fewer at once")
 	}
 	q.push(l, j)

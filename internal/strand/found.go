@@ -1,8 +1,10 @@
 package strand
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
@@ -126,7 +128,7 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 	defer done()
 	s.redeeming.Add(1)
 	defer s.redeeming.Add(-1)
-	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.Redeem(l, s.device.Key, s.membership.Load().GetMemberName())}, false)
+	receipt, err := s.awaitTurn(ctx, roster.Redeem(l, s.device.Key, s.membership.Load().GetMemberName()))
 	if err != nil {
 		return err
 	}
@@ -140,6 +142,29 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 			m.JoinedAt, m.Member = receipt.Position, member
 		}
 	})
+}
+
+// joinPatience is how long a joiner goes on trying. Voters serve strangers last, so in a crowd they look absent.
+const joinPatience = 20 * time.Second
+
+// awaitTurn sends a redemption until it has a verdict. Its pauses are long and random, to thin a crowd out.
+func (s *Strand) awaitTurn(ctx context.Context, op []byte) (Receipt, error) {
+	var doubt error
+	for deadline, tries := time.Now().Add(joinPatience), 1; ; tries++ {
+		receipt, err := s.submit(ctx, &wire.Transaction{Op: op}, false)
+		if errors.Is(err, failure.UnknownOutcome) {
+			doubt = err
+		}
+		passing := errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.Overloaded)
+		judged := receipt.Index != 0
+		if err == nil || judged && !passing {
+			return receipt, err
+		}
+		pause := min(rand.N(task.Backoff(tries, 2*time.Second, joinPatience/2)), time.Until(deadline))
+		if judged || !passing || pause < 0 || s.device.Suspended.Load() || !task.Sleep(ctx, pause) {
+			return receipt, cmp.Or(doubt, err) // an earlier try may still commit
+		}
+	}
 }
 
 // resumeJoining finishes a redemption whose caller has gone.

@@ -73,8 +73,11 @@ func (s *Strand) wantedCircle(r *roster.Roster, voters *wire.Council) link.Circl
 		circle.Relays = s.hintedRelays
 	}
 	if r != nil && !s.Removed() {
-		for _, d := range r.Active(func(roster.Device) bool { return true }) {
-			circle.Peers = append(circle.Peers, d.ID)
+		circle.Peers = slices.Grow(circle.Peers, len(r.Devices))
+		for id, d := range r.Devices {
+			if !d.Removed {
+				circle.Peers = append(circle.Peers, id)
+			}
 		}
 		circle.Storage = r.Devices[s.device.Self].Storage
 	}

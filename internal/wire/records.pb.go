@@ -33,6 +33,8 @@ type Batch struct {
 	// The tables that changed, or none if they are the same as in the batch before.
 	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	RosterChanged bool     `protobuf:"varint,6,opt,name=roster_changed,json=rosterChanged,proto3" json:"roster_changed,omitempty"`
+	// The members, devices and invitations that changed. With none, the whole roster is read again.
+	RosterIds     []string `protobuf:"bytes,7,rep,name=roster_ids,json=rosterIds,proto3" json:"roster_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Batch) GetRosterChanged() bool {
 		return x.RosterChanged
 	}
 	return false
+}
+
+func (x *Batch) GetRosterIds() []string {
+	if x != nil {
+		return x.RosterIds
+	}
+	return nil
 }
 
 // Results is the part of a log entry that only voters get, so that a new leader can answer a repeated transaction.
@@ -815,14 +824,16 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"\xa4\x01\n" +
+	"\rrecords.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"\xc3\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x18\n" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\fR\x05delta\x12\x16\n" +
 	"\x06tables\x18\x05 \x03(\tR\x06tables\x12%\n" +
-	"\x0eroster_changed\x18\x06 \x01(\bR\rrosterChanged\"A\n" +
+	"\x0eroster_changed\x18\x06 \x01(\bR\rrosterChanged\x12\x1d\n" +
+	"\n" +
+	"roster_ids\x18\a \x03(\tR\trosterIds\"A\n" +
 	"\aResults\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\"k\n" +
