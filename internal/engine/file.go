@@ -69,6 +69,8 @@ func (f *file) stock() {
 // schemaCookie is the base's count of schema changes. It is comparable only along one history.
 func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
 
+func (f *file) freePages() uint32 { return binary.BigEndian.Uint32(f.first[36:]) }
+
 // moveTo hands the written pages to changes, which must be the top layer of the file's base.
 func (f *file) moveTo(changes *pages.Changes) {
 	// SQLite skips some new pages, such as the one that holds its lock bytes.
@@ -137,7 +139,7 @@ func (f *file) checkLimits(n uint32) error {
 	const pagesPerMiB = 1 << 20 / pages.Size
 	switch {
 	case f.maxCount > 0 && n >= f.maxCount && n >= f.base.Count():
-		return failure.New(failure.TooLarge, "the strand has reached its size limit of %g MiB: delete something to make room",
+		return failure.New(failure.TooLarge, "the strand has reached its size limit, which for this member is %.0f MiB: delete something to make room",
 			float64(f.maxCount)/pagesPerMiB)
 	case f.maxWritten > 0 && len(f.written) >= f.maxWritten:
 		return failure.New(failure.TooLarge, "the transaction changes more than %g MiB of pages: split it into several",

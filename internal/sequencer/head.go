@@ -122,7 +122,7 @@ func (h *head) judge(j *job) error {
 		verdict, err := h.runOp(j)
 		return h.answer(j, verdict, err)
 	}
-	session, err := h.memory.session(j.from, j.submit.GetIncarnation())
+	session, err := h.memory.load(sessionName{device: j.from, incarnation: j.submit.GetIncarnation()})
 	if err != nil {
 		return err
 	}
@@ -130,6 +130,11 @@ func (h *head) judge(j *job) error {
 	if denial == nil && j.submit.GetJoinedAt() < h.roster.Devices[j.from].Since {
 		denial = failure.New(failure.Removed, "this device was removed, and has joined again since this copy of its data was made")
 	}
+	if session.share, err = h.memory.shareOf(member, allowed); err != nil {
+		return err
+	}
+	j.maxPages = h.memory.maxPages(session.share)
+	defer h.memory.charge(session.share, h.writer.Size())
 	verdict, err := h.memory.recall(session, j, denial == nil)
 	switch {
 	case err != nil:
@@ -139,7 +144,7 @@ func (h *head) judge(j *job) error {
 		verdict = &wire.Verdict{Failure: wire.FailureOf(denial)}
 		h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
 	default:
-		if reason := session.admit(j); reason != nil {
+		if reason := cmp.Or(session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
 			h.refuse(j, reason)
 			return nil
 		}
@@ -214,7 +219,7 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried != nil {
 		return h.runTried(j, env)
 	}
-	budget := Budget
+	budget := j.budget()
 	budget.Elapsed = firstBudget
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
 	if outcome.OutOfTime {

@@ -54,9 +54,11 @@ func applicationTables(changed []string) []string {
 	return tables
 }
 
+// sessionName names an incarnation, or else a member's share.
 type sessionName struct {
 	device      ids.Device
 	incarnation uint64
+	member string
 }
 
 // session is one incarnation's recent verdicts: only those that its device may still ask for.
@@ -65,6 +67,9 @@ type session struct {
 	name  []byte
 	row   int64 // 0 until it is stored
 	dirty bool
+	// size is that of the row, and share who pays if it makes the strand grow.
+	size int
+	share *session
 }
 
 // memory makes the first verdict on a transaction the only one. It lives in the database, so it commits with them.
@@ -126,18 +131,17 @@ func (m *memory) advanceClock(now time.Time) time.Time {
 	return m.clock
 }
 
-func (m *memory) session(d ids.Device, incarnation uint64) (*session, error) {
-	key := sessionName{d, incarnation}
+func (m *memory) load(key sessionName) (*session, error) {
 	if s := m.sessions[key]; s != nil {
 		return s, nil
 	}
-	s := &session{name: shortName(d[:], binary.BigEndian.AppendUint64(nil, incarnation))}
+	s := &session{name: shortName(key.device[:], append(binary.BigEndian.AppendUint64(nil, key.incarnation), key.member...))}
 	row, err := m.row(`SELECT id, state FROM strand_private_sessions WHERE name = ?`, s.name)
 	if err != nil {
 		return nil, err
 	}
 	if row != nil {
-		s.row = column[int64](row, 0)
+		s.row, s.size = column[int64](row, 0), len(column[[]byte](row, 1))
 		state, _ := protowire.ConsumeBytes(column[[]byte](row, 1))
 		if err := wire.Unmarshal(state, &s.Session); err != nil {
 			return nil, err
@@ -233,13 +237,17 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	s.Outcomes = s.GetOutcomes()[confirmed:]
 	at, _ := s.find(o.GetSequence())
 	s.Outcomes = slices.Insert(s.Outcomes, at, o)
-	if !s.dirty {
-		s.dirty, m.dirty = true, append(m.dirty, s)
-	}
+	m.markDirty(s)
 	if j.tx.GetCancel() || j.submit.GetOrdered() && o.GetFailure() != nil {
 		return m.keepForEver(s, o, o.GetSequence())
 	}
 	return nil
+}
+
+func (m *memory) markDirty(s *session) {
+	if !s.dirty {
+		s.dirty, m.dirty = true, append(m.dirty, s)
+	}
 }
 
 // brief shortens a failure for storage. A conflict needs no text, since nobody reads it twice.
@@ -272,7 +280,7 @@ func (s *session) store(sys engine.System) error {
 	for padded < len(state) {
 		padded *= 2
 	}
-	state = append(state, make([]byte, padded-len(state))...)
+	state, s.size = append(state, make([]byte, padded-len(state))...), padded
 	if s.row != 0 {
 		return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = ?`, state, s.row)
 	}
@@ -288,12 +296,17 @@ func (m *memory) save() error {
 	if len(m.dirty) == 0 {
 		return nil
 	}
+	var blamed *session // the share of the row that has grown most
+	before, most := m.writer.Size(), 0
 	err := m.writer.System(func(sys engine.System) error {
 		for _, s := range m.dirty {
+			size := s.size
 			if err := s.store(sys); err != nil {
 				return err
 			}
-			s.dirty = false
+			if s.dirty = false; s.size-size > most {
+				blamed, most = s.share, s.size-size
+			}
 		}
 		if m.clock.Unix() == m.saved.Unix() {
 			return nil
@@ -302,6 +315,9 @@ func (m *memory) save() error {
 		return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = 0`, binary.BigEndian.AppendUint64(nil, uint64(m.clock.UnixMilli())))
 	})
 	m.dirty = m.dirty[:0]
+	if m.charge(blamed, before); err == nil {
+		err = m.save()
+	}
 	if len(m.sessions) > maxCachedSessions {
 		clear(m.sessions)
 	}

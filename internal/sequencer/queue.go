@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/wire"
@@ -27,11 +28,19 @@ type job struct {
 	line   *line
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
 	tried *trial
+	// maxPages is the size to which it may bring the strand.
+	maxPages uint32
 	// chain is set while the job belongs to a round.
 	chain *chain
 }
 
 func (j *job) size() int { return len(j.tx.GetProgram()) + len(j.tx.GetOp()) + len(j.tx.GetKey()) }
+
+func (j *job) budget() engine.Budget {
+	b := Budget
+	b.MaxPages = j.maxPages
+	return b
+}
 
 // line is one member's waiting jobs.
 type line struct {

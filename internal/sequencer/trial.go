@@ -43,7 +43,7 @@ func (s *Sequencer) try(j *job, env engine.Env) *trial {
 	}
 	defer committed.Release()
 	env.Position = committed.Position
-	err = s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, Budget).Err
+	err = s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, j.budget()).Err
 	result := &trial{position: committed.Position}
 	if errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) {
 		result.failure = err
@@ -56,5 +56,5 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried.failure != nil {
 		return &wire.Verdict{Failure: wire.FailureOf(j.tried.failure), Position: j.tried.position}, nil
 	}
-	return h.conclude(h.writer.Run(env, j.tx.GetProgram(), Budget))
+	return h.conclude(h.writer.Run(env, j.tx.GetProgram(), j.budget()))
 }

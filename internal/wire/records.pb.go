@@ -609,8 +609,11 @@ type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The highest sequence number with a verdict.
-	Highest       uint64     `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"`
-	Outcomes      []*Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Highest  uint64     `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"`
+	Outcomes []*Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// A member has a row of its own, with only these: the pages that it has added to the file, within its share and beyond.
+	Grown         uint32 `protobuf:"varint,4,opt,name=grown,proto3" json:"grown,omitempty"`
+	Overdrawn     uint32 `protobuf:"varint,5,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +667,20 @@ func (x *Session) GetOutcomes() []*Outcome {
 		return x.Outcomes
 	}
 	return nil
+}
+
+func (x *Session) GetGrown() uint32 {
+	if x != nil {
+		return x.Grown
+	}
+	return 0
+}
+
+func (x *Session) GetOverdrawn() uint32 {
+	if x != nil {
+		return x.Overdrawn
+	}
+	return 0
 }
 
 // Outcome is a verdict as it is stored. One that is kept for ever covers every number from its sequence to its row's.
@@ -878,11 +895,13 @@ const file_records_proto_rawDesc = "" +
 	"\x06member\x18\r \x01(\tR\x06member\x12\x18\n" +
 	"\aadopted\x18\x0e \x01(\x04R\aadopted\x12\x1f\n" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
-	"salvagedMs\"o\n" +
+	"salvagedMs\"\xa3\x01\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\"\xae\x01\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\x12\x14\n" +
+	"\x05grown\x18\x04 \x01(\rR\x05grown\x12\x1c\n" +
+	"\toverdrawn\x18\x05 \x01(\rR\toverdrawn\"\xae\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
