@@ -33,26 +33,44 @@ type Finding struct {
 }
 
 // Doctor tries to reach each strand, and explains what stands in the way. It takes a few seconds if something does.
-// The worst findings come first.
+// The worst findings come first. Idle strands that this device stores are not woken.
 func (n *Node) Doctor(ctx context.Context) []Finding {
 	if n.node().Suspended() {
 		return []Finding{{Severity: Problem, Summary: "The node is suspended, so it reaches nobody.", Advice: "Resume it."}}
 	}
-	findings := slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx) })...)
+	findings := slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx, !s.strand().Idle()) })...)
 	if len(findings) == 0 {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
 	}
+	return worstFirst(findings)
+}
+
+// Doctor is [Node.Doctor] for one strand, which it wakes.
+func (s *Strand) Doctor(ctx context.Context) []Finding {
+	if s.owner.node().Suspended() {
+		return s.owner.Doctor(ctx)
+	}
+	return worstFirst(s.examine(ctx, true))
+}
+
+func worstFirst(findings []Finding) []Finding {
 	rank := func(f Finding) int { return slices.Index([]Severity{Problem, Warning, Healthy}, f.Severity) }
 	slices.SortStableFunc(findings, func(a, b Finding) int { return rank(a) - rank(b) })
 	return findings
 }
 
-// examine makes a fresh read, which needs all that a commit does, and then looks at what the attempt left behind.
-func (s *Strand) examine(ctx context.Context) []Finding {
-	err := s.confirm(ctx, options{})
+// examine makes a fresh read, which needs all that a commit does, or only calls the voters' roll.
+// Then it looks at what the attempt left behind.
+func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
+	var err error
+	if wake {
+		err = s.confirm(ctx, options{})
+	} else {
+		err = s.strand().Poll(ctx)
+	}
 	status := s.status()
-	findings := []Finding{diagnose(status, err)}
+	findings := []Finding{diagnose(status, err, wake)}
 	if status.State == Removed {
 		return findings
 	}
@@ -72,11 +90,13 @@ func (s *Strand) examine(ctx context.Context) []Finding {
 	return findings
 }
 
-// diagnose names the most likely cause of a fresh read's outcome.
-func diagnose(status Status, err error) Finding {
+// diagnose names the most likely cause of an attempt's outcome.
+func diagnose(status Status, err error, woken bool) Finding {
 	f := Finding{Strand: status.Strand, Severity: Problem}
 	const meanwhile = " Until then, stale reads and queued writes work."
 	switch {
+	case err == nil && !woken:
+		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and the strand is idle at position %d.", status.Position)
 	case err == nil:
 		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and this device is up to date at position %d.", status.Position)
 	case status.State == Removed:

@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 var fullSize = flag.Bool("full", false, "also simulate the busy strand at full size, which takes minutes")
@@ -55,6 +56,8 @@ type busyStrand struct {
 	journal load.Journal
 	// silenced names a device whose messages are all lost.
 	silenced atomic.Pointer[string]
+	// overhear, if set, sees every message.
+	overhear atomic.Pointer[func(*wire.Envelope)]
 }
 
 // simulate may take the process down to one core, so its top-level tests must not run in parallel with those on the real clock.
@@ -85,7 +88,10 @@ func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStra
 			b.payers = append(b.payers, load.Embedded{Strand: join(devices[i], "write")})
 		}
 		random := rand.New(rand.NewPCG(1, 1))
-		net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+		net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if overhear, e := b.overhear.Load(), new(wire.Envelope); overhear != nil && wire.Unmarshal(message, e) == nil {
+				(*overhear)(e)
+			}
 			delay := delays[from] + delays[to]
 			if max(delays[from], delays[to]) > p.storage && random.Float64() < p.loss {
 				delay += 3 * p.device

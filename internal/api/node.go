@@ -15,6 +15,10 @@ func (s *Server) doctor(ctx context.Context, _ call) (any, error) {
 	return jsonapi.Findings{Findings: list(s.node.Doctor(ctx))}, nil
 }
 
+func strandDoctor(ctx context.Context, c call) (any, error) {
+	return jsonapi.Findings{Findings: list(c.strand.Doctor(ctx))}, nil
+}
+
 func (s *Server) listStrands(ctx context.Context, _ call) (any, error) {
 	status, err := s.node.Status(ctx)
 	return jsonapi.Strands{Strands: list(status.Strands)}, err

@@ -23,6 +23,7 @@ func (s *Server) routeJSON() {
 
 		"GET" + strand:               strandStatus,
 		"DELETE" + strand:            s.forget,
+		"GET" + strand + "/doctor":   strandDoctor,
 		"POST" + strand + "/sql":     with(runSQL),
 		"GET" + strand + "/watch":    watchQuery,
 		"POST" + strand + "/watch":   with(watch),

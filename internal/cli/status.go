@@ -156,17 +156,12 @@ func (a *app) doctorCommand() *cobra.Command {
 	}
 }
 
-// examine returns the findings about the node, and about the strand that args names or else all of them.
+// examine returns the findings about the strand that args names, or else about all of them.
 func examine(ctx context.Context, node *client.Client, args []string) ([]strandline.Finding, error) {
 	if len(args) == 0 {
 		return node.Doctor(ctx)
 	}
-	s, err := node.Strand(args[0]).Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	findings, err := node.Doctor(ctx)
-	return slices.DeleteFunc(findings, func(f strandline.Finding) bool { return f.Strand != "" && f.Strand != s.Strand }), err
+	return node.Strand(args[0]).Doctor(ctx)
 }
 
 func (a *app) showFindings(findings []strandline.Finding) error {

@@ -426,6 +426,22 @@ func (c *Courier) MajorityAnswers() bool {
 	return c.answering() >= council.Majority(c.Council)
 }
 
+// Poll waits until a majority answers, without waking the strand.
+func (c *Courier) Poll(ctx context.Context) error {
+	for began := time.Now(); time.Since(began) < GiveUpAfter; {
+		c.Probe(wire.Probe_CURIOUS)
+		wait, cancel := context.WithTimeout(ctx, lastProbeGap)
+		err := c.changed.Until(wait, c.MajorityAnswers)
+		if cancel(); err == nil || c.MajorityAnswers() {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return c.noQuorum()
+}
+
 // Find waits until a majority has vouched for a leader.
 func (c *Courier) Find(ctx context.Context) error {
 	_, err := c.findRoute(ctx, trustedFor, time.Now().Add(GiveUpAfter))

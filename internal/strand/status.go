@@ -65,6 +65,22 @@ func (s *Strand) Reach(ctx context.Context) error {
 	return s.courier.Find(ctx)
 }
 
+// Idle reports whether this device is a sound voter in a strand that is asleep.
+func (s *Strand) Idle() bool {
+	v := s.voter.Load()
+	return v != nil && !v.group.Status().Awake && s.verified() && seatIn(s.replica.State(), v.seat).GetVoting()
+}
+
+// Poll returns once a majority of the voters has answered, or says why it hasn't. It wakes none of them.
+func (s *Strand) Poll(ctx context.Context) error {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	return s.courier.Poll(ctx)
+}
+
 func (s *Strand) warnings(status Status) (warnings []string) {
 	warn := func(when bool, format string, args ...any) {
 		if when && !status.Removed {

@@ -69,6 +69,12 @@ func (s *Strand) Dismiss(ctx context.Context, id string) error {
 	return s.do(ctx, http.MethodDelete, "/outbox/"+url.PathEscape(id), nil)
 }
 
+// Doctor explains what stands between the node and this strand.
+func (s *Strand) Doctor(ctx context.Context) ([]strandline.Finding, error) {
+	reply, err := call[jsonapi.Findings](ctx, s.client, http.MethodGet, s.path+"/doctor", nil)
+	return reply.Findings, err
+}
+
 // Members lists everyone who is or was a member. With no level, the node chooses as the root package does.
 func (s *Strand) Members(ctx context.Context, level Level) ([]strandline.Member, error) {
 	reply, err := call[jsonapi.Members](ctx, s.client, http.MethodGet, s.path+"/members?read="+string(level), nil)

@@ -1,0 +1,36 @@
+package strandline_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+func TestTheDoctorLetsIdleStrandsSleep(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 2, Members: 1}, func(b *busyStrand) {
+		isProblem := func(f strandline.Finding) bool { return f.Severity == strandline.Problem }
+		time.Sleep(time.Hour)
+		b.overhear.Store(new(func(e *wire.Envelope) {
+			if e.GetPeer() != nil {
+				b.Error("the voters woke:", e)
+			}
+		}))
+		for _, server := range b.voters {
+			if findings := server.Doctor(b.Context()); slices.ContainsFunc(findings, isProblem) {
+				b.Error("in a healthy strand, the doctor finds", findings)
+			}
+		}
+		time.Sleep(time.Minute)
+		b.overhear.Store(nil)
+
+		b.silenced.Store(new(b.voters[1].Device()))
+		if findings := b.voters[1].Doctor(b.Context()); !isProblem(findings[0]) {
+			b.Error("on a server that is cut off, the doctor finds", findings)
+		}
+		b.silenced.Store(nil)
+	})
+}
