@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -63,13 +64,13 @@ type Server struct {
 
 // Serve starts serving node, and returns once clients can find and reach it.
 func Serve(node *strandline.Node, c Config) (*Server, error) {
-	token, err := loadToken(filepath.Join(c.Dir, jsonapi.TokenFile))
-	if err != nil {
-		return nil, err
-	}
 	listener, err := listen(c)
 	if err != nil {
 		return nil, fmt.Errorf("serve the API: %w", err)
+	}
+	token, err := loadToken(filepath.Join(c.Dir, jsonapi.TokenFile))
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
 	}
 	host, _, _ := net.SplitHostPort(c.Listen)
 	s := &Server{
@@ -104,6 +105,10 @@ func listen(c Config) (net.Listener, error) {
 	if port, err := os.ReadFile(path); err == nil {
 		if listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strings.TrimSpace(string(port)))); err == nil {
 			return listener, nil
+		}
+		// Whoever has the port may have been sent the token. Applications need a new URL anyway.
+		if err := os.Remove(filepath.Join(c.Dir, jsonapi.TokenFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
 	listener, err := net.Listen("tcp", loopback+":0")
