@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,10 +12,19 @@ import (
 )
 
 // Backlog carries the same entries as the feed, through package catchup, for gaps that are too long for the feed.
-type Backlog struct{ Replica *replica.Replica }
+type Backlog struct {
+	Replica *replica.Replica
+	// From is the index after which the receiver may have entries.
+	From uint64
+}
+
+var errBeforeJoining = errors.New("the device joined after those entries")
 
 // Entries implements catchup.Log.
 func (b Backlog) Entries(after, last uint64, maxBytes int) ([][]byte, error) {
+	if after < b.From {
+		return nil, errBeforeJoining
+	}
 	entries, err := readEntries(b.Replica, after, last, uint64(maxBytes))
 	encoded := make([][]byte, len(entries))
 	for i, e := range entries {
@@ -27,8 +37,8 @@ func (b Backlog) Entries(after, last uint64, maxBytes int) ([][]byte, error) {
 func (b Backlog) SizeAfter(index uint64) (bytes uint64, ok bool) {
 	log := b.Replica.Log().State()
 	first, last := log.GetBaseIndex(), log.GetLastIndex()
-	if index < first || index >= last {
-		return 0, index >= first
+	if ok := index >= max(first, b.From); !ok || index >= last {
+		return 0, ok
 	}
 	return uint64(float64(log.GetBytes()) * float64(last-index) / float64(last-first)), true
 }

@@ -166,7 +166,7 @@ func (s *Source) push() (sent bool) {
 			c = s.read(sub.sent, state.Index)
 			chunks[sub.sent] = c
 		}
-		if c.gone || !sub.suits(c.entries, s.horizon.index) {
+		if c.gone || sub.sent < state.LogFrom(device) || !sub.suits(c.entries, s.horizon.index) {
 			s.drop(device, &wire.Feed{TooFarBehind: true, Applied: state.Index})
 			continue
 		}

@@ -61,6 +61,14 @@ func (s *State) Admits(d ids.Device) bool {
 	return known && !device.Removed
 }
 
+// LogFrom returns the index after which a device may be given the log.
+func (s *State) LogFrom(d ids.Device) uint64 {
+	if !s.Admits(d) {
+		return math.MaxUint64
+	}
+	return s.Roster.Devices[d].LogFrom
+}
+
 // Removed reports whether a device was once a member and no longer is.
 func (s *State) Removed(d ids.Device) bool { return s.Roster != nil && s.Roster.Devices[d].Removed }
 

@@ -29,9 +29,11 @@ type Context struct {
 	Strand ids.Strand
 	Actor  ids.Device
 	Now    time.Time
-	// Latest is how late it may really be, when the voters' clocks disagree.
+	// Latest is how late it may really be, when the voters' clocks disagree. It is before Now if a clock once ran ahead.
 	Latest   time.Time
 	Position uint64
+	// Applied is a recent log index, from before the Op.
+	Applied uint64
 	// Seated reports whether a device may still be in the Raft group.
 	Seated func(ids.Device) bool
 }

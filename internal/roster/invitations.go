@@ -50,7 +50,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	}
 	v = Invitation{
 		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
-		Expires: c.Now.Add(time.Duration(m.LifetimeMs)*time.Millisecond + time.Second - 1).Truncate(time.Second),
+		Expires: c.realTime().Add(time.Duration(m.LifetimeMs)*time.Millisecond + time.Second - 1).Truncate(time.Second),
 	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
@@ -213,7 +213,18 @@ func (c *change) redeemAgain(id string) (member string, err error) {
 	}
 }
 
-func (c *change) expired(v Invitation) bool { return !c.Now.Before(v.Expires) }
+// realTime is the strand's time, unless that is standing still until the clocks catch up with it.
+func (c *change) realTime() time.Time {
+	if c.Latest.Before(c.Now) {
+		return c.Latest
+	}
+	return c.Now
+}
+
+// expired goes by the strand's time, which never returns, unless that has stood still since v was issued.
+func (c *change) expired(v Invitation) bool {
+	return !c.realTime().Before(v.Expires) || c.Now.Unix() > v.issuedAt && !c.Now.Before(v.Expires)
+}
 
 func (r *Roster) open(id string) (Invitation, bool) {
 	if i := slices.IndexFunc(r.Invitations, func(v Invitation) bool { return v.ID == id }); i >= 0 {

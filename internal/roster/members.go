@@ -78,7 +78,7 @@ func (c *change) admitDevice(d Device) error {
 		d.ID.String(), d.Member, d.Storage, d.Host, d.AddedBy, c.Now.Unix()); err != nil {
 		return err
 	}
-	return c.write(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0])
+	return c.write(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0], c.Applied)
 }
 
 func (r *Roster) findActive(who string) (Target, error) {

@@ -56,6 +56,8 @@ type Device struct {
 	Consent []byte
 	// Since is the position at which it joined or, if Removed, at which it was removed.
 	Since uint64
+	// LogFrom is the log index when it joined. Entries up to there may hold rows that were deleted before it came.
+	LogFrom uint64
 
 	era int64 // of the discovery key when it joined
 }
@@ -84,6 +86,7 @@ type Invitation struct {
 	Secret [32]byte
 
 	position uint64 // at which it was issued
+	issuedAt int64  // in Unix seconds of the strand's time
 }
 
 // Authority returns the member that d acts for and what d may do, storage included.

@@ -63,6 +63,16 @@ func TestInvitationsEnd(t *testing.T) {
 	}
 }
 
+func TestInvitationsExpireWhileTheStrandsTimeStandsStill(t *testing.T) {
+	w := newWorld(t)
+	w.ahead = 1000 * time.Hour
+	prompt, late := w.link("root", member("")), w.link("root", member(""))
+	w.ahead -= time.Hour - time.Second
+	w.ok(w.redeem("ada", prompt))
+	w.ahead -= time.Second
+	w.is(w.redeem("bob", late), failure.InviteExpired)
+}
+
 func TestNobodyGrantsMoreThanTheyHold(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "insert:pay,invite")

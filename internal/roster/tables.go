@@ -30,7 +30,7 @@ var schema = []string{
   issuer TEXT NOT NULL, issuer_device TEXT NOT NULL, issued_at INT NOT NULL, expires_at INT NOT NULL,
   state TEXT NOT NULL, device TEXT) STRICT, WITHOUT ROWID`,
 	`CREATE TABLE strand_private_devices(id TEXT PRIMARY KEY, seat INT NOT NULL, consent BLOB,
-  since INT NOT NULL, era INT NOT NULL) STRICT, WITHOUT ROWID`,
+  since INT NOT NULL, era INT NOT NULL, log_from INT NOT NULL) STRICT, WITHOUT ROWID`,
 	`CREATE TABLE strand_private_invitations(id TEXT PRIMARY KEY, secret BLOB NOT NULL, position INT NOT NULL) STRICT, WITHOUT ROWID`,
 	`CREATE TABLE strand_private_settings(id INTEGER PRIMARY KEY, settings BLOB NOT NULL) STRICT`,
 }
@@ -52,9 +52,9 @@ type table struct {
 var (
 	settingsTable = table{`SELECT settings FROM strand_private_settings`, (*Roster).addSettings}
 	membersTable  = table{`SELECT id, name, can, removed_at IS NOT NULL FROM strand_members`, (*Roster).addMember}
-	devicesTable  = table{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era
+	devicesTable  = table{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era, log_from
 		FROM strand_devices JOIN strand_private_devices USING (id)`, (*Roster).addDevice}
-	invitationsTable = table{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position
+	invitationsTable = table{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position, issued_at
 		FROM strand_private_invitations CROSS JOIN strand_invitations USING (id)`, (*Roster).addInvitation}
 )
 
@@ -128,6 +128,7 @@ func (r *Roster) addDevice(w *row) {
 	d := Device{
 		ID: w.device(), Member: next[string](w), Storage: w.flag(), Seat: uint64(next[int64](w)), Removed: w.flag(),
 		Host: w.flag(), AddedBy: next[string](w), Consent: next[[]byte](w), Since: uint64(next[int64](w)), era: next[int64](w),
+		LogFrom: uint64(next[int64](w)),
 	}
 	r.Devices[d.ID] = d
 }
@@ -136,7 +137,7 @@ func (r *Roster) addInvitation(w *row) {
 	r.Invitations = append(r.Invitations, Invitation{
 		ID: next[string](w), Kind: Kind(next[string](w)), Caps: w.caps(), Name: next[string](w), Member: next[string](w),
 		Issuer: next[string](w), IssuerDevice: w.device(), Expires: time.Unix(next[int64](w), 0).UTC(),
-		Secret: w.key(next[[]byte](w)), position: uint64(next[int64](w)),
+		Secret: w.key(next[[]byte](w)), position: uint64(next[int64](w)), issuedAt: next[int64](w),
 	})
 }
 

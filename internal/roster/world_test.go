@@ -20,8 +20,10 @@ import (
 // world is one strand's leader, with devices known by name. It starts with the admin "root".
 type world struct {
 	testing.TB
-	writer   *engine.Writer
-	now      time.Time
+	writer *engine.Writer
+	now    time.Time
+	// ahead is how far now is past the real time.
+	ahead    time.Duration
 	position uint64
 	links    int
 	seated   map[ids.Device]bool
@@ -70,7 +72,7 @@ func (w *world) is(err, want error) {
 
 func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 	w.position++
-	c := Context{Strand: strand, Actor: device(actor), Now: w.now, Position: w.position, Seated: func(d ids.Device) bool { return w.seated[d] }}
+	c := Context{Strand: strand, Actor: device(actor), Now: w.now, Latest: w.now.Add(-w.ahead), Position: w.position, Seated: func(d ids.Device) bool { return w.seated[d] }}
 	before, kept := w.roster(), w.roster()
 	var o Outcome
 	err = w.writer.System(func(s engine.System) (err error) {

@@ -232,6 +232,7 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	_, latest := h.Now()
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
+	context.Applied = h.Replica.State().Index
 	var done roster.Outcome
 	err := h.writer.System(func(s engine.System) (err error) {
 		done, err = h.roster.Apply(s, context, j.tx.GetOp())

@@ -58,7 +58,7 @@ func applicationTables(changed []string) []string {
 type sessionName struct {
 	device      ids.Device
 	incarnation uint64
-	member string
+	member      string
 }
 
 // session is one incarnation's recent verdicts: only those that its device may still ask for.
@@ -68,7 +68,7 @@ type session struct {
 	row   int64 // 0 until it is stored
 	dirty bool
 	// size is that of the row, and share who pays if it makes the strand grow.
-	size int
+	size  int
 	share *session
 }
 

@@ -94,7 +94,7 @@ func (s *Strand) holdings(to ids.Device) catchup.Holdings {
 			head, _ := s.replica.Head() // nil says that it can't serve
 			return head.Snapshot
 		},
-		Log:      feed.Backlog{Replica: s.replica},
+		Log:      feed.Backlog{Replica: s.replica, From: s.replica.State().LogFrom(to)},
 		Peers:    func() []ids.Device { return s.source.Refer(s.fellows(to)) },
 		Pressing: r != nil && r.Devices[to].Storage,
 	}
