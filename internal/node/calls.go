@@ -101,6 +101,9 @@ func (n *Node) limited(peer ids.Device, work func()) bool {
 
 func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
 	respond := func(reply *wire.Reply, err error) {
+		if err != nil && n.ctx.Err() != nil {
+			err = failure.New(failure.NoQuorum, "the device that was asked is stopping")
+		}
 		if err != nil {
 			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}
 		}
