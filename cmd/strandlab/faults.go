@@ -29,6 +29,8 @@ func faultsCommand() *cobra.Command {
 	flags.IntVar(&o.Relays, "relays", 2, "relays")
 	flags.IntVar(&o.Storage, "storage", 3, "storage nodes")
 	flags.IntVar(&o.Devices, "devices", 3, "other devices")
+	flags.IntVar(&o.Phones, "phones", 2, "devices that use the Go API, and suspend")
+	flags.IntVar(&o.Quiet, "quiet", 4, "further strands on the same devices, which are seldom used")
 	flags.BoolVar(&o.Relayed, "relayed", false, "forbid direct paths")
 	flags.Var(&o.Profile, "profile", "the links during the faults: loopback, broadband or mobile")
 	flags.StringSliceVar(&o.Only, "only", nil, "inject only these faults, of: "+strings.Join(faults.Kinds(), ", "))
@@ -37,5 +39,11 @@ func faultsCommand() *cobra.Command {
 	flags.BoolVar(&o.Unprivileged, "unprivileged", false, "leave out what needs root, even as root")
 	flags.StringVar(&o.Network, "network", "", "load the running nodes of this network.json, and leave the faults to the caller")
 	flags.StringVar(&record, "recheck", "", "only judge this record.jsonl.gz of an earlier run")
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		if record != "" || o.Network != "" || o.Unprivileged || netlab.Available() != nil {
+			return nil
+		}
+		return isolate(cmd, args)
+	}
 	return cmd
 }

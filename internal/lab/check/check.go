@@ -19,12 +19,15 @@ const (
 	AtMostOnce    Promise = "at_most_once"   // no transfer is in the ledger twice
 	NoOverspend   Promise = "no_overspend"   // no credit is spent twice
 	Serializable  Promise = "serializable"   // what a transaction saw, or was rejected for, held at its place in the order
+	RealConflict  Promise = "real_conflict"  // a transaction conflicts only if something that it saw has changed
 	RealTime      Promise = "real_time"      // the order puts a commit after all that ended before it began
 	FreshRead     Promise = "fresh_read"     // a fresh read has all that ended before it began
 	Snapshot      Promise = "snapshot"       // a read shows a prefix of the order
+	Provisional   Promise = "provisional"    // a provisional read shows a prefix of the order, and then only the device's own transactions
 	Stamp         Promise = "stamp"          // positions agree with the order, and labels with the level
 	Monotonic     Promise = "monotonic"      // a replica's position never decreases
 	OwnWrites     Promise = "own_writes"     // a stale read has the node's own commits, or says that it lacks them
+	LiveQuery     Promise = "live_query"     // a live query keeps up with its replica
 	Settled       Promise = "settled"        // a queued write or unknown outcome gets one verdict
 	OutboxOrder   Promise = "outbox_order"   // queued writes commit in the order queued
 	RemovedWrites Promise = "removed_writes" // a removed device commits nothing
@@ -88,6 +91,7 @@ type checker struct {
 	states []model            // by seq
 	writes []*write           // by first attempt
 	byID   map[int64]*write
+	stamps []stamp // by position
 }
 
 // Check judges a record against every promise.
@@ -121,6 +125,8 @@ func Check(r *Record) *Report {
 	c.checkOutboxes()
 	c.checkSnapshots()
 	c.checkStamps()
+	c.checkLooks()
+	c.checkLiveQueries()
 	c.checkRealTime()
 	c.checkRemovals()
 	c.checkReplicas()

@@ -76,6 +76,17 @@ func (s *story) read(node string, level Level, seq int) *Op {
 	return s.add(Op{Kind: Read, Node: node, Level: level, LabelledStale: level == Stale, State: m.state(), Position: position(m)})
 }
 
+// look is an optimistic transaction's view of a state, with pending transfers on top.
+func (s *story) look(node string, seq int, pending ...Transfer) *Op {
+	m := s.states[seq]
+	op := Op{Kind: Look, Node: node, Level: Optimistic, LabelledStale: true, Position: position(m), Provisional: len(pending) > 0}
+	for _, t := range pending {
+		m, op.Tail = m.after(t), append(op.Tail, t.ID)
+	}
+	op.State = m.state()
+	return s.add(op)
+}
+
 func (s *story) fault(node string, e Effect, lasts time.Duration) {
 	s.now += time.Millisecond
 	s.Faults = append(s.Faults, Fault{Node: node, Effect: e, Start: s.now, End: s.now + lasts})
@@ -199,6 +210,64 @@ var stories = []struct {
 	{"own commit silently missing", OwnWrites, func(s *story, flawed bool) {
 		s.pay(1)
 		s.read("a", Stale, 0).LacksOwnWrites = !flawed
+	}},
+	{"transaction starts behind an earlier read", Monotonic, func(s *story, flawed bool) {
+		s.pay(1)
+		s.read("b", Stale, 1)
+		s.look("b", pick(flawed, 0, 1))
+	}},
+	{"transaction silently lacks an own commit", OwnWrites, func(s *story, flawed bool) {
+		s.pay(1)
+		s.look("a", 0).LacksOwnWrites = !flawed
+	}},
+	{"pending transfer shown as committed", Snapshot, func(s *story, flawed bool) {
+		s.look("a", 0, s.fail(failure.NoQuorum, 1).Transfer).Provisional = !flawed
+	}},
+	{"another device's pending transfer shown", Provisional, func(s *story, flawed bool) {
+		s.look(pick(flawed, "b", "a"), 0, s.fail(failure.NoQuorum, 1).Transfer)
+	}},
+	{"rollback on a balance that never was", Snapshot, func(s *story, flawed bool) {
+		s.pay(2)
+		saw := pick[int64](flawed, 999, 998)
+		s.add(Op{Kind: Look, Level: Fresh, Position: position(s.head()), Saw: []Balance{{Min: saw, Max: saw}}})
+	}},
+	{"plain BEGIN misses a commit", FreshRead, func(s *story, flawed bool) {
+		s.read("c", Fresh, 0)
+		s.pay(1)
+		op := s.look("b", pick(flawed, 0, 1))
+		op.Level, op.LabelledStale = Fresh, false
+	}},
+	{"conflict over nothing", RealConflict, func(s *story, flawed bool) {
+		s.pay(1)
+		s.fail(failure.Conflict, 1).Saw = []Balance{{Account: pick(flawed, 2, 0), Min: 1000, Max: 1000}}
+	}},
+	{"one-shot conflicts across a restart", Answered, func(s *story, flawed bool) {
+		s.fault("a", Down, time.Minute)
+		s.fail(pick(flawed, failure.Conflict, NoReply), 1)
+	}},
+	{"repeat returns later results", Serializable, func(s *story, flawed bool) {
+		first := *s.pay(1)
+		s.pay(1)
+		s.add(first).State = s.states[pick(flawed, 2, 1)].state()
+	}},
+	{"rejection names a state that could pay", Stamp, func(s *story, flawed bool) {
+		s.pay(1)
+		s.pay(600)
+		s.fail(failure.Rejected, 600).FailedAt = position(s.states[pick(flawed, 1, 2)])
+	}},
+	{"live query misses a change", LiveQuery, func(s *story, flawed bool) {
+		live := s.add(Op{Kind: Live, Node: "b", State: s.head().state(), Position: position(s.head())})
+		s.pay(1)
+		live.End = s.read("b", Stale, 1).End + pick(flawed, 2*LiveLimit, LiveLimit/2)
+	}},
+	{"disk stays full", Answered, func(s *story, flawed bool) {
+		s.fault("b", DiskFull, time.Second)
+		s.now += pick(flawed, time.Minute, time.Second)
+		s.fail(failure.DiskFull, 1)
+	}},
+	{"a late answer serves a later read", NoQuorum, func(s *story, flawed bool) {
+		s.fault("b", CutOff, time.Minute)
+		s.read("b", pick(flawed, Fresh, Stale), 0)
 	}},
 	{"queued write vanishes", Settled, func(s *story, flawed bool) {
 		s.queue("q")

@@ -12,12 +12,14 @@ const (
 	RefusalLimit = 5 * time.Second
 	// doubtPeriod is how long after losing its majority a node may still send a write, and so not know its outcome.
 	doubtPeriod = 2 * time.Second
+	// resumeLimit is how long a node may go on calling its disk full once there is space.
+	resumeLimit = 5 * time.Second
 )
 
 // checkOutages judges the requests that a node got while it certainly had no majority.
 func (c *checker) checkOutages() {
 	for _, f := range c.record.Faults {
-		if f.Effect != NoMajority {
+		if f.Effect != NoMajority && f.Effect != CutOff {
 			continue
 		}
 		from, _ := slices.BinarySearchFunc(c.ops, f.Start, startsAt)
@@ -31,18 +33,19 @@ func (c *checker) checkOutages() {
 }
 
 func (c *checker) checkDuringOutage(op *Op, outage Fault) {
+	timed := outage.Effect == NoMajority
 	switch {
 	case op.Kind == Read && op.Level == Stale, op.Kind == Queue:
-		if op.End < outage.End || op.Start+RefusalLimit < outage.End {
+		if timed && (op.End < outage.End || op.Start+RefusalLimit < outage.End) {
 			prompt := op.succeeded() && op.End-op.Start <= RefusalLimit
 			c.expect(prompt, StaleWorks, "a request that needs no majority failed or waited for one", op)
 		}
-	case op.Kind == Pay, op.Kind == Decline, op.Kind == Read:
+	case op.Kind == Pay, op.Kind == Decline, op.Kind == Read, op.Kind == Look && op.Level == Fresh:
 		if op.End < outage.End && !c.repeats(op) {
 			c.expect(!op.succeeded(), NoQuorum, "a request succeeded without a majority", op)
 		}
-		if op.Start > outage.Start+doubtPeriod && op.Start+RefusalLimit < outage.End && op.Code != NotSent && !c.repeats(op) {
-			c.expect(op.Code == failure.NoQuorum, NoQuorum, "a request without a majority was not refused as no_quorum", op)
+		if timed && op.Start > outage.Start+doubtPeriod && op.Start+RefusalLimit < outage.End && op.Code != NotSent && !c.repeats(op) {
+			c.expect(op.Code == failure.NoQuorum || op.Code == GaveUp, NoQuorum, "a request without a majority was not refused as no_quorum", op)
 			c.expect(op.End-op.Start <= RefusalLimit, NoQuorum, "a refusal for want of a majority was late", op)
 		}
 	}
@@ -72,8 +75,13 @@ func (c *checker) checkAnswers() {
 			from, removed := removedFrom[op.Device]
 			fits = removed && from < op.End
 		case failure.Conflict:
-			// A restart ends the transactions that were open. checkSettled judges verdicts.
-			fits = len(op.Saw) > 0 || op.Kind == Settle || c.suffered(op.Node, op.Start, op.End, Down)
+			// A restart ends the reads that were open. checkSettled judges verdicts.
+			fits = len(op.Saw) > 0 || op.Kind == Settle || (op.Kind == Read || op.Kind == Look) && c.suffered(op.Node, op.Start, op.End, Down)
+		case failure.DiskFull:
+			// It may be the leader's disk.
+			fits = op.Kind == Settle || slices.ContainsFunc(c.record.Faults, func(f Fault) bool {
+				return f.Effect == DiskFull && f.Start <= op.End && op.Start-resumeLimit <= f.End
+			})
 		case failure.Internal, failure.NotFound:
 			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost)
 		case failure.SQL, failure.Forbidden, failure.Invalid, failure.TooLarge:

@@ -22,7 +22,7 @@ func (c *checker) checkRemovals() {
 	}
 	beyond := func(op, removal *Op) bool { return removal.Position > 0 && op.Position > removal.Position }
 	for _, op := range c.ops {
-		if removal := removals[op.Device]; removal != nil && op.Kind == Read && op.End > removal.Start {
+		if removal := removals[op.Device]; removal != nil && (op.Kind == Read || op.Kind == Look || op.Kind == Live) && op.End > removal.Start {
 			leaked := op.succeeded() && (beyond(op, removal) || c.beganAfter(op.State.Seq, removal.End))
 			c.expect(!leaked, RemovedReads, "a removed device read something ordered after its removal", removal, op)
 		}

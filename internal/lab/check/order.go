@@ -19,6 +19,8 @@ type event struct {
 	// saw is set for a refusal, whose state is not known, only what must have held in it. It can't be after latest.
 	saw    []Balance
 	latest int64
+	// conflict says that saw must not have held.
+	conflict bool
 }
 
 // checkRealTime verifies that the ledger's order, with reads and refusals fitted in, respects real time.
@@ -29,6 +31,9 @@ func (c *checker) checkRealTime() {
 	floor := &event{}
 	sweep(events, func(e *event) (_, _ time.Duration) { return e.start, e.end }, func(e *event) {
 		switch {
+		case e.conflict:
+			changed := slices.ContainsFunc(c.states[min(floor.to, e.latest):e.latest+1], func(m model) bool { return !m.shows(e.saw) })
+			c.expect(changed, RealConflict, "a transaction conflicted, though all that it saw held throughout", e.op)
 		case e.saw != nil:
 			seq := floor.to
 			for seq <= e.latest && !c.states[seq].shows(e.saw) {
@@ -76,6 +81,11 @@ func (c *checker) events() (events []*event) {
 			}
 		case op.Kind == Decline && op.succeeded():
 			e.saw = op.Saw
+		case op.Kind == Look && op.succeeded() && op.Level == Fresh:
+			e.to, e.from = c.seqsAt(op.Position)
+			e.promise = FreshRead
+		case op.Kind != Look && op.Code == failure.Conflict && len(op.Saw) > 0 && !c.suffered(op.Node, op.Start, op.End, Down):
+			e.saw, e.conflict = op.Saw, true
 		default:
 			continue
 		}
@@ -101,11 +111,15 @@ func (w *write) events() (events []*event) {
 	for _, op := range w.evidence() {
 		if op.Code == failure.Rejected && !w.first().MayLapse {
 			// A repeat may be given the first attempt's verdict, so it counts from that attempt's start.
-			short := []Balance{{Account: t.Payer, Min: math.MinInt64, Max: t.Amount - 1}}
-			events = append(events, &event{op: op, start: w.first().Start, end: max(op.End, w.first().Start), saw: short})
+			events = append(events, &event{op: op, start: w.first().Start, end: max(op.End, w.first().Start), saw: t.uncovered()})
 		}
 	}
 	return events
+}
+
+// uncovered is what holds in a state that can't pay for t.
+func (t Transfer) uncovered() []Balance {
+	return []Balance{{Account: t.Payer, Min: math.MinInt64, Max: t.Amount - 1}}
 }
 
 // stamp ties a position to the state that it names.
@@ -143,6 +157,28 @@ func (c *checker) checkStamps() {
 		c.expect(agree, Stamp, "two positions disagree with the ledger's order", before.op, s.op)
 		before = s
 	}
+	c.stamps = stamps
+}
+
+// seqsAt bounds the state that a position names, by the stamps on either side of it.
+func (c *checker) seqsAt(position uint64) (least, most int64) {
+	i, exact := slices.BinarySearchFunc(c.stamps, position, func(s stamp, p uint64) int { return cmp.Compare(s.op.Position, p) })
+	if exact {
+		return c.stamps[i].seq, c.stamps[i].seq
+	}
+	if most = int64(len(c.states) - 1); i < len(c.stamps) {
+		most = c.stamps[i].seq
+	}
+	if i > 0 {
+		least = c.stamps[i-1].seq
+	}
+	return min(least, most), most
+}
+
+// heldAt reports whether holds is true of a state that a position may name.
+func (c *checker) heldAt(position uint64, holds func(model) bool) bool {
+	least, most := c.seqsAt(position)
+	return slices.ContainsFunc(c.states[least:most+1], holds)
 }
 
 func byStart(a, b *Op) int { return cmp.Compare(a.Start, b.Start) }

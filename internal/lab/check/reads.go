@@ -34,24 +34,24 @@ func (c *checker) checkMonotonic() {
 	var stamped []*Op
 	for _, op := range c.ops {
 		// A remote read is stamped as another replica's.
-		if op.succeeded() && (op.Kind == Pay || op.Kind == Read && op.Level != Remote) {
+		if op.succeeded() && (op.Kind == Pay || op.Kind == Look || op.Kind == Read && op.Level != Remote) {
 			stamped = append(stamped, op)
 		}
 	}
 	shown, committed := highest{}, highest{}
 	lower := func(a, b *Op) bool { return a.Position < b.Position }
 	sweep(stamped, opSpan, func(op *Op) {
-		if op.Kind != Read {
+		if op.Kind == Pay {
 			return
 		}
 		if old := shown[op.Node]; old != nil && !c.suffered(op.Node, old.Start, op.End, DiskLost) {
 			c.expect(!lower(op, old), Monotonic, "a replica's position went back", old, op)
 		}
-		if own := committed[op.Node]; own != nil && op.Level == Stale && !c.suffered(op.Node, own.Start, op.End, Down, DiskLost) {
+		if own := committed[op.Node]; own != nil && op.Level != Fresh && !c.suffered(op.Node, own.Start, op.End, Down, DiskLost) {
 			c.expect(!lower(op, own) || op.LacksOwnWrites, OwnWrites, "a stale read lacks the node's own commit, and doesn't say so", own, op)
 		}
 	}, func(op *Op) {
-		if op.Kind == Read {
+		if op.Kind != Pay {
 			c.raise(shown, op, lower, DiskLost)
 		} else {
 			c.raise(committed, op, lower, Down, DiskLost)

@@ -37,11 +37,15 @@ const (
 	Settle Kind = "settle"
 	// Drained is a look at an outbox that found nothing waiting, all of whose verdicts have been recorded.
 	Drained Kind = "drained"
-	Read    Kind = "read"
-	Invite  Kind = "invite"
-	Revoke  Kind = "revoke"
-	Join    Kind = "join"
-	Remove  Kind = "remove"
+	// Look is what a transaction was shown before it ended, however it ended: Saw or State, stamped with Position.
+	Look Kind = "look"
+	// Live is one result of a live query, from its arrival until the next one's, or the query's end.
+	Live   Kind = "live"
+	Read   Kind = "read"
+	Invite Kind = "invite"
+	Revoke Kind = "revoke"
+	Join   Kind = "join"
+	Remove Kind = "remove"
 )
 
 // Level is the kind of read asked for.
@@ -52,6 +56,8 @@ const (
 	Fresh  Level = "fresh"
 	Stale  Level = "stale"
 	Remote Level = "remote"
+	// Optimistic is that of BEGIN IMMEDIATE and Update.
+	Optimistic Level = "optimistic"
 )
 
 // Outcomes that are the client's finding, not the node's word.
@@ -64,6 +70,8 @@ const (
 	TimedOut failure.Code = "timed_out"
 	// NotSent means that the request, or a transaction's COMMIT, never left the client.
 	NotSent failure.Code = "not_sent"
+	// GaveUp means that a Go call returned its context's error, which is as final as any refusal.
+	GaveUp failure.Code = "gave_up"
 )
 
 // Forever is the end of something that never ended.
@@ -82,6 +90,8 @@ type Op struct {
 	Message string       `json:"message,omitempty"`
 	// Position is the reply's stamp, or 0 if it had none.
 	Position uint64 `json:"position,omitempty"`
+	// FailedAt is the position of the state on which a rejection says that it rests, or 0.
+	FailedAt uint64 `json:"failed_at,omitempty"`
 
 	Transfer Transfer `json:"transfer,omitzero"`
 	// Saw lists what an interactive transaction read before it decided.
@@ -92,11 +102,14 @@ type Op struct {
 	MayLapse bool `json:"may_lapse,omitempty"`
 
 	Level Level `json:"level,omitempty"`
-	// State is what a read returned.
+	// State is what a read returned, or what a payment read back after its writes.
 	State State `json:"state,omitzero"`
-	// LabelledStale and LacksOwnWrites are what the reply said of itself.
+	// Tail lists the ids of the transfers that end a Look's State, as far back as they are the device's own.
+	Tail []int64 `json:"tail,omitempty"`
+	// LabelledStale, LacksOwnWrites and Provisional are what the reply said of itself.
 	LabelledStale  bool `json:"stale,omitempty"`
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
+	Provisional    bool `json:"provisional,omitempty"`
 
 	// Subject is the invitation of an Invite, Revoke or Join, or the device of a Remove.
 	Subject string `json:"subject,omitempty"`
@@ -136,6 +149,8 @@ const (
 	DiskFull Effect = "disk_full"
 	// NoMajority: from Start to End the node certainly ran, had a whole replica, and could reach no majority.
 	NoMajority Effect = "no_majority"
+	// CutOff: from Start to End nothing that the node sent arrived, though what was sent to it before might.
+	CutOff Effect = "cut_off"
 	// WrongClock: the node's wall clock was wrong.
 	WrongClock Effect = "wrong_clock"
 )

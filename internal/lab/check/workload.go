@@ -83,6 +83,9 @@ const (
 	// SelectBalance takes an account, and SelectCovered an amount and an account.
 	SelectBalance = `SELECT balance FROM accounts WHERE id = ?`
 	SelectCovered = `SELECT balance >= ? FROM accounts WHERE id = ?`
+	// SelectTail gives the transfers at the ledger's end that are the reading device's own.
+	SelectTail = `SELECT transfer FROM ledger WHERE seq >
+		(SELECT seq FROM ledger WHERE device != strand_device() ORDER BY seq DESC LIMIT 1) ORDER BY seq`
 	// SelectRows takes the last seq already read and a limit, and gives the arguments of [NewRow].
 	SelectRows = `SELECT seq, transfer, payer, payee, amount, device FROM ledger WHERE seq > ? ORDER BY seq LIMIT ?`
 )

@@ -111,8 +111,18 @@ func (c *checker) checkWrites() {
 		if rejected || w.earliestUnrefused() == nil {
 			c.expect(w.seq == 0, RefusalFinal, "a refused write is in the ledger", w.evidence()...)
 		}
+		c.checkResults(w)
 		if saw := w.first().Saw; w.seq > 0 && len(saw) > 0 {
 			c.expect(c.states[w.seq-1].shows(saw), Serializable, "a transaction committed though what it saw had changed", w.first())
+		}
+	}
+}
+
+// checkResults judges what came back with a commit, however often it was sent.
+func (c *checker) checkResults(w *write) {
+	for _, ack := range w.acknowledgements() {
+		if ack.State != (State{}) && w.seq > 0 {
+			c.expect(c.states[w.seq].state() == ack.State, Serializable, "a commit's results are not those of its place in the order", ack)
 		}
 	}
 }

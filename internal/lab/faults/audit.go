@@ -59,6 +59,13 @@ func (s *session) audit(ctx context.Context, n *node, a *check.Audit) error {
 	if err != nil {
 		return err
 	}
+	integrity, err := n.client.DB(s.strand, client.Stale).Exec(ctx, "PRAGMA integrity_check")
+	if err != nil {
+		return err
+	}
+	if found := fmt.Sprint(integrity.Rows()); found != "[[ok]]" {
+		s.breach(check.Converges, "%s ended with an unsound database: %.500s", n.name, found)
+	}
 	if len(a.Replicas) == 0 {
 		members, err := n.strand.Members(ctx, client.Fresh)
 		if err != nil {

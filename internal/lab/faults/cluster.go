@@ -30,6 +30,10 @@ type cluster struct {
 	bed     *testbed.Bed // nil without root
 	volumes sync.Map     // data folder → *volume
 
+	phones []*phone
+	// quiet holds the other strands, of which the first devices are the voters.
+	quiet []*session
+
 	// starting serialises new processes, and guards what place is to copy into the next one's folder.
 	starting sync.Mutex
 	copyFrom string
@@ -74,10 +78,28 @@ func startCluster(ctx context.Context, o Options, profile netlab.Profile) (_ *cl
 			c.admit(m.node)
 		}
 	}
-	if err := c.createTables(ctx, c.admin().node); err != nil {
+	if err := c.populate(ctx); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
 	return c, nil
+}
+
+func (c *cluster) populate(ctx context.Context) (err error) {
+	if err := c.addPhones(ctx); err != nil {
+		return err
+	}
+	if err := c.createTables(ctx, c.admin().node); err != nil {
+		return err
+	}
+	var entries []devnet.Entry
+	for i, m := range c.lasting(devnet.Device) {
+		entries = append(entries, entryOf(m.node, i < quietVoters))
+	}
+	for _, p := range c.phones {
+		entries = append(entries, entryOf(p.node, false))
+	}
+	c.quiet, err = c.formQuiet(ctx, c.options.Quiet, entries)
+	return err
 }
 
 func (c *cluster) place(name string, role devnet.Role) (at devnet.Placement, err error) {
@@ -229,11 +251,14 @@ func (c *cluster) awaitLeader(ctx context.Context) (leader *machine, err error) 
 	return leader, cmp.Or(ctx.Err(), err)
 }
 
-// awaitWhole waits until a node has a current replica, and every storage node votes.
+// awaitWhole waits until a node has a current replica of each of its strands, and every storage node votes.
 func (c *cluster) awaitWhole(ctx context.Context, m *machine) bool {
 	return m.process.Running() && c.await(ctx, check.Converges, m.name+" to be whole", func(ctx context.Context) error {
-		if err := failureOf(c.read(m.node, check.Fresh)); err != nil || m.process.Role != devnet.Storage {
+		if err := failureOf(c.read(m.node, check.Fresh)); err != nil {
 			return err
+		}
+		if m.process.Role != devnet.Storage {
+			return each(c.quiet, func(q *session) error { return q.isWhole(ctx, m.name) })
 		}
 		status, err := m.strand.Status(ctx)
 		if err != nil {
@@ -269,10 +294,11 @@ func (c *cluster) close() error {
 		m.down.Store(true)
 	}
 	c.rosterMu.Unlock()
+	err := each(c.phones, (*phone).close)
 	if c.bed == nil {
-		return c.network.Close()
+		return errors.Join(err, c.network.Close())
 	}
-	return errors.Join(c.bed.Close(), c.closeVolumes())
+	return errors.Join(err, c.bed.Close(), c.closeVolumes())
 }
 
 func (c *cluster) closeVolumes() (err error) {

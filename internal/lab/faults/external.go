@@ -13,7 +13,7 @@ import (
 )
 
 // runExternal loads the nodes of a network.json, in a new strand, while someone else injects the faults.
-func runExternal(ctx context.Context, o Options) (*check.Record, error) {
+func runExternal(ctx context.Context, o Options) ([]*check.Record, error) {
 	text, err := os.ReadFile(o.Network)
 	if err != nil {
 		return nil, err
@@ -30,6 +30,11 @@ func runExternal(ctx context.Context, o Options) (*check.Record, error) {
 	if err := s.form(ctx, entries); err != nil {
 		return nil, err
 	}
+	quiet, err := s.formQuiet(ctx, o.Quiet, entries)
+	if err != nil {
+		return nil, err
+	}
+	stopQuiet := stir(quiet)
 	for _, n := range s.nodes() {
 		// Any node may be down at any time, but no disk is lost: positions and outboxes must survive.
 		s.AddFault(check.Fault{Name: "outside", Node: n.name, Effect: check.Down, End: check.Forever})
@@ -37,7 +42,8 @@ func runExternal(ctx context.Context, o Options) (*check.Record, error) {
 	}
 	s.logf("ready: inject faults for the next %v, and leave every node running", o.Duration)
 	sleep(ctx, o.Duration)
-	return s.converge(ctx), ctx.Err()
+	stopQuiet()
+	return s.convergeWith(ctx, quiet), ctx.Err()
 }
 
 // form has the first node create the strand, and returns once the others have joined and every storage node votes.
@@ -47,9 +53,9 @@ func (s *session) form(ctx context.Context, entries []devnet.Entry) error {
 	voters := 0
 	for _, e := range entries {
 		n := s.connect(e.Name, "", e.URL, e.Token)
-		can := "write"
+		can := "write,schema"
 		if e.Role == devnet.Storage {
-			can, voters = "write,storage", voters+1
+			can, voters = "write,schema,storage", voters+1
 		}
 		if err := s.enrol(ctx, n, can); err != nil {
 			return fmt.Errorf("%s: %w", e.Name, err)

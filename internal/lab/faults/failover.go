@@ -36,6 +36,7 @@ type Failover struct {
 // measureFailover loses the leader of a busy, relayed strand on broadband, by turns killed and silent.
 func measureFailover(ctx context.Context, o Options) (_ *check.Record, _ Failover, err error) {
 	o.Dir, o.Relayed = filepath.Join(o.Dir, "failover"), true
+	o.Phones, o.Quiet = 0, 0
 	c, err := startCluster(ctx, o, netlab.Broadband)
 	if err != nil {
 		return nil, Failover{}, err

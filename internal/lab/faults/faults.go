@@ -26,6 +26,10 @@ import (
 type Options struct {
 	rig.Env
 	Relays, Storage, Devices int
+	// Phones counts the devices that run in this process. With root, it must have been through [netlab.Isolate].
+	Phones int
+	// Quiet counts the further strands, which the devices store and seldom use.
+	Quiet int
 	// Relayed forbids direct paths.
 	Relayed bool
 	Profile netlab.Profile
@@ -52,6 +56,9 @@ func (o Options) validate() error {
 	}
 	if o.Storage < 3 || o.Devices < 1 || o.Rate <= 0 {
 		return errors.New("faults need at least three storage nodes, one device and a positive rate")
+	}
+	if o.Quiet > 0 && o.Devices < quietVoters {
+		return errors.New("quiet strands need at least three devices")
 	}
 	return nil
 }
@@ -83,8 +90,8 @@ func Run(ctx context.Context, o Options) (r Result, err error) {
 	}
 	r = newResult(o.Seed)
 	if o.Network != "" {
-		record, err := runExternal(ctx, o)
-		err = r.take(record, o.Dir, "record", err)
+		records, err := runExternal(ctx, o)
+		err = r.take(o.Dir, "record", err, records...)
 		return r, err
 	}
 	if err := netlab.Available(); err != nil && !o.Unprivileged {
@@ -92,8 +99,8 @@ func Run(ctx context.Context, o Options) (r Result, err error) {
 		o.Unprivileged = true
 	}
 	if o.Duration > 0 {
-		record, counts, err := runFaults(ctx, o)
-		if err := r.take(record, o.Dir, "record", err); err != nil {
+		records, counts, err := runFaults(ctx, o)
+		if err := r.take(o.Dir, "record", err, records...); err != nil {
 			return r, err
 		}
 		r.FaultCounts = counts
@@ -103,7 +110,7 @@ func Run(ctx context.Context, o Options) (r Result, err error) {
 	}
 	if o.Failovers > 0 && !o.Unprivileged {
 		record, failover, err := measureFailover(ctx, o)
-		if err := r.take(record, o.Dir, "failover", err); err != nil {
+		if err := r.take(o.Dir, "failover", err, record); err != nil {
 			return r, err
 		}
 		trials := slices.Sorted(slices.Values(slices.Concat(failover.Killed, failover.Silent)))
@@ -128,7 +135,8 @@ func Recheck(path string) (Result, error) {
 	return r, err
 }
 
-func runFaults(ctx context.Context, o Options) (_ *check.Record, counts map[string]int, err error) {
+// runFaults returns the busy strand's record, and then those of the quiet ones.
+func runFaults(ctx context.Context, o Options) (_ []*check.Record, counts map[string]int, err error) {
 	c, err := startCluster(ctx, o, o.Profile)
 	if err != nil {
 		return nil, nil, err
@@ -136,7 +144,9 @@ func runFaults(ctx context.Context, o Options) (_ *check.Record, counts map[stri
 	for _, n := range c.nodes() {
 		c.load(n, o.ratePerNode())
 	}
+	stopQuiet := stir(c.quiet)
 	counts, err = c.schedule(ctx)
+	stopQuiet()
 	if !c.breached.Load() {
 		_ = each(c.lasting(devnet.Storage), func(m *machine) error { c.awaitWhole(ctx, m); return nil })
 	}
@@ -146,37 +156,47 @@ func runFaults(ctx context.Context, o Options) (_ *check.Record, counts map[stri
 	for _, m := range c.lasting(devnet.Storage, devnet.Device) {
 		m.stopLoad() // the dead are no longer among the session's nodes
 	}
-	record := c.converge(ctx)
+	records := c.convergeWith(ctx, c.quiet)
 	if closeErr := c.close(); closeErr != nil {
-		record.Findings = append(record.Findings, check.Violation{Promise: check.Answered, Detail: closeErr.Error()})
+		records[0].Findings = append(records[0].Findings, check.Violation{Promise: check.Answered, Detail: closeErr.Error()})
 	}
-	return record, counts, errors.Join(err, ctx.Err())
+	return records, counts, errors.Join(err, ctx.Err())
 }
 
 func newResult(seed uint64) Result {
 	return Result{Seed: seed, Outcomes: map[string]int{}, Tested: map[check.Promise]int{}, Broken: map[check.Promise]int{}}
 }
 
-// take saves a record, even of a run that failed, and judges it if the run didn't.
-func (r *Result) take(record *check.Record, dir, name string, runErr error) error {
-	if record == nil {
-		return runErr
-	}
-	file, err := os.Create(filepath.Join(dir, name+".jsonl.gz"))
-	if err == nil {
-		err = errors.Join(record.Save(file), file.Close())
-	}
-	if err = errors.Join(runErr, err); err == nil {
-		r.judge(record)
+// take saves records, even of a run that failed, and judges them if the run didn't.
+func (r *Result) take(dir, name string, err error, records ...*check.Record) error {
+	for i, record := range records {
+		path := filepath.Join(dir, name+".jsonl.gz")
+		if i > 0 {
+			path = filepath.Join(dir, fmt.Sprintf("quiet-%d.jsonl.gz", i))
+		}
+		if record == nil {
+			continue
+		}
+		if err = errors.Join(err, save(record, path)); err == nil {
+			r.judge(record)
+		}
 	}
 	return err
+}
+
+func save(record *check.Record, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(record.Save(file), file.Close())
 }
 
 func (r *Result) judge(record *check.Record) {
 	r.Commits += len(record.Audit.Ledger)
 	for _, op := range record.Ops {
 		switch {
-		case op.Kind == check.Settle || op.Kind == check.Drained:
+		case op.Kind == check.Settle || op.Kind == check.Drained || op.Kind == check.Look || op.Kind == check.Live:
 			continue
 		case op.Code != check.NotSent && op.Code != check.NoReply && op.Code != check.TimedOut:
 			r.Operations++

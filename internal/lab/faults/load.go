@@ -3,6 +3,7 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
@@ -40,12 +42,27 @@ var (
 	onlineActions = []action{
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
+		(*user).receipted, (*user).peek,
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
 		[]action{(*user).queueAndCancel, (*user).queueBriefly, (*user).watch},
 	)
 )
+
+func (n *node) onlineActions() []action {
+	if n.embedded != nil {
+		return slices.Concat(onlineActions, embeddedActions)
+	}
+	return onlineActions
+}
+
+func (n *node) contendingActions() []action {
+	if n.embedded != nil {
+		return []action{(*user).update, (*user).update, (*user).update, (*user).updateImpatiently, (*user).peek}
+	}
+	return append(slices.Repeat([]action{(*user).raw}, 7), (*user).peek)
+}
 
 func (s *session) newUser(n *node) *user {
 	random := s.random()
@@ -60,7 +77,7 @@ func (s *session) load(n *node, rate float64) {
 	for i := range usersPerNode {
 		u, actions := s.newUser(n), offlineActions
 		if i > 0 {
-			u.online, actions = true, onlineActions
+			u.online, actions = true, n.onlineActions()
 		}
 		users.Go(func() { u.work(ctx, actions, rate/usersPerNode, period) })
 	}
@@ -81,7 +98,7 @@ func (u *user) work(ctx context.Context, actions []action, rate float64, period 
 		next := u.now() + time.Duration(u.random.ExpFloat64()/now*float64(time.Second))
 		act := oneOf(u.random, actions...)
 		if u.stampeding() && u.online && u.random.IntN(4) > 0 {
-			act = (*user).raw
+			act = oneOf(u.random, u.node.contendingActions()...)
 		}
 		if op := act(u); !served(op) {
 			next = max(next, u.now()+pollInterval/2)
@@ -94,7 +111,7 @@ func (s *session) stampeding() bool { return s.now() < time.Duration(s.stampedeU
 
 // served reports whether the strand did its job for a request, which includes saying no.
 func served(op check.Op) bool {
-	return op.Code == "" || op.Code == failure.Rejected || op.Code == failure.Conflict
+	return op.Code == "" || op.Code == failure.Rejected || op.Code == failure.Conflict || op.Code == check.GaveUp
 }
 
 func (u *user) transfer() check.Transfer {
@@ -109,19 +126,35 @@ func (u *user) db(level client.Level) *client.DB { return u.node.client.DB(u.str
 
 func (u *user) oneShot() check.Op { return u.pay(u.transfer(), "") }
 
-func (u *user) pay(t check.Transfer, key string) check.Op {
+// pay commits a transfer in one shot, together with any more statements.
+func (u *user) pay(t check.Transfer, key string, more ...client.Stmt) check.Op {
 	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
-		reply, err := u.db(client.Fresh).Batch(ctx, key, forHrana(t.Relative())...)
-		op.Position = reply.Position
+		reply, err := u.db(client.Fresh).Batch(ctx, key, append(forHrana(t.Relative()), more...)...)
+		if op.Position = reply.Position; errors.Is(err, failure.Rejected) {
+			op.FailedAt = reply.Position
+		} else if err == nil && len(more) == 1 && more[0].SQL == check.SelectState {
+			op.State, err = stateOf(reply.Rows())
+		}
 		return err
 	})
 }
 
 // keyed repeats a payment under one key until it is answered, and often after that too.
-func (u *user) keyed() (op check.Op) {
+func (u *user) keyed() check.Op { return u.repeat() }
+
+// receipted reads the state back, which must be that of the first run however often the payment is sent.
+func (u *user) receipted() check.Op {
+	readBack := client.SQL(check.SelectState)
+	if u.random.IntN(2) == 0 {
+		return u.repeat(readBack)
+	}
+	return u.pay(u.transfer(), "", readBack)
+}
+
+func (u *user) repeat(more ...client.Stmt) (op check.Op) {
 	t := u.transfer()
 	for range 6 {
-		if op = u.pay(t, strconv.FormatInt(t.ID, 10)); !served(op) {
+		if op = u.pay(t, strconv.FormatInt(t.ID, 10), more...); !served(op) {
 			time.Sleep(2 * pollInterval)
 		} else if u.random.IntN(2) == 0 {
 			break
@@ -181,20 +214,23 @@ func (u *user) raw() check.Op {
 	t := u.transfer()
 	ask := []client.Stmt{client.SQL(check.SelectBalance, t.Payer), client.SQL(check.SelectBalance, t.Payee)}
 	return u.interact(t, ask, func(answers []int64) ([]check.Balance, []check.Statement) {
-		payer, payee := answers[0], answers[1]
-		saw := []check.Balance{{Account: t.Payer, Min: payer, Max: payer}, {Account: t.Payee, Min: payee, Max: payee}}
-		if payer < t.Amount {
-			return saw, nil
-		}
-		return saw, t.Absolute(payer, payee)
+		return decideRaw(t, answers[0], answers[1])
 	})
+}
+
+func decideRaw(t check.Transfer, payer, payee int64) (saw []check.Balance, writes []check.Statement) {
+	saw = []check.Balance{{Account: t.Payer, Min: payer, Max: payer}, {Account: t.Payee, Min: payee, Max: payee}}
+	if payer < t.Amount {
+		return saw, nil
+	}
+	return saw, t.Absolute(payer, payee)
 }
 
 // interact runs a transaction in two requests: it asks, and commits whatever decide makes of the answers.
 func (u *user) interact(t check.Transfer, ask []client.Stmt, decide func([]int64) ([]check.Balance, []check.Statement)) check.Op {
-	begin := oneOf(u.random, (*client.DB).Begin, (*client.DB).BeginImmediate)
-	if u.stampeding() {
-		begin = (*client.DB).BeginImmediate
+	begin, level := (*client.DB).BeginImmediate, check.Optimistic
+	if u.random.IntN(2) == 0 && !u.stampeding() {
+		begin, level = (*client.DB).Begin, check.Fresh
 	}
 	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
 		tx := begin(u.db(client.Fresh))
@@ -213,8 +249,36 @@ func (u *user) interact(t check.Transfer, ask []client.Stmt, decide func([]int64
 		if op.Saw, writes = decide(answers); writes == nil {
 			op.Kind = check.Decline
 		}
+		u.noteLook(op, op.Start, level, reply.Stamp)
 		reply, err = tx.Commit(ctx, forHrana(writes)...)
 		op.Position = reply.Position
+		return err
+	})
+}
+
+// noteLook records what a transaction that began at start has just been shown.
+func (u *user) noteLook(of *check.Op, start time.Duration, level check.Level, stamp strandline.Stamp) {
+	look := check.Op{Kind: check.Look, Node: of.Node, Device: of.Device, Start: start, End: u.now(), Level: level, Saw: of.Saw}
+	noteStamp(&look, stamp)
+	u.Add(look)
+}
+
+// peek reads the whole state in a transaction that may be given a place in a chain, and rolls back.
+func (u *user) peek() check.Op {
+	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Optimistic}, func(ctx context.Context, op *check.Op) error {
+		tx := u.db(client.Fresh).BeginImmediate()
+		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
+		reply, err := tx.Run(ctx, client.SQL(check.SelectTail), client.SQL(check.SelectState))
+		if err != nil {
+			return err
+		}
+		if noteStamp(op, reply.Stamp); op.Provisional {
+			for _, row := range reply.Results[0].Rows {
+				id, _ := row[0].(int64) // anything else is no transfer's id
+				op.Tail = append(op.Tail, id)
+			}
+		}
+		op.State, err = stateOf(reply.Rows())
 		return err
 	})
 }
@@ -234,13 +298,22 @@ func (s *session) read(n *node, level check.Level) check.Op {
 	})
 }
 
-func noteState(op *check.Op, reply client.Result) error {
+func noteState(op *check.Op, reply client.Result) (err error) {
+	noteStamp(op, reply.Stamp)
+	op.State, err = stateOf(reply.Rows)
+	return err
+}
+
+func noteStamp(op *check.Op, s strandline.Stamp) {
+	op.Position, op.LabelledStale, op.LacksOwnWrites, op.Provisional = s.Position, s.Stale, s.LacksOwnWrites, s.Provisional
+}
+
+// stateOf converts the result of check.SelectState.
+func stateOf[R ~[]any](rows []R) (check.State, error) {
 	var seq, chain int64
 	var balances string
-	err := scan(reply.Rows, &seq, &chain, &balances)
-	op.State, op.Position = check.NewState(seq, chain, balances), reply.Position
-	op.LabelledStale, op.LacksOwnWrites = reply.Stale, reply.LacksOwnWrites
-	return err
+	err := scan(rows, &seq, &chain, &balances)
+	return check.NewState(seq, chain, balances), err
 }
 
 // watch follows a live query for a moment. Each result is a stale read that began when the query did.

@@ -127,7 +127,7 @@ func (f *fault) withInvitation(lifetime time.Duration, try func(*machine, strand
 
 // addVoter returns once a new storage device votes, unless there is a breach.
 func (f *fault) addVoter() error {
-	i, ok := f.invite("write,storage", time.Hour)
+	i, ok := f.invite("write,schema,storage", time.Hour)
 	if !ok {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -104,11 +105,7 @@ func (f *fault) loseMajority() error {
 	f.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	lost := voters[:(len(voters)+1)/2]
 	watched := slices.Concat(voters[len(lost):], f.lasting(devnet.Device))
-	ways := []string{"killed", "paused"}
-	if f.bed != nil {
-		ways = append(ways, "cut off")
-	}
-	way, restarted := oneOf(f.random, ways...), oneOf(f.random, watched...)
+	way, restarted := f.wayToLose(), oneOf(f.random, watched...)
 	f.note("%d voters are %s, from %s on; %s restarts", len(lost), way, lost[0].name, restarted.name)
 	if way == "cut off" {
 		watched = append(watched, lost...)
@@ -127,26 +124,59 @@ func (f *fault) loseMajority() error {
 		gone.Done()
 		<-over
 	}
-	err := each(lost, func(m *machine) error {
-		switch way {
-		case "killed":
-			return f.takeDown(f.ctx, m, kill, func() error { stayAway(); return nil })
-		case "paused":
-			return f.holdStill(m, stayAway)
-		default:
-			f.bed.Host(m.process).Cut(netlab.Both)
-			stayAway()
-			f.bed.Host(m.process).Cut(0)
-			return nil
-		}
-	})
+	err := each(lost, func(m *machine) error { return f.keepAway(m, way, stayAway) })
 	return errors.Join(err, watchErr)
+}
+
+func (f *fault) wayToLose() string {
+	if f.bed == nil {
+		return oneOf(f.random, "killed", "paused")
+	}
+	return oneOf(f.random, "killed", "paused", "cut off")
+}
+
+func (f *fault) keepAway(m *machine, way string, meanwhile func()) error {
+	switch way {
+	case "killed":
+		return f.takeDown(f.ctx, m, kill, func() error { meanwhile(); return nil })
+	case "paused":
+		return f.holdStill(m, meanwhile)
+	default:
+		f.bed.Host(m.process).Cut(netlab.Both)
+		meanwhile()
+		f.bed.Host(m.process).Cut(0)
+		return nil
+	}
+}
+
+// outlast keeps a voter and a relay away until every other node has committed and read. Other faults end by themselves,
+// and so would hide a node that merely waits for the lost ones to return.
+func (f *fault) outlast() (err error) {
+	voter, way := f.claim(devnet.Storage), f.wayToLose()
+	demandProgress := func() {
+		_ = each(f.nodes(), func(n *node) error {
+			if u := f.newUser(n); n != voter.node {
+				f.await(f.ctx, check.Converges, n.name+" to work while "+voter.name+" is "+way, func(context.Context) error {
+					return errors.Join(failureOf(u.oneShot()), failureOf(u.freshRead()))
+				})
+			}
+			return nil
+		})
+	}
+	if f.options.Relays < 2 {
+		return f.keepAway(voter, way, demandProgress)
+	}
+	lost := f.keepAway(f.claim(devnet.Relay), f.wayToLose(), func() { err = f.keepAway(voter, way, demandProgress) })
+	return errors.Join(lost, err)
 }
 
 func (f *fault) watchOutage(watched []*machine, restarted *machine) error {
 	// Every user has made a request after the period of doubt, and has had the time to be refused.
 	const window = 2*check.RefusalLimit + time.Second
 	sleep(f.ctx, pollInterval) // for signals and packets in flight
+	for _, p := range f.phones {
+		defer f.suffer(f.name, p.node, check.NoMajority)()
+	}
 	return each(watched, func(m *machine) error {
 		if m == restarted {
 			err := f.takeDown(f.ctx, m, kill, func() error {

@@ -27,8 +27,11 @@ const (
 	diskLane  // no more than one voter is ever without its disk or being replaced
 	guestLane
 	loadLane
-	// aloneLane stops the other lanes, because its faults rely on knowing the whole cluster's state.
+	choreLane
+	phoneLane
+	// These stop the other lanes, because their faults rely on knowing the whole cluster's state.
 	aloneLane
+	outlastLane
 )
 
 // lanes gives each lane's longest rest between faults. Two lanes kill processes, so that majorities are lost by chance too.
@@ -38,7 +41,8 @@ var lanes = []struct {
 }{
 	{processLane, 12 * time.Second}, {processLane, 16 * time.Second}, {networkLane, 8 * time.Second},
 	{clockLane, 20 * time.Second}, {diskLane, 10 * time.Second}, {guestLane, 12 * time.Second},
-	{loadLane, 40 * time.Second}, {aloneLane, 90 * time.Second},
+	{loadLane, 40 * time.Second}, {choreLane, 30 * time.Second}, {phoneLane, 12 * time.Second},
+	{aloneLane, 90 * time.Second}, {outlastLane, 150 * time.Second},
 }
 
 // kind is a fault that the schedule can draw. inject returns once it has undone it, with an error only if the rig failed.
@@ -75,6 +79,14 @@ var kinds = []kind{
 	{"revoked-invitation", guestLane, false, (*fault).revokeDuringJoin},
 	{"lull", loadLane, false, (*fault).lull},
 	{"stampede", loadLane, false, (*fault).stampede},
+	{"migration", choreLane, false, (*fault).migrate},
+	{"bloat", choreLane, false, (*fault).bloatLog},
+	{"slow-writes", choreLane, false, (*fault).paySlowly},
+	{"suspend", phoneLane, false, (*fault).suspend},
+	{"flap", phoneLane, false, (*fault).flap},
+	{"background-sync", phoneLane, false, (*fault).syncInBackground},
+	{"roam", phoneLane, true, (*fault).roam},
+	{"outlast", outlastLane, false, (*fault).outlast},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
 	{"rollback", aloneLane, true, (*fault).rollBack},
 	{"blackout", aloneLane, true, (*fault).blackout},
@@ -111,7 +123,7 @@ func (c *cluster) schedule(ctx context.Context) (counts map[string]int, err erro
 	for _, l := range lanes {
 		random, deck := c.random(), c.deck(l.lane)
 		hold := turn.RLocker()
-		if l.lane == aloneLane {
+		if l.lane >= aloneLane {
 			hold = &turn
 		}
 		// In a short run every lane still gets its turn.
@@ -144,6 +156,9 @@ func (c *cluster) schedule(ctx context.Context) (counts map[string]int, err erro
 
 func (c *cluster) deck(l lane) []kind {
 	o := c.options
+	if l == phoneLane && len(c.phones) == 0 {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool {
 		return k.lane != l || k.needsRoot && o.Unprivileged || len(o.Only) > 0 && !slices.Contains(o.Only, k.name) || slices.Contains(o.Skip, k.name)
 	})

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
@@ -47,6 +48,8 @@ type node struct {
 	name, device string
 	client       *client.Client
 	strand       *client.Strand
+	// embedded is the same strand through the Go API, if the node runs in this process.
+	embedded *strandline.Strand
 	// stopLoad ends the node's load, and returns once its last request has.
 	stopLoad func()
 }

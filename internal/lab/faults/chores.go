@@ -1,0 +1,52 @@
+package faults
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// Chores are the heavy transactions of real use. Each carries a payment, so the ledger shows whether it ran once.
+
+var rebuildAccounts = []client.Stmt{
+	client.SQL(`CREATE TABLE rebuilt(id INT PRIMARY KEY, balance INT NOT NULL CHECK(balance >= 0)) STRICT, WITHOUT ROWID`),
+	client.SQL(`INSERT INTO rebuilt SELECT * FROM accounts`),
+	client.SQL(`DROP TABLE accounts`),
+	client.SQL(`ALTER TABLE rebuilt RENAME TO accounts`),
+}
+
+// rebuild moves the accounts to other pages, beneath open transactions, prepared statements and live queries.
+func (u *user) rebuild() check.Op { return u.pay(u.transfer(), "", rebuildAccounts...) }
+
+// chore runs statements from any lasting node, once a lull is over.
+func (f *fault) chore(statements ...client.Stmt) {
+	sleep(f.ctx, time.Duration(f.quietUntil.Load())-f.now())
+	u := f.newUser(oneOf(f.random, f.lasting(devnet.Storage, devnet.Device)...).node)
+	u.pay(u.transfer(), "", statements...)
+}
+
+func (f *fault) migrate() error {
+	f.chore(client.SQL(`CREATE INDEX IF NOT EXISTS ledger_payer ON ledger(payer, amount) WHERE amount < 30`))
+	f.chore(rebuildAccounts...)
+	f.chore(client.SQL(`DROP INDEX IF EXISTS ledger_payer`))
+	return nil
+}
+
+// bloatLog rewrites the same few megabytes, so that whoever is away meanwhile is better served by pages than by the log.
+func (f *fault) bloatLog() error {
+	const fill = `REPLACE INTO ballast SELECT ?1 * 64 + value, randomblob(4000) FROM generate_series(0, 63)`
+	for range 8 + f.random.IntN(24) {
+		f.chore(client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`), client.SQL(fill, f.random.IntN(8)))
+	}
+	return nil
+}
+
+// paySlowly sends transactions that the leader first tries on the side.
+func (f *fault) paySlowly() error {
+	for range 4 {
+		f.chore(client.SQL(`SELECT sum(value * value % 7) FROM generate_series(1, ?)`, 200_000+f.random.IntN(2_000_000)))
+	}
+	return nil
+}
