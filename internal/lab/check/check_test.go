@@ -239,7 +239,11 @@ var stories = []struct {
 	}},
 	{"conflict over nothing", RealConflict, func(s *story, flawed bool) {
 		s.pay(1)
-		s.fail(failure.Conflict, 1).Saw = []Balance{{Account: pick(flawed, 2, 0), Min: 1000, Max: 1000}}
+		op := s.fail(failure.Conflict, 1)
+		op.Saw, op.SawAt = []Balance{{Account: pick(flawed, 2, 0), Min: 1000, Max: 1000}}, position(s.states[0])
+	}},
+	{"rollback vouches for a transfer that failed", Provisional, func(s *story, flawed bool) {
+		s.look("a", 0, s.fail(failure.NoQuorum, 1).Transfer).RolledBack = flawed
 	}},
 	{"one-shot conflicts across a restart", Answered, func(s *story, flawed bool) {
 		s.fault("a", Down, time.Minute)

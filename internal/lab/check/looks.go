@@ -33,6 +33,10 @@ func (c *checker) checkLooks() {
 		case whole:
 			shown := c.heldAt(op.Position, func(m model) bool { return m.leadsTo(op, asked) })
 			c.expect(shown, Provisional, "a provisional state is not the one at its position plus the device's own transactions", op)
+			if seq := op.State.Seq; op.RolledBack {
+				cameTrue := 0 <= seq && seq < int64(len(c.states)) && c.states[seq].state() == op.State
+				c.expect(cameTrue, Provisional, "a rollback succeeded, though the state that it rested on never came to be", op)
+			}
 		}
 	}
 }

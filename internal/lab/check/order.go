@@ -19,7 +19,7 @@ type event struct {
 	// saw is set for a refusal, whose state is not known, only what must have held in it. It can't be after latest.
 	saw    []Balance
 	latest int64
-	// conflict says that saw must not have held.
+	// conflict says that saw must have failed to hold at some time since from.
 	conflict bool
 }
 
@@ -32,7 +32,7 @@ func (c *checker) checkRealTime() {
 	sweep(events, func(e *event) (_, _ time.Duration) { return e.start, e.end }, func(e *event) {
 		switch {
 		case e.conflict:
-			changed := slices.ContainsFunc(c.states[min(floor.to, e.latest):e.latest+1], func(m model) bool { return !m.shows(e.saw) })
+			changed := slices.ContainsFunc(c.states[min(e.from, floor.to, e.latest):e.latest+1], func(m model) bool { return !m.shows(e.saw) })
 			c.expect(changed, RealConflict, "a transaction conflicted, though all that it saw held throughout", e.op)
 		case e.saw != nil:
 			seq := floor.to
@@ -84,8 +84,9 @@ func (c *checker) events() (events []*event) {
 		case op.Kind == Look && op.succeeded() && op.Level == Fresh:
 			e.to, e.from = c.seqsAt(op.Position)
 			e.promise = FreshRead
-		case op.Kind != Look && op.Code == failure.Conflict && len(op.Saw) > 0 && !c.suffered(op.Node, op.Start, op.End, Down):
+		case op.Kind != Look && op.Code == failure.Conflict && op.SawAt > 0 && !c.suffered(op.Node, op.Start, op.End, Down):
 			e.saw, e.conflict = op.Saw, true
+			e.from, _ = c.seqsAt(op.SawAt)
 		default:
 			continue
 		}

@@ -96,6 +96,8 @@ type Op struct {
 	Transfer Transfer `json:"transfer,omitzero"`
 	// Saw lists what an interactive transaction read before it decided.
 	Saw []Balance `json:"saw,omitempty"`
+	// SawAt is the position of the snapshot on which it read them, or 0 if that wasn't recorded.
+	SawAt uint64 `json:"saw_at,omitempty"`
 	// Ticket is the outbox's id for a queued write or an unknown outcome.
 	Ticket string `json:"ticket,omitempty"`
 	// MayLapse marks a queued write that has an expiry or will be cancelled, and so may be rejected for that.
@@ -106,6 +108,8 @@ type Op struct {
 	State State `json:"state,omitzero"`
 	// Tail lists the ids of the transfers that end a Look's State, as far back as they are the device's own.
 	Tail []int64 `json:"tail,omitempty"`
+	// RolledBack says that a Look's transaction then ended with a rollback that reported no error.
+	RolledBack bool `json:"rolled_back,omitempty"`
 	// LabelledStale, LacksOwnWrites and Provisional are what the reply said of itself.
 	LabelledStale  bool `json:"stale,omitempty"`
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`

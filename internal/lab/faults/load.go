@@ -260,6 +260,7 @@ func (u *user) interact(t check.Transfer, ask []client.Stmt, decide func([]int64
 func (u *user) noteLook(of *check.Op, start time.Duration, level check.Level, stamp strandline.Stamp) {
 	look := check.Op{Kind: check.Look, Node: of.Node, Device: of.Device, Start: start, End: u.now(), Level: level, Saw: of.Saw}
 	noteStamp(&look, stamp)
+	of.SawAt = stamp.Position
 	u.Add(look)
 }
 
@@ -279,6 +280,7 @@ func (u *user) peek() check.Op {
 			}
 		}
 		op.State, err = stateOf(reply.Rows())
+		op.RolledBack = tx.Rollback(ctx) == nil
 		return err
 	})
 }
