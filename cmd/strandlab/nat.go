@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,9 +25,8 @@ import (
 const (
 	natRate = 20 // payments a second by each device
 	// natPatience is long, since this scenario judges whether things happen, and only reports how fast.
-	natPatience  = 30 * time.Second
-	natCrowdPace = 4 * time.Second // between the payments of a device in the crowd
-	natPoll      = 25 * time.Millisecond
+	natPatience = 30 * time.Second
+	natPoll     = 25 * time.Millisecond
 )
 
 // natGrid pairs every kind of NAT at a device with every kind at the storage nodes.
@@ -76,7 +76,7 @@ func natCommand() *cobra.Command {
 	flags.StringSliceVar(&g.kinds, "kinds", all, "the kinds of NAT to pair")
 	flags.IntVar(&g.storage, "storage", 3, "storage nodes behind each kind")
 	flags.IntVar(&g.crowd, "crowd", 500, "devices behind one carrier-grade address")
-	flags.DurationVar(&g.watch, "watch", 4*time.Second, "how long devices pay in the crowd, while no direct path is expected, and after one is cut")
+	flags.DurationVar(&g.watch, "watch", 4*time.Second, "how long devices pay while no direct path is expected, and after one is cut")
 	cmd.Args = cobra.MatchAll(positive("kinds", "storage", "crowd", "watch"), func(*cobra.Command, []string) error {
 		if slices.ContainsFunc(g.kinds, func(kind string) bool { return !slices.Contains(all, kind) }) {
 			return fmt.Errorf("--kinds takes some of %s", strings.Join(all, ", "))
@@ -221,7 +221,7 @@ func (t natTrial) awaitDirect(ctx context.Context, deadline time.Time) (kind str
 	return kind
 }
 
-// runCrowd has many devices behind one address join strands of the usual size, and pay.
+// runCrowd has many devices behind one address join strands of the usual size, and pay all at once.
 func (g *natGrid) runCrowd(ctx context.Context, env rig.Env) (natResult, error) {
 	var plan crowd.Plan
 	servers := plan.AddServers(g.storage)
@@ -237,9 +237,14 @@ func (g *natGrid) runCrowd(ctx context.Context, env rig.Env) (natResult, error) 
 			for _, node := range p.Nodes {
 				node.Hold() // for good
 			}
-			p.Offer(ctx, env.Random(0), crowd.Traffic{
-				Window: load.Window{To: p.Ready}.After(g.watch), Rate: func(*crowd.Seat) float64 { return 1 / natCrowdPace.Seconds() },
-			})
+			var paying sync.WaitGroup
+			random := env.Random(0)
+			load.SleepUntil(ctx, p.Ready)
+			for _, s := range p.Seats {
+				payment := p.Draw(random, s)
+				paying.Go(func() { p.Pay(ctx, s, payment, p.Ready, 0) })
+			}
+			paying.Wait()
 			return nil
 		},
 		Conduct: func(ctx context.Context, c *crowd.Conductor) (natResult, error) {

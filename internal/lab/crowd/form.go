@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/lab/load"
 )
@@ -19,11 +17,9 @@ import (
 const (
 	// Strands are formed in rounds, so that only so many invitations are open at once.
 	seatsPerRound = 60000
-	// A server takes 200 calls a second from strangers, and a join calls three servers.
-	joinsPerServerPerS = 55
 	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
 	stepTime  = time.Minute
-	stepTries = 5
+	stepTries = 3
 )
 
 // wave is a group of seats that can be invited together.
@@ -217,14 +213,7 @@ func (p *Part) join(ctx context.Context, topic string) error {
 	}
 	all := slices.Concat(posted...)
 	slices.SortFunc(all, func(a, b invitation) int { return a.Node - b.Node }) // which spreads the work over the strands
-	pace := rate.NewLimiter(rate.Inf, 1)
-	if p.ID.Role == Device {
-		pace.SetLimit(rate.Limit(joinsPerServerPerS*max(p.Plan.Servers, 3)) / rate.Limit(p.Layout.DeviceParts))
-	}
 	return Each(ctx, all, func(ctx context.Context, i invitation) error {
-		if err := pace.Wait(ctx); err != nil {
-			return err
-		}
 		s := &Seat{Node: p.Node(p.ID.Role, i.Node), Index: i.Strand, Member: i.Member, Rank: i.Rank}
 		p.mu.Lock()
 		p.Seats = append(p.Seats, s)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/feed"
@@ -59,11 +58,20 @@ func (w *world) demandSilence(followers int) {
 	since := w.now()
 	time.Sleep(checks * feed.IdleCheck)
 	messages := w.messagesSince(since)
-	other := slices.IndexFunc(messages, func(e *wire.Envelope) bool {
-		return e.GetFollow() == nil && e.GetFeed() == nil && (e.GetProbe() == nil || e.GetProbe().GetNeed() != wire.Probe_CURIOUS) && e.GetStanding() == nil
-	})
-	if other >= 0 || len(messages) > 2*(checks+1)*followers*len(w.all(isStorage)) {
-		w.report(check.Converges, "an idle strand sent %d messages in an hour, such as %.100v", len(messages), messages[max(other, 0)].String())
+	feeds, probes := 2*(checks+1)*followers, 2*(checks+1)*followers*(len(w.all(isStorage))-1)
+	for _, e := range messages {
+		switch {
+		case e.GetFollow() != nil || e.GetFeed() != nil:
+			feeds--
+		case e.GetProbe() != nil && e.GetProbe().GetNeed() == wire.Probe_CURIOUS || e.GetStanding() != nil:
+			probes--
+		default:
+			feeds = -1
+		}
+		if feeds < 0 || probes < 0 {
+			w.report(check.Converges, "an idle strand sent %d messages in an hour, such as %.100v", len(messages), e.String())
+			return
+		}
 	}
 }
 

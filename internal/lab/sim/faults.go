@@ -208,6 +208,8 @@ func (w *world) isolate() {
 		defer l.role.release()
 		alone := []*machine{l.machine}
 		defer w.network.raise(&barrier{from: alone, lossOdds: 1}, &barrier{to: alone, lossOdds: 1})()
+		time.Sleep(time.Nanosecond) // a request of this very instant may have left already
+		defer w.suffer(l.machine, check.CutOff)()
 		// A node that still hears from its leader can't know that a write is hopeless,
 		// and one whose disk was full a moment ago refuses to queue for that reason.
 		if w.network.drain(l.machine); w.wait(diskRecovery, time.Second) && l.member.Load() {
