@@ -159,6 +159,9 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	}
 	p.up.mu.Lock()
 	defer p.up.mu.Unlock()
+	if s := p.current[live]; s != nil && c != live && c != mirror && !s.route.isDirect() {
+		shortcuts = []relay.Address{s.route.station.address} // the peer was there a moment ago
+	}
 	if shortcut, ok := p.shortcutAmong(shortcuts); ok && slices.Index(relays, shortcut.station.address) > 0 {
 		relays = slices.DeleteFunc(relays, func(a relay.Address) bool { return a == shortcut.station.address })
 		routes, pools = append(routes, shortcut), pools+1

@@ -28,6 +28,7 @@ func (p *peer) attempt(c class, r route) error {
 	}
 	defer r.station.release()
 	defer time.AfterFunc(livePatience, r.station.check).Stop()
+	defer time.AfterFunc(queuePatience, r.station.suspect).Stop()
 	p.mu.Lock()
 	class := c.rank(p.served)
 	p.mu.Unlock()

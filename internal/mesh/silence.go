@@ -146,6 +146,9 @@ func (s *session) stalled(now time.Time) {
 	p.up.metrics.stalls.Add(1)
 	wasCurrent := p.current[s.class] == s
 	s.doubtRoute(now, nil)
+	if !s.route.isDirect() && s.class != bulk {
+		s.route.station.suspect()
+	}
 	if p.choose(); wasCurrent && p.current[s.class] == nil {
 		p.problem = errStalled
 		p.call(s.class)

@@ -77,6 +77,7 @@ type station struct {
 
 	home   homing
 	filing filing
+	echo   echoing
 }
 
 // station returns the station for an unweighted address. The caller holds the uplink's lock.
@@ -90,7 +91,9 @@ func (up *uplink) station(a relay.Address) *station {
 }
 
 // isTroubled reports whether calls shouldn't wait on this relay alone.
-func (st *station) isTroubled() bool { return st.failure != nil || st.silent || st.leaving.Load() }
+func (st *station) isTroubled() bool {
+	return st.failure != nil || st.silent || st.leaving.Load() || errors.Is(st.home.refusal, errNotForwarding)
+}
 
 // acquire returns a connection, dialling if need be. Unless it fails, the caller must release the station.
 func (st *station) acquire(ctx context.Context) (*relay.Client, error) {
@@ -284,7 +287,11 @@ type stationEvents struct {
 }
 
 func (e stationEvents) Circuit(from ids.Device, s leg.Stream) {
-	e.up.answer(from, s, route{station: e.station})
+	if from == e.up.keys.self {
+		answerSelf(s)
+	} else {
+		e.up.answer(from, s, route{station: e.station})
+	}
 }
 
 func (e stationEvents) Standing(s relay.Standing) {
@@ -307,6 +314,9 @@ func (e stationEvents) Standing(s relay.Standing) {
 	}
 	if s.Reserved {
 		st.home.refusal, st.home.since = nil, time.Time{}
+		if st.echo.failures > 0 {
+			st.testEcho()
+		}
 	}
 	if s.LeaveWithin > 0 && st.leaveAt.IsZero() {
 		st.leaveAt = now.Add(rand.N(min(s.LeaveWithin, time.Minute)))

@@ -61,6 +61,7 @@ type uplink struct {
 	peers   map[ids.Device]*peer
 
 	mu       sync.Mutex // also guards every station
+	beats    int
 	stations map[relay.Address]*station
 	tokens   map[string]struct{} // of the punches in progress
 	directs  map[leg.Conn]struct{}
@@ -175,8 +176,11 @@ func (e *earliest) reached(t time.Time) bool {
 
 func (up *uplink) beat(now time.Time) {
 	up.mu.Lock()
+	up.beats++
 	for _, st := range up.stations {
-		st.ping(now, idleProbe)
+		if st.ping(now, idleProbe); up.beats%echoBeats == 0 {
+			st.testEcho()
+		}
 	}
 	up.mu.Unlock()
 	for _, p := range up.allPeers() {
