@@ -40,7 +40,7 @@ type door struct {
 }
 
 func newDoor(pass Pass, bandwidth int64) *door {
-	perSecond := float64(arrivalsPerCore * runtime.GOMAXPROCS(0))
+	perSecond := float64(arrivalsPerCore * runtime.NumCPU())
 	if bandwidth > 0 {
 		perSecond = min(perSecond, max(float64(bandwidth)/arrivalBytes, minArrivals))
 	}
