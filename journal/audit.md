@@ -73,6 +73,14 @@ What held:
 | Noise | The only messages taken from a first flight are probes, read indexes and Raft's, which may all be repeated |
 | yamux | It never has more unanswered opens than the other end's backlog, and a stuck farewell is cut short |
 
+**A starved machine.** The whole suite ran over and over on two cores shared with other work. Reading its failures, and the code near them, found these.
+
+| Finding | How it showed | Now |
+|---|---|---|
+| A fresh read or a retry waited without end for a replica that kept advancing, though a node promises an answer in 30 s | `TestKillsDuringCatchUp` | `catching_up` after 12 s |
+| **A follower whose link took over 300 ms for one message asked for it again each time,** and the repeats crowded out the rest. A minute's backlog had not arrived after 22 simulated minutes, at any of 10, 30, 100 and 300 kB/s | The first test of the fix above never converged | It allows three times the longest wait that it has seen, until it has caught up: 128, 68, 64 and 66 s. Letting the source wait longer too gave 119 s at 10 kB/s, and was left out |
+| A write cancelled offline still committed if the network returned within 4 s. The sender held its own copy | Writing the first test of `mobile`'s `Cancel` | Cancelling recalls the delivery |
+
 **The race detector.** Go 1.26 fires a bubble's timers in one context of the detector (`runtime/time.go:1190`), which crashes if two threads do so at once.
 Eight packages still ran such tests on several cores, one of them with 43 nodes. All now go through `bubble.Test`, and the linter refuses the direct call.
 

@@ -18,6 +18,9 @@ import (
 const (
 	// A follower that knows of newer entries, and gets none for stalledAfter, asks again and then asks elsewhere.
 	stalledAfter = 300 * time.Millisecond
+	// On a slow link one message takes longer than that, and asking again would fill the link with repeats. So until it
+	// has caught up, a follower also allows a few times the longest that a message has taken.
+	slackFactor, maxSlack = 3, 15 * time.Second
 	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
 	// For livelyFor after a use, a source that fails is soon replaced.
 	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
@@ -61,6 +64,7 @@ type Follower struct {
 	former   [3]ids.Device // the sources before it, whose entries may still be on their way
 	wanted   uint64        // an index known to be committed
 	wantedAt time.Time     // since when the replica has been behind it without progress
+	slack    time.Duration
 	heard    time.Time
 	asked    time.Time // zero unless an answer is awaited
 	interest
@@ -226,11 +230,12 @@ func (f *Follower) work() {
 // report sums up a run of messages.
 type report struct {
 	heard, repeated, advanced, gap, acknowledge, declined, tooFar bool
-	sourceApplied                                                 uint64
+	began, sourceApplied                                          uint64
 }
 
 func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
-	next := f.Replica.State().Index + 1
+	r.began = f.Replica.State().Index
+	next := r.began + 1
 	var entries []*raftpb.Entry
 	for _, m := range inbox {
 		r.heard, r.acknowledge, r.declined = true, r.acknowledge || m.GetAcknowledge(), r.declined || m.GetDeclined()
@@ -259,9 +264,8 @@ const (
 	moveOn           // find another
 )
 
-// plan decides what to send, and sets the timer for the next look.
-func (f *Follower) plan(r report) step {
-	now, applied := time.Now(), f.Replica.State().Index
+// note learns from a report how the source and the link are doing.
+func (f *Follower) note(r report, now time.Time, applied uint64) {
 	if r.heard && !r.declined {
 		f.heard = now
 		// A source that answers but lags behind what is known to be committed is still a poor one.
@@ -273,10 +277,21 @@ func (f *Follower) plan(r report) step {
 	if r.repeated && !f.asked.IsZero() {
 		f.asked = now
 	}
+	if (r.advanced || r.repeated) && f.wanted > r.began {
+		f.slack = min(max(f.slack, slackFactor*now.Sub(f.wantedAt)), maxSlack)
+	}
 	if r.advanced || r.repeated || f.wanted <= applied {
 		f.wantedAt = now
 	}
-	f.wanted = max(f.wanted, r.sourceApplied)
+	if f.wanted = max(f.wanted, r.sourceApplied); f.wanted <= applied {
+		f.slack = 0
+	}
+}
+
+// plan decides what to send, and sets the timer for the next look.
+func (f *Follower) plan(r report) step {
+	now, applied := time.Now(), f.Replica.State().Index
+	f.note(r, now, applied)
 	if f.paused {
 		f.timer.Stop()
 		return wait
@@ -287,12 +302,12 @@ func (f *Follower) plan(r report) step {
 		return wait
 	}
 	lively := f.lively(now) || watched
-	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry)
+	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry) + f.slack
 	switch {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(stalledAfter + min(f.pace, writerPace))
+		due = f.wantedAt.Add(stalledAfter + f.slack + min(f.pace, writerPace))
 	case watched || f.read.Sub(f.heard) > livelyCheck:
 		due = f.heard.Add(livelyCheck)
 	}

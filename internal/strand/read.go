@@ -36,6 +36,9 @@ const (
 // ownWritesWait is how long a read that isn't fresh waits for the device's own commits.
 const ownWritesWait = 500 * time.Millisecond
 
+// longestCatchUp is how long a request waits for a replica that is advancing.
+const longestCatchUp = 3 * courier.GiveUpAfter
+
 // Reading is a snapshot that may be shown to an application. Release it.
 type Reading struct {
 	Base engine.Base
@@ -182,9 +185,10 @@ func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
 	return index, err
 }
 
-// WaitApplied returns once the replica has reached a committed index. It gives up if the replica stops advancing.
+// WaitApplied returns once the replica has reached a committed index. It gives up if the replica stops advancing,
+// or is so far behind that the caller had better hear of it.
 func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
-	for {
+	for began := time.Now(); ; {
 		state := s.replica.State()
 		if state.Usable() && state.Index >= index {
 			return nil
@@ -202,7 +206,7 @@ func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 			return errRemoved
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case now.Index == state.Index:
+		case now.Index == state.Index || time.Since(began) >= longestCatchUp:
 			return replica.ErrCopying
 		}
 	}

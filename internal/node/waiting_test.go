@@ -1,0 +1,85 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+func TestAWriteCancelledBeforeItLeftTheDeviceNeverCommits(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		c.isolate(phone)
+		time.Sleep(time.Minute)
+		box := phone.strand().Outbox()
+		id, err := box.Add(phone.program(increment), "", time.Time{})
+		c.must(err)
+		time.Sleep(100 * time.Millisecond) // the outbox is now looking for the leader
+		_, err = box.Cancel(c.Context(), id)
+		c.must(err)
+
+		c.net.SetFate(healthy)
+		c.must(box.Drain(c.Context()))
+		if write, err := box.Get(id); err != nil || write.State != outbox.Rejected {
+			c.Errorf("the write is %s (%v)", write.State, err)
+		}
+		phone.wantCount(strand.Fresh, 0)
+	})
+}
+
+// backlog leaves a phone a minute's worth of commits behind, on a link that loses nothing and carries so many bytes a second.
+func backlog(t *testing.T, bytesPerSecond time.Duration, test func(c *cluster, phone *device)) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		var mu sync.Mutex
+		var busyUntil time.Time
+		c.net.SetFate(func(_, to ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
+			if to != phone.id || lane <= link.Urgent {
+				return oneWay, false
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			wait := max(time.Until(busyUntil), 0) + time.Duration(len(message))*time.Second/bytesPerSecond
+			busyUntil = time.Now().Add(wait)
+			return oneWay + wait, false
+		})
+		phone.wantCount(strand.Fresh, 0)
+		for range backlogCommits {
+			c.devices[0].mustExec(fmt.Sprintf("UPDATE t SET n = n + 1, pad = randomblob(%d)", 60*bytesPerSecond/backlogCommits))
+		}
+		test(c, phone)
+	})
+}
+
+const backlogCommits = 300
+
+func TestAFreshReadDoesNotWaitOutALongBacklog(t *testing.T) {
+	backlog(t, 100_000, func(c *cluster, phone *device) {
+		began := time.Now()
+		if _, err := phone.count(strand.Fresh); !errors.Is(err, failure.CatchingUp) || time.Since(began) > 15*time.Second {
+			c.Errorf("got %v after %v", err, time.Since(began))
+		}
+		c.converge(backlogCommits, phone)
+	})
+}
+
+func TestASlowLinkIsNotFilledWithRepeats(t *testing.T) {
+	for _, rate := range []time.Duration{30_000, 100_000, 300_000} {
+		t.Run(fmt.Sprint(int(rate)), func(t *testing.T) {
+			backlog(t, rate, func(c *cluster, phone *device) {
+				began := time.Now()
+				if c.converge(backlogCommits, phone); time.Since(began) > 80*time.Second {
+					c.Errorf("a minute's backlog took %v", time.Since(began))
+				}
+			})
+		})
+	}
+}
