@@ -1,7 +1,11 @@
 package strandline_test
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,7 +40,7 @@ func flagIn(tx *strandline.Tx) (n int) {
 func conflictOften(b *busyStrand, device *strandline.Strand, times int) {
 	for range times {
 		tx := must(device.Begin(b.Context(), strandline.Chained()))
-		flagIn(tx)
+		must(tx.Query("SELECT n + 2 FROM flag"))
 		must(tx.Exec("UPDATE flag SET n = n"))
 		must(device.Exec(b.Context(), "UPDATE flag SET n = n + 1"))
 		if _, err := tx.Commit(b.Context()); !errors.Is(err, strandline.ErrConflict) {
@@ -152,6 +156,66 @@ func TestAChainNeverGoesBehindWhatItsDeviceHasShown(t *testing.T) {
 		defer second.Discard()
 		if before, after := first.Stamp().Position, second.Stamp().Position; before >= shown || after < shown {
 			b.Errorf("the positions were %d, %d and %d", before, shown, after)
+		}
+	})
+}
+
+func TestGuardsThatFlipDoNotMakeADeviceContended(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		for range 20 {
+			tx := must(device.Begin(b.Context(), strandline.Chained()))
+			must(tx.Query("SELECT n > 0 FROM flag"))
+			must(tx.Exec("UPDATE flag SET n = n"))
+			must(device.Exec(b.Context(), "UPDATE flag SET n = 5 - n"))
+			if _, err := tx.Commit(b.Context()); !errors.Is(err, strandline.ErrConflict) {
+				b.Fatalf("want a conflict, got %v", err)
+			}
+		}
+		began := time.Now()
+		for range 2 {
+			defer must(device.Begin(b.Context(), strandline.Chained())).Discard()
+		}
+		if waited := time.Since(began); waited > 0 {
+			b.Errorf("a transaction waited %v for another", waited)
+		}
+	})
+}
+
+// crowded counts an application's attempts that are open at once in chains.
+type crowded struct {
+	load.Embedded
+	open, overlaps atomic.Int32
+}
+
+func (db *crowded) Update(ctx context.Context, fn func(load.Tx) error) error {
+	return db.Embedded.Update(ctx, func(tx load.Tx) error {
+		if tx.(interface{ Stamp() strandline.Stamp }).Stamp().Provisional {
+			defer db.open.Add(-1)
+			if db.open.Add(1) > 1 {
+				db.overlaps.Add(1)
+			}
+		}
+		time.Sleep(time.Millisecond)
+		return fn(tx)
+	})
+}
+
+// The audit checks that every payment committed on the balance that it saw.
+func TestTransactionsOverlapInAChain(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 60, Members: 1}, func(b *busyStrand) {
+		db, teller := &crowded{Embedded: b.payers[0].(load.Embedded)}, b.economy.Teller(load.Payer)
+		const enough = 200
+		var clients sync.WaitGroup
+		for client := range uint64(60) {
+			clients.Go(func() {
+				payments := load.Economy{Accounts: 60}.Payments(rand.New(rand.NewPCG(client, 1)))
+				for began := time.Now(); db.overlaps.Load() < enough && time.Since(began) < time.Minute; {
+					b.journal.Add(teller.Pay(b.Context(), db, payments.Next(), time.Now()))
+				}
+			})
+		}
+		if clients.Wait(); db.overlaps.Load() < enough {
+			b.Errorf("only %d transactions overlapped", db.overlaps.Load())
 		}
 	})
 }

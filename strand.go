@@ -169,18 +169,18 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // So "insufficient funds" never rests on an old snapshot.
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
 	o := options{optimism: strand.Retried, foreignKeysOff: gather(opts).foreignKeysOff}
-	var current uint64 // a log index that covers every commit acknowledged before this call, once one is known
+	var fresh uint64
 	for {
 		tx, err := s.begin(ctx, o)
 		if err != nil {
 			return 0, err
 		}
-		tx.unconfirmed = !tx.reading.Covers(current)
+		tx.reading.Fresh = fresh
 		receipt, refusal, err := tx.update(ctx, fn)
 		if !errors.Is(err, ErrConflict) {
 			return receipt.Position, cmp.Or(err, refusal)
 		}
-		current = cmp.Or(current, receipt.Index)
+		fresh = cmp.Or(fresh, receipt.Index)
 	}
 }
 

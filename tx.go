@@ -24,12 +24,11 @@ type Tx struct {
 	ended   bool
 
 	// A transaction is either local, on a snapshot,
-	part    *part
-	local   *engine.Tx
-	reading *strand.Reading
-	// unconfirmed says that what it reads must be validated, even if it writes nothing.
-	unconfirmed bool
-	ran         bool
+	part       *part
+	local      *engine.Tx
+	reading    *strand.Reading
+	optimistic bool
+	ran        bool
 	// or remote, with the statements and answers so far.
 	asked   []Statement
 	answers []*Result
@@ -42,7 +41,7 @@ var (
 )
 
 func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
-	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), unconfirmed: o.level() >= strand.Optimistic}
+	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), optimistic: o.level() >= strand.Optimistic}
 	if o.remote {
 		return t, nil
 	}
@@ -213,7 +212,7 @@ func (t *Tx) end() {
 
 // finish validates what the transaction saw, unless that is known to be current, and commits it if write is set.
 func (t *Tx) finish(ctx context.Context, write bool) (strand.Receipt, error) {
-	if !write && !t.unconfirmed {
+	if !write && !t.optimistic {
 		return strand.Receipt{Position: t.stamp.Position}, nil
 	}
 	t.ended = true

@@ -150,7 +150,8 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 }
 
 func admit(g *Gate[int]) (n int) {
-	for granted := range g.Admit(0) {
+	next := g.Admit(0)
+	for granted := next(0); granted != nil; granted = next(0) {
 		n++
 		granted <- n
 	}
@@ -196,4 +197,48 @@ func TestAChainWaitsForRetriesButNotForTheDoomed(t *testing.T) {
 			t.Errorf("%d were admitted, want only the retry", n)
 		}
 	})
+}
+
+func TestPlacesOverlapOnlyWhileThatPays(t *testing.T) {
+	// conflictEvery is how many overlapping places make one conflict.
+	run := func(conflictEvery int) (abreast float64, conflicts int) {
+		g, overlaps := new(Gate[int]), 0
+		const links = 2000
+		for range links {
+			overlapped := g.abreast() > 1
+			if overlapped {
+				overlaps++
+			}
+			conflict := overlapped && overlaps%conflictEvery == 0
+			if g.Linked(overlapped, conflict); conflict {
+				conflicts++
+			}
+			abreast += float64(g.abreast()) / links
+		}
+		return abreast, conflicts
+	}
+	if abreast, _ := run(10); abreast < maxOverlap-1 {
+		t.Errorf("with few conflicts, %.1f places were open at once", abreast)
+	}
+	if _, conflicts := run(1); conflicts > 50 {
+		t.Errorf("overlap that always conflicts was tried %d times", conflicts)
+	}
+}
+
+func TestAFewConflictsDoNotKeepADeviceAtTheFront(t *testing.T) {
+	l := &leader{T: t, now: time.Unix(1, 0)}
+	l.arrive(0, "ab")
+	l.run("ab", 0) // both now have turns
+	l.arrive(100*ms, "ab")
+	for _, d := range l.Start() {
+		for i := range 8 {
+			l.Ran(ids.Device{d}, d == 'b' || i == 0)
+		}
+	}
+	l.Finish(l.now)
+	l.arrive(100*ms, "ab")
+	l.waits(0)
+	if order := string(l.Start()); order != "ba" {
+		t.Errorf("the order is %s", order)
+	}
 }

@@ -2,7 +2,6 @@ package contention
 
 import (
 	"context"
-	"iter"
 	"math/bits"
 	"slices"
 	"sync"
@@ -27,6 +26,9 @@ const (
 	// Once the oldest has waited longWait, it gets one place in oldestEvery. The rest go to the newest,
 	// whose callers are least likely to give up before the verdict.
 	longWait, oldestEvery = time.Second, 8
+	// Places overlap more and more until one in four conflicts for it. With no overlap, it is tried once in a while.
+	maxOverlap                 = 7
+	widenBy, narrowBy, probeBy = 1.0 / 8, 3.0 / 8, 1.0 / 128
 )
 
 // Gate is where a contended device's transactions wait for their places, of type T, in its next chain.
@@ -43,6 +45,7 @@ type Gate[T any] struct {
 	turn        bool
 	retries     int // expected, from the last chain's conflicts
 	stragglers  int
+	overlap     float64 // how many places may be open beside the first
 }
 
 type waiter[T any] struct {
@@ -121,16 +124,41 @@ func (g *Gate[T]) hasTime() func(waiter[T]) bool {
 	return func(w waiter[T]) bool { return w.deadline.IsZero() || w.deadline.After(answer) }
 }
 
-// Admit yields the transactions for one chain, which is based on a log index. The caller must send each its place.
-func (g *Gate[T]) Admit(base uint64) iter.Seq[chan<- T] {
-	return func(yield func(chan<- T) bool) {
-		began := time.Now()
-		limit := g.begin(began)
-		for i := 0; i < limit && time.Since(began) < maxBuildTime; i++ {
-			if granted := g.next(base, (i+1)%oldestEvery == 0); granted == nil || !yield(granted) {
-				return
-			}
+// Admit starts a chain that is based on a log index. admit returns its next transaction, to which the caller must send
+// its place, or nil if the chain should take no more until one of those that are open has ended.
+func (g *Gate[T]) Admit(base uint64) (admit func(open int) chan<- T) {
+	began, admitted := time.Now(), 0
+	limit := g.begin(began)
+	return func(open int) chan<- T {
+		if admitted == limit || time.Since(began) >= maxBuildTime || open >= g.abreast() {
+			return nil
 		}
+		granted := g.next(base, (admitted+1)%oldestEvery == 0, open == 0)
+		if granted != nil {
+			admitted++
+		}
+		return granted
+	}
+}
+
+func (g *Gate[T]) abreast() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return 1 + int(g.overlap)
+}
+
+// Linked records how a transaction fared at the end of its chain, and whether that had grown since it began.
+// An application spends most of a place's time outside the database, so overlap pays while few conflicts come of it.
+func (g *Gate[T]) Linked(overlapped, conflict bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case conflict:
+		g.overlap = max(g.overlap-narrowBy, 0)
+	case overlapped:
+		g.overlap = min(g.overlap+widenBy, maxOverlap)
+	case g.overlap < 1:
+		g.overlap += probeBy
 	}
 }
 
@@ -144,11 +172,11 @@ func (g *Gate[T]) begin(now time.Time) int {
 	return shortChain
 }
 
-func (g *Gate[T]) next(base uint64, oldest bool) chan T {
+func (g *Gate[T]) next(base uint64, oldest, linger bool) chan T {
 	for {
 		arrival := g.arrival.Next()
 		granted, expected := g.take(base, oldest)
-		if granted != nil || !expected {
+		if granted != nil || !expected || !linger {
 			return granted
 		}
 		select {

@@ -73,7 +73,7 @@ type Base struct {
 	Strand       ids.Strand
 	Epoch, Index uint64
 	Pages        pages.Source
-	// Provisional says that Pages is committed state plus pages from [Tx.Changes], so Index doesn't identify it.
+	// Provisional says that Pages is committed state plus pages from [Pool.Rehearse], so Index doesn't identify it.
 	Provisional bool
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
 )
 
 const (
@@ -68,6 +69,22 @@ func (p *Pool) System(base Base, fn func(System) error) error {
 // Trial runs a program on base, throws its writes away, and returns what [Writer.Run] would.
 // If readOnly, a statement that writes fails.
 func (p *Pool) Trial(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget) Outcome {
+	return p.try(ctx, base, env, program, readOnly, budget, func(*conn) {})
+}
+
+// Rehearse is a Trial that returns the pages written, so that other transactions can start from a provisional [Base]
+// without waiting for this one's verdict. The pages are never sent anywhere. A change of schema gives none.
+func (p *Pool) Rehearse(ctx context.Context, base Base, env Env, program []byte, budget Budget) (changes pages.Changes, err error) {
+	err = p.try(ctx, base, env, program, false, budget, func(c *conn) {
+		if !c.spoiled {
+			changes = pages.Changes{Count: base.Pages.Count(), Pages: make(map[uint32]*pages.Page, len(c.file.written))}
+			c.file.moveTo(&changes)
+		}
+	}).Err
+	return changes, err
+}
+
+func (p *Pool) try(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
 	if err := ctx.Err(); err != nil {
 		return Outcome{Err: err}
 	}
@@ -80,7 +97,10 @@ func (p *Pool) Trial(ctx context.Context, base Base, env Env, program []byte, re
 		budget.MaxDirtyPages = maxOverlayPages
 	}
 	o := c.runProgram(ctx, env, program, readOnly, budget)
-	c.provisional = c.provisional || o.Wrote
+	if o.Wrote {
+		c.provisional = true
+		wrote(c.conn)
+	}
 	c.file.forgetWritten()
 	return o
 }

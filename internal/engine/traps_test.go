@@ -203,7 +203,8 @@ func TestProvisionalPagesAreNeverCached(t *testing.T) {
 		tx, err := s.pool.Begin(base, admin, true)
 		must(t, err)
 		equal(t, show(s.run(tx, `UPDATE t SET v = v + 1 RETURNING v`).Rows), want)
-		changes, err := tx.Changes()
+		tx.Close()
+		changes, err := s.pool.Rehearse(background, base, admin, tx.Program(true), Budget{})
 		must(t, err)
 		base.Pages, base.Provisional = pages.Overlay{Base: base.Pages, Changes: changes}, true
 		s.want(`SELECT v FROM t`, "0")
@@ -212,8 +213,9 @@ func TestProvisionalPagesAreNeverCached(t *testing.T) {
 
 	tx := s.begin(admin)
 	s.run(tx, `CREATE TABLE u(v)`)
-	_, err := tx.Changes()
-	wantFailure(t, err, failure.Invalid, "schema")
+	changes, err := s.pool.Rehearse(background, s.base(), admin, tx.Program(true), Budget{})
+	must(t, err)
+	equal(t, len(changes.Pages), 0) // nothing can build on a schema change before it commits
 }
 
 // flaky fails to read any page but the first while err is set.

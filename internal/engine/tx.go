@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/pages"
 )
 
 // Tx is a transaction on a snapshot. Its writes go to a private overlay, and are only ever committed by sending its
@@ -23,6 +22,7 @@ type Tx struct {
 	takings []taking
 	args    []byte
 	wrote   bool
+	guards  uint64      // a bit for each of the first statements that answered yes or no
 	ran     []*prepared // to name the tables read
 }
 
@@ -85,8 +85,12 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 		t.record.addSeen(appendDigest(c.scratch[:0], c.out.buf), false)
 	}
 	d := decoder{rest: c.out.buf[len(p.header):]}
+	rows := d.rows(len(p.result))
+	if len(rows) == 1 && len(rows[0]) == 1 && (rows[0][0] == int64(0) || rows[0][0] == int64(1)) {
+		t.guards |= 1 << c.world.statement
+	}
 	return &Result{
-		Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: d.rows(len(p.result)),
+		Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows,
 		RowsAffected: e.rowsAffected, LastInsertID: e.lastInsertID, HasLastInsertID: e.inserted && e.declaredID,
 	}, nil
 }
@@ -138,6 +142,9 @@ func (t *Tx) take(taken taking) {
 
 // Wrote reports whether any statement that can write has been run, so that there is something to commit.
 func (t *Tx) Wrote() bool { return t.wrote }
+
+// IsGuard reports whether a statement, counted from 1, gave only a 0 or a 1. It works after Close.
+func (t *Tx) IsGuard(statement int) bool { return t.guards>>uint(statement)&1 != 0 }
 
 // Err is the failure that ended the transaction early, if one did: a ROLLBACK conflict clause, a limit, or cancellation.
 func (t *Tx) Err() error { return t.err }
@@ -210,27 +217,6 @@ func (t *Tx) Program(commit bool) []byte {
 		h.mode = modeValidate
 	}
 	return append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
-}
-
-// Changes ends the transaction and returns the pages that it wrote, so that the next one can start from a
-// provisional [Base] without waiting for this one's verdict. The pages are never sent anywhere. It fails if the
-// transaction ended early, breaks a deferred constraint, or may have changed the schema.
-func (t *Tx) Changes() (pages.Changes, error) {
-	if err := t.usable(context.Background()); err != nil {
-		return pages.Changes{}, err
-	}
-	defer t.Close()
-	c := t.conn
-	if c.spoiled {
-		return pages.Changes{}, failure.New(failure.Invalid, "nothing can build on a schema change before it commits")
-	}
-	if err := c.guard(context.Background(), c.commit); err != nil {
-		return pages.Changes{}, err
-	}
-	changes := pages.Changes{Count: c.file.base.Count(), Pages: make(map[uint32]*pages.Page, len(c.file.written))}
-	c.file.moveTo(&changes)
-	c.provisional = true
-	return changes, nil
 }
 
 // Close throws the overlay away and frees the connection. It may be called again.

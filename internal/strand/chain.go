@@ -29,28 +29,21 @@ type chain struct {
 	err            error
 }
 
-// place is a transaction's right to be the next link of a chain.
+// place is a transaction's right to be a link of a chain.
 type place struct {
 	chain *chain
-	index int
-	join  chan chainLink
+	// saw is how many links there were when it began, and index is its own number once it has joined them.
+	saw, index int
+	deadline   time.Time
+	join       chan Request
 	// left is closed by the transaction when it ends, and expired by the chain when it goes on without it.
 	left, expired chan struct{}
 }
 
-type chainLink struct {
-	tx      *wire.Transaction
-	changes pages.Changes
-}
-
 // take adds a finished transaction to the chain, unless that has gone on without it.
-func (p *place) take(r Request, tx *engine.Tx) bool {
-	link := chainLink{tx: r.transaction()}
-	if !r.Harmless {
-		link.changes, _ = tx.Changes() // if it can't be built on, the leader says what becomes of it
-	}
+func (p *place) take(r Request) bool {
 	select {
-	case p.join <- link:
+	case p.join <- r:
 		return true
 	case <-p.expired:
 		return false
@@ -115,46 +108,80 @@ func (s *Strand) buildChain() (*chain, error) {
 		return nil, failure.New(failure.CatchingUp, "the replica lacks this device's own commits")
 	}
 	c := &chain{base: base, sent: make(chan struct{}), answered: make(chan struct{})}
-	for granted := range s.gate.Admit(base.snapshot.Index) {
-		r := s.readingAtEnd(c)
-		granted <- r
-		s.gate.Left(c.await(r.place))
-		if c.bytes > contention.MaxChainBytes/2 || len(c.changes.Pages) > contention.MaxChainPages {
-			break
+	admit := s.gate.Admit(base.snapshot.Index)
+	for open := []*place(nil); ; {
+		for c.hasRoom() {
+			granted := admit(len(open))
+			if granted == nil {
+				break
+			}
+			r := s.readingAtEnd(c)
+			open = append(open, r.place)
+			granted <- r
 		}
+		if len(open) == 0 {
+			return c, nil
+		}
+		s.gate.Left(s.await(open[0]))
+		open = open[1:]
 	}
-	return c, nil
+}
+
+func (c *chain) hasRoom() bool {
+	return c.bytes <= contention.MaxChainBytes/2 && len(c.changes.Pages) <= contention.MaxChainPages
+}
+
+// end returns the state after the chain's links so far.
+func (c *chain) end() engine.Base {
+	end := c.base.Base
+	if len(c.changes.Pages) > 0 {
+		end.Pages, end.Provisional = pages.Overlay{Base: end.Pages, Changes: c.changes}, true
+	}
+	return end
 }
 
 func (s *Strand) readingAtEnd(c *chain) *Reading {
 	r := *c.base
 	r.snapshot.Retain()
 	s.freshen(&r.Env)
-	r.LacksOwnWrites = r.snapshot.Index < s.acknowledged.Load()
-	if len(c.changes.Pages) > 0 {
-		r.Base.Pages, r.Base.Provisional = pages.Overlay{Base: r.Base.Pages, Changes: c.changes}, true
+	r.Base, r.LacksOwnWrites = c.end(), r.snapshot.Index < s.acknowledged.Load()
+	r.place = &place{
+		chain: c, saw: len(c.txs), deadline: time.Now().Add(contention.PlaceTime),
+		join: make(chan Request), left: make(chan struct{}), expired: make(chan struct{}),
 	}
-	r.place = &place{chain: c, index: len(c.txs), join: make(chan chainLink), left: make(chan struct{}), expired: make(chan struct{})}
 	return &r
 }
 
 // await reports whether the transaction in a place ended in time.
-func (c *chain) await(p *place) bool {
+func (s *Strand) await(p *place) bool {
 	defer close(p.expired)
 	select {
-	case link := <-p.join:
-		c.txs, c.bytes = append(c.txs, link.tx), c.bytes+len(link.tx.GetProgram())
-		if len(link.changes.Pages) > 0 {
-			all := make(map[uint32]*pages.Page, len(c.changes.Pages)+len(link.changes.Pages))
-			maps.Copy(all, c.changes.Pages)
-			maps.Copy(all, link.changes.Pages)
-			c.changes = pages.Changes{Count: link.changes.Count, Pages: all}
-		}
+	case r := <-p.join:
+		s.link(p, r)
 	case <-p.left:
-	case <-time.After(contention.PlaceTime):
+	case <-time.After(time.Until(p.deadline)):
 		return false
 	}
 	return true
+}
+
+// link adds a transaction to its chain. If it fails there, nothing builds on it, and the leader says what becomes of it.
+func (s *Strand) link(p *place, r Request) {
+	c := p.chain
+	p.index, c.txs, c.bytes = len(c.txs), append(c.txs, r.transaction()), c.bytes+len(r.Program)
+	if r.Harmless {
+		return
+	}
+	env := c.base.Env
+	s.freshen(&env)
+	changes, err := s.device.Pool.Rehearse(context.Background(), c.end(), env, r.Program, engine.Budget{Elapsed: contention.PlaceTime})
+	s.gate.Linked(p.index > p.saw, errors.Is(err, failure.Conflict))
+	if len(changes.Pages) > 0 {
+		all := make(map[uint32]*pages.Page, len(c.changes.Pages)+len(changes.Pages))
+		maps.Copy(all, c.changes.Pages)
+		maps.Copy(all, changes.Pages)
+		c.changes = pages.Changes{Count: changes.Count, Pages: all}
+	}
 }
 
 // sendChain returns once the replica holds the end of the chain's round.

@@ -20,19 +20,23 @@ func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bo
 	end := sync.OnceFunc(func() { tx.Close(); r.Release() })
 	defer end()
 	receipt, err := s.request(ctx, request, func(ctx context.Context) (Receipt, error) {
-		chained := r.place != nil && ctx.Err() == nil && r.place.take(request, tx)
+		tx.Close()
+		chained := r.place != nil && ctx.Err() == nil && r.place.take(request)
 		end()
 		switch {
 		case chained:
 			return s.collect(ctx, r.place, write)
 		case write:
 			return s.submit(ctx, request.transaction(), true)
+		case r.Fresh != 0 && r.snapshot.Index >= r.Fresh && !r.Base.Provisional:
+			return Receipt{Position: r.Env.Position, Index: r.Fresh}, nil
 		}
 		return s.confirm(ctx, r, request)
 	})
 	conflict := errors.Is(err, failure.Conflict)
-	if r.level >= Chained && (write || r.place != nil) {
-		s.gate.Note(conflict)
+	if r.level >= Chained {
+		// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
+		s.gate.Note(conflict && !tx.IsGuard(failure.From(err).Statement))
 	}
 	if conflict {
 		s.keepClose()

@@ -45,16 +45,14 @@ type Reading struct {
 	Env  engine.Env
 	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet.
 	LacksOwnWrites bool
+	// Fresh may be set to a log index that covers every commit acknowledged before the application's call began.
+	// Reads of a snapshot that has reached it need no validation.
+	Fresh uint64
 
 	snapshot replica.Snapshot
 	level    Level
 	// place is set if the transaction is to be a link of a chain.
 	place *place
-}
-
-// Covers reports whether the reading is of committed state that has reached a log index. No reading covers 0.
-func (r *Reading) Covers(index uint64) bool {
-	return index != 0 && r.snapshot.Index >= index && !r.Base.Provisional
 }
 
 // Release lets go of the snapshot.
