@@ -42,7 +42,7 @@ func (l *leader) run(want string, winners int) {
 	l.Helper()
 	order := l.Start()
 	for i, d := range order {
-		l.Ran(ids.Device{d}, i >= winners)
+		l.Ran(ids.Device{d}, 1, i >= winners)
 	}
 	if l.Finish(l.now); string(order) != want {
 		l.Fatalf("the order is %s, want %s", order, want)
@@ -222,23 +222,5 @@ func TestPlacesOverlapOnlyWhileThatPays(t *testing.T) {
 	}
 	if _, conflicts := run(1); conflicts > 50 {
 		t.Errorf("overlap that always conflicts was tried %d times", conflicts)
-	}
-}
-
-func TestAFewConflictsDoNotKeepADeviceAtTheFront(t *testing.T) {
-	l := &leader{T: t, now: time.Unix(1, 0)}
-	l.arrive(0, "ab")
-	l.run("ab", 0) // both now have turns
-	l.arrive(100*ms, "ab")
-	for _, d := range l.Start() {
-		for i := range 8 {
-			l.Ran(ids.Device{d}, d == 'b' || i == 0)
-		}
-	}
-	l.Finish(l.now)
-	l.arrive(100*ms, "ab")
-	l.waits(0)
-	if order := string(l.Start()); order != "ba" {
-		t.Errorf("the order is %s", order)
 	}
 }

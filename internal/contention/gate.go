@@ -45,6 +45,7 @@ type Gate[T any] struct {
 	turn        bool
 	retries     int // expected, from the last chain's conflicts
 	stragglers  int
+	doomed      int     // links of the latest chain that conflicted within it
 	overlap     float64 // how many places may be open beside the first
 }
 
@@ -154,7 +155,7 @@ func (g *Gate[T]) Linked(overlapped, conflict bool) {
 	defer g.mu.Unlock()
 	switch {
 	case conflict:
-		g.overlap = max(g.overlap-narrowBy, 0)
+		g.overlap, g.doomed = max(g.overlap-narrowBy, 0), g.doomed+1
 	case overlapped:
 		g.overlap = min(g.overlap+widenBy, maxOverlap)
 	case g.overlap < 1:
@@ -166,7 +167,7 @@ func (g *Gate[T]) Linked(overlapped, conflict bool) {
 func (g *Gate[T]) begin(now time.Time) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.began = now; g.turn {
+	if g.began, g.doomed = now, 0; g.turn {
 		return MaxChain
 	}
 	return shortChain
@@ -220,6 +221,9 @@ func (g *Gate[T]) Answered(conflicts int, turn bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.retries, g.turn = conflicts, turn
+	if conflicts > g.doomed { // other devices contend too, so a doomed link may wait many rounds for its next chance
+		g.overlap = max(g.overlap-1, 0)
+	}
 	g.trip += (min(time.Since(g.began), maxPatience) - g.trip) / 4
 }
 

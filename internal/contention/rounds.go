@@ -50,12 +50,13 @@ type place struct {
 	ticket uint64 // the lowest goes first
 	turn   bool   // it was asked for a long chain
 	// awaited says that it has more to send. It was answered at answered, and last took trip to come back.
-	awaited         bool
-	answered        time.Time
-	trip            time.Duration
-	arrived         time.Time // zero unless its chain is held or running
-	sent, conflicts int
-	wasted          int
+	awaited  bool
+	answered time.Time
+	trip     time.Duration
+	arrived  time.Time // zero unless its chain is held or running
+	lost     bool
+	sent     int
+	wasted   int
 }
 
 // Hold keeps a device's chain for the next round. It refuses a second one from the same device.
@@ -130,7 +131,6 @@ func (p *place) deadline() time.Time {
 func (r *Rounds[T]) Start() (chains []T) {
 	slices.SortFunc(r.held, func(a, b heldChain[T]) int { return byTicket(a.from, b.from) })
 	for _, h := range r.held {
-		h.from.sent, h.from.conflicts = 0, 0
 		chains, r.running = append(chains, h.chain), append(r.running, h.from)
 	}
 	r.held = nil
@@ -139,29 +139,23 @@ func (r *Rounds[T]) Start() (chains []T) {
 
 func byTicket(a, b *place) int { return cmp.Compare(a.ticket, b.ticket) }
 
-// Ran records that one transaction of a device's chain has its verdict.
-func (r *Rounds[T]) Ran(from ids.Device, conflict bool) {
-	p := r.places[from]
-	if p.sent++; conflict {
-		p.conflicts++
-	}
+// Ran records how many transactions a device's chain had, and whether any lost to another device's.
+func (r *Rounds[T]) Ran(from ids.Device, sent int, lost bool) {
+	r.places[from].sent, r.places[from].lost = sent, lost
 }
-
-// lost tells a chain that was built on old data from one with a few conflicts of its own.
-func (p *place) lost() bool { return p.conflicts > 0 && 2*p.conflicts >= p.sent }
 
 // Finish ends the round, and hands out the turns for the next.
 func (r *Rounds[T]) Finish(now time.Time) {
 	turnsUsed := 0
 	r.finished, r.hushUntil = now, time.Time{}
 	for i, p := range r.running {
-		if p.lost() && p.turn && i == 0 {
+		if p.lost && p.turn && i == 0 {
 			p.wasted++
 		}
-		if !p.lost() && p.turn {
+		if !p.lost && p.turn {
 			turnsUsed++
 		}
-		p.awaited = p.lost() || !p.turn && p.sent >= shortChain
+		p.awaited = p.lost || !p.turn && p.sent >= shortChain
 		p.answered, p.arrived = now, time.Time{}
 		switch starving := p.wasted >= maxWastedTurns; {
 		case starving && p.awaited && !now.Before(r.nextHush):

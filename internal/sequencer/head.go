@@ -163,7 +163,7 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if err == nil {
 		verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
 		if j.chain != nil {
-			j.chain.verdicts = append(j.chain.verdicts, verdict)
+			j.chain.add(j, verdict)
 		} else {
 			h.open.add(j.from, verdict)
 		}

@@ -19,6 +19,12 @@ type chain struct {
 	jobs     []*job
 	took     time.Duration
 	verdicts []*wire.Verdict
+	lost     bool // to another device's transactions
+}
+
+func (c *chain) add(j *job, v *wire.Verdict) {
+	c.verdicts = append(c.verdicts, v)
+	c.lost = c.lost || v.GetFailure().Is(failure.Conflict) && !j.tx.GetDoomed()
 }
 
 // round is the chains being run.
@@ -102,9 +108,7 @@ func (s *Sequencer) leaveRound(j *job) {
 // finishRound puts all the round's verdicts in its last batch, so that every device builds its next chain on the whole round.
 func (h *head) finishRound() {
 	for _, c := range h.round.chains {
-		for _, v := range c.verdicts {
-			h.rounds.Ran(c.from, v.GetFailure().Is(failure.Conflict))
-		}
+		h.rounds.Ran(c.from, len(c.verdicts), c.lost)
 	}
 	h.rounds.Finish(time.Now())
 	for _, c := range h.round.chains {

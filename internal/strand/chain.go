@@ -168,14 +168,13 @@ func (s *Strand) await(p *place) bool {
 // link adds a transaction to its chain. If it fails there, nothing builds on it, and the leader says what becomes of it.
 func (s *Strand) link(p *place, r Request) {
 	c := p.chain
-	p.index, c.txs, c.bytes = len(c.txs), append(c.txs, r.transaction()), c.bytes+len(r.Program)
-	if r.Harmless {
-		return
-	}
 	env := c.base.Env
 	s.freshen(&env)
 	changes, err := s.device.Pool.Rehearse(context.Background(), c.end(), env, r.Program, engine.Budget{Elapsed: contention.PlaceTime})
-	s.gate.Linked(p.index > p.saw, errors.Is(err, failure.Conflict))
+	tx := r.transaction()
+	tx.Doomed = errors.Is(err, failure.Conflict)
+	p.index, c.txs, c.bytes = len(c.txs), append(c.txs, tx), c.bytes+len(r.Program)
+	s.gate.Linked(p.index > p.saw, tx.GetDoomed())
 	if len(changes.Pages) > 0 {
 		all := make(map[uint32]*pages.Page, len(c.changes.Pages)+len(changes.Pages))
 		maps.Copy(all, c.changes.Pages)

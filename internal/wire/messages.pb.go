@@ -918,7 +918,9 @@ type Transaction struct {
 	Key       string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	ExpiresMs int64  `protobuf:"varint,5,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// Reject the transaction unless it already has a verdict, and keep the answer for ever.
-	Cancel        bool `protobuf:"varint,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// In a chain: it clashes with an earlier link, so its conflict doesn't mean that the chain lost its round.
+	Doomed        bool `protobuf:"varint,7,opt,name=doomed,proto3" json:"doomed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +993,13 @@ func (x *Transaction) GetExpiresMs() int64 {
 func (x *Transaction) GetCancel() bool {
 	if x != nil {
 		return x.Cancel
+	}
+	return false
+}
+
+func (x *Transaction) GetDoomed() bool {
+	if x != nil {
+		return x.Doomed
 	}
 	return false
 }
@@ -2237,7 +2246,7 @@ const file_messages_proto_rawDesc = "" +
 	"\ftransactions\x18\x04 \x03(\v2\x1c.strandline.wire.TransactionR\ftransactions\x12\x1b\n" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
-	"\abacklog\x18\a \x01(\bR\abacklog\"\x9c\x01\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog\"\xb4\x01\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2245,7 +2254,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x16\n" +
-	"\x06cancel\x18\x06 \x01(\bR\x06cancel\"\x88\x01\n" +
+	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12\x16\n" +
+	"\x06doomed\x18\a \x01(\bR\x06doomed\"\x88\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
