@@ -57,10 +57,3 @@ func TestSlowWritesAreJudgedAfterTheirMembersEarlierOnes(t *testing.T) {
 	}
 	n.shows(n.root, "SELECT n FROM sums", "[[1]]")
 }
-
-func TestARemoteReadWhoseVoterStopsFindsNoQuorum(t *testing.T) {
-	n := newNetwork(t)
-	ada := n.join("ada", "")
-	time.AfterFunc(300*time.Millisecond, func() { n.root.node.Close() })
-	n.is(errOf(ada.Query(n.ctx, strandline.SQL(counting+"SELECT max(i) FROM n"), strandline.Remote())), strandline.ErrNoQuorum)
-}

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func (c *cluster) newHost(q node.HostQuota) *device {
@@ -131,5 +132,22 @@ func TestAHostOffersHalfItsDiskUnlessTold(t *testing.T) {
 			c.Fatal("a strand of more than half the disk gave", err)
 		}
 		c.must(c.devices[0].enlist(host, 40e6))
+	})
+}
+
+func TestACallThatIsCutOffByAStopIsNoInternalError(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		host := c.newHost(node.HostQuota{})
+		sent := c.overhear(func(e *wire.Envelope) bool { return e.GetProbe() != nil }, func() { // so that the host keeps trying to join
+			time.AfterFunc(time.Second, func() { host.node.Close() })
+			if c.devices[0].enlist(host, 0) == nil {
+				c.Error("a host that stopped was enlisted")
+			}
+		})
+		for _, e := range sent {
+			if why := e.GetReply().GetFailure(); why != nil && !why.Is(failure.NoQuorum) {
+				c.Error("the host answered", why)
+			}
+		}
 	})
 }
