@@ -34,6 +34,17 @@ type job struct {
 	chain *chain
 }
 
+// jobID is shared by the copies of one transaction.
+type jobID struct {
+	from                  ids.Device
+	incarnation, sequence uint64
+	cancel                bool
+}
+
+func (j *job) id() jobID {
+	return jobID{j.from, j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()}
+}
+
 func (j *job) size() int { return len(j.tx.GetProgram()) + len(j.tx.GetOp()) + len(j.tx.GetKey()) }
 
 func (j *job) budget() engine.Budget {
@@ -56,6 +67,7 @@ type line struct {
 type queue struct {
 	lines   map[string]*line
 	waiting []*line // those with jobs
+	queued  map[jobID]struct{}
 	bytes   int
 	// clock is what the member last served had spent. Nobody saves up credit by staying away.
 	clock time.Duration
@@ -63,9 +75,13 @@ type queue struct {
 	only *line
 }
 
-func newQueue() queue { return queue{lines: map[string]*line{}} }
+func newQueue() queue { return queue{lines: map[string]*line{}, queued: map[jobID]struct{}{}} }
 
+// add drops a job whose earlier copy is still waiting, or a long transaction would have everyone's resends fill their lines.
 func (q *queue) add(member string, j *job) error {
+	if _, waiting := q.queued[j.id()]; waiting {
+		return nil
+	}
 	l := q.lineOf(member)
 	crowded := q.bytes > maxTotalBytes && j.size()+l.bytes > bytesPerMillisecond
 	if len(l.jobs) >= maxQueuedJobs || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
@@ -94,6 +110,7 @@ func (q *queue) enter(j *job) {
 		l.spent = max(l.spent, q.clock)
 		q.waiting = append(q.waiting, l)
 	}
+	q.queued[j.id()] = struct{}{}
 	l.bytes += j.size()
 	q.bytes += j.size()
 }
@@ -123,6 +140,7 @@ func (q *queue) next() *job {
 		last := len(q.waiting) - 1
 		q.waiting[best], q.waiting = q.waiting[last], q.waiting[:last]
 	}
+	delete(q.queued, j.id())
 	l.bytes -= j.size()
 	q.bytes -= j.size()
 	q.clock = max(q.clock, l.spent)

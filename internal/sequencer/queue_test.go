@@ -1,0 +1,25 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/wire"
+)
+
+func TestResendsDontFillAMembersLineDuringALongTransaction(t *testing.T) {
+	const payments = 100
+	q, submit := newQueue(), &wire.Submit{Incarnation: 1}
+	send := func(tx *wire.Transaction) {
+		if err := q.add("ada", &job{submit: submit, tx: tx}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range 2 * maxQueuedJobs {
+		send(&wire.Transaction{Sequence: uint64(1 + i%payments)})
+	}
+	send(&wire.Transaction{Sequence: 1, Cancel: true})
+	send(q.next().tx) // its verdict may have been lost
+	if waiting := len(q.drain()); waiting != payments+1 {
+		t.Errorf("%d jobs wait, for %d payments and one cancellation", waiting, payments)
+	}
+}
