@@ -82,8 +82,9 @@ What held:
 | A write cancelled offline still committed if the network returned within 4 s. The sender held its own copy | Writing the first test of `mobile`'s `Cancel` | Cancelling recalls the delivery |
 
 The same thin link, which loses nothing and queues without limit, was then put under the other transfers, each with a minute's worth of data. A join and a lagging
-voter took 61 to 77 s at 10 to 100 kB/s. **Uploads are still repeated,** because the courier allows for 256 kB/s: one 6 MB transaction at 100 kB/s was sent three times, and a
-full outbox at 30 kB/s five times over, in 4 minutes. At 30 kB/s a single transaction of 1.8 MB ends as `unknown_outcome`. The cure is for the network to say that a message is still queued.
+voter took 61 to 77 s at 10 to 100 kB/s. **Uploads were repeated,** because the courier allowed for 256 kB/s: one 6 MB transaction at 100 kB/s was sent three times, and a
+full outbox at 30 kB/s five times over, in 4 minutes. At 30 kB/s a single transaction of 1.8 MB ended as `unknown_outcome`. The network now says how much is unsent,
+and the wait for an answer starts when that stops shrinking.
 
 **The race detector.** Go 1.26 fires a bubble's timers in one context of the detector (`runtime/time.go:1190`), which crashes if two threads do so at once.
 Eight packages still ran such tests on several cores, one of them with 43 nodes. All now go through `bubble.Test`, and the linter refuses the direct call.

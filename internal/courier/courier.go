@@ -40,6 +40,8 @@ const (
 type Options struct {
 	Strand ids.Strand
 	Send   wire.Sender
+	// Unsent returns how many bytes of large messages to a device have yet to leave.
+	Unsent func(to ids.Device) int
 	// Council is the newest set of voters known so far.
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.

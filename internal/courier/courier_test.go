@@ -53,7 +53,7 @@ func TestOnlyARecentFeedSparesTheProbe(t *testing.T) {
 		}})
 		c.route, c.heard, c.vouched = route{voter, 1}, time.Now().Add(-5*freshFor), time.Now().Add(-5*freshFor)
 		c.fed.Store(new(time.Now().Add(-age)))
-		err := c.insist(t.Context(), nil, func(ids.Device) time.Duration { return 0 }, func() (bool, error) { return true, nil })
+		err := c.insist(t.Context(), nil, func(ids.Device) attempt { return attempt{} }, func() (bool, error) { return true, nil })
 		if err != nil || (probes == 0) != spared {
 			t.Errorf("fed %v ago: %d probes, %v", age, probes, err)
 		}

@@ -15,19 +15,12 @@ import (
 const (
 	// maxUrgentBytes is the largest submission that may overtake other traffic.
 	maxUrgentBytes = 32 << 10
-	// A leader that has been silent for minSuspicion, or twice the usual wait, is checked on.
-	minSuspicion = 200 * time.Millisecond
 	// slowLinkBytesPerS gives a large transaction time to arrive before it is sent again.
 	slowLinkBytesPerS = 256 << 10
-	lastResend        = 4 * time.Second
-	// The first resends don't back off: a dead path takes the mesh about a second to replace, and loses them too.
-	promptResends = 2
 	// Nobody is waiting for queued writes, and thousands of devices may be sending theirs at once.
 	queuedResend = 8 * time.Second
 	// MaxHold is the longest that a leader may put a backlog off.
 	MaxHold = 35 * time.Second
-	// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
-	maxWait = 15 * time.Second
 )
 
 type parcelID struct{ incarnation, sequence uint64 }
@@ -90,12 +83,15 @@ func (c *Courier) Prepare(m *wire.Submit) *Delivery {
 
 // Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
 func (d *Delivery) Run(ctx context.Context) error {
-	send := func(to ids.Device) time.Duration {
-		upload := time.Duration(d.courier.sendParcels(to, d.submit, d.parcels)) * time.Second / slowLinkBytesPerS
-		if d.submit.GetOrdered() {
-			return upload + queuedResend
+	send := func(to ids.Device) (a attempt) {
+		size := d.courier.sendParcels(to, d.submit, d.parcels)
+		if a.allowance = time.Duration(size) * time.Second / slowLinkBytesPerS; size > maxUrgentBytes {
+			a.unsent = d.courier.Unsent(to)
 		}
-		return upload
+		if d.submit.GetOrdered() {
+			a.allowance += queuedResend
+		}
+		return a
 	}
 	return d.courier.insist(ctx, d.signal, send, func() (bool, error) { return progress(d.parcels) })
 }
@@ -211,9 +207,9 @@ func (c *Courier) ReadIndex(ctx context.Context) (uint64, error) {
 		delete(c.reads, id)
 	}()
 	var index uint64
-	err := c.insistWithin(ctx, trustedFor, signal, func(to ids.Device) time.Duration {
+	err := c.insistWithin(ctx, trustedFor, signal, func(to ids.Device) attempt {
 		c.Send(to, link.Early, &wire.Envelope{Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{Id: id}}})
-		return 0
+		return attempt{}
 	}, func() (bool, error) {
 		reply := read.reply
 		read.reply, index = nil, reply.GetIndex()
@@ -241,93 +237,4 @@ func (c *Courier) ReadIndexReply(from ids.Device, m *wire.ReadIndexReply) {
 	c.noteRefusal(from, m.GetFailure())
 	read.reply = m
 	task.Notify(read.signal)
-}
-
-func (c *Courier) insist(ctx context.Context, signal <-chan struct{}, send func(ids.Device) time.Duration, check func() (bool, error)) error {
-	return c.insistWithin(ctx, freshFor, signal, send, check)
-}
-
-// insistWithin sends a request to a leader heard within the given time, and again after a change of leader, a refusal
-// or a long silence, until check, which runs under the lock after each signal, says that it is done.
-// send returns how much longer than usual the answer may take.
-func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, signal <-chan struct{},
-	send func(to ids.Device) (allowance time.Duration), check func() (done bool, refusal error),
-) error {
-	began := time.Now()
-	deadline, waitingSince := began.Add(GiveUpAfter), began
-	if fed := c.fed.Load(); fed != nil && began.Sub(*fed) < freshFor {
-		heardWithin = trustedFor
-	}
-	for attempt := 1; ; attempt++ {
-		r, err := c.findRoute(ctx, heardWithin, deadline)
-		if err != nil {
-			return err
-		}
-		sent := time.Now()
-		allowance := send(r.leader)
-		resendAt := sent.Add(task.Backoff(attempt-promptResends, 3*c.suspicion(), lastResend) + allowance)
-		done, err := c.await(ctx, r, resendAt, signal, check)
-		c.mu.Lock()
-		if done {
-			c.trip += (min(time.Since(sent), freshFor/2) - c.trip) / 8
-		}
-		if err == nil && c.heard.After(sent) {
-			deadline = c.heard.Add(GiveUpAfter) // the leader is there, and working on it
-		}
-		if c.busy.After(waitingSince) {
-			waitingSince = c.busy
-		}
-		c.mu.Unlock()
-		switch {
-		case done:
-			return err
-		case time.Since(waitingSince) > maxWait+2*allowance:
-			return failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?")
-		case time.Now().After(deadline) && err != nil:
-			return c.noQuorum()
-		case err != nil && !task.Sleep(ctx, task.Backoff(attempt, 5*time.Millisecond, lastProbeGap/2)):
-			return context.Cause(ctx)
-		}
-		heardWithin = freshFor
-	}
-}
-
-// Trip is how long the leader usually takes to answer, or 0 if it never has.
-func (c *Courier) Trip() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.trip
-}
-
-func (c *Courier) suspicion() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return max(minSuspicion, 2*c.trip, c.recentLag())
-}
-
-// await waits for one attempt. It returns early if the leader changes or falls silent.
-func (c *Courier) await(ctx context.Context, r route, resendAt time.Time, signal <-chan struct{}, check func() (bool, error)) (bool, error) {
-	timer := time.NewTimer(c.suspicion())
-	defer timer.Stop()
-	for sent := time.Now(); ; {
-		changed := c.changed.Next()
-		c.mu.Lock()
-		done, refusal := check()
-		moved, silence := c.route != r && !c.route.leader.IsZero(), min(time.Since(c.heard), time.Since(sent))
-		c.mu.Unlock()
-		if done || refusal != nil || moved || time.Now().After(resendAt) || silence > GiveUpAfter {
-			return done, refusal
-		}
-		if silence >= c.suspicion() {
-			c.Probe(wire.Probe_INSISTENT)
-		}
-		select {
-		case <-signal:
-		case <-changed:
-		case <-timer.C:
-			timer.Reset(firstProbeGap / 2)
-		case <-ctx.Done():
-			return true, context.Cause(ctx)
-		}
-	}
 }

@@ -70,6 +70,8 @@ type Network interface {
 	// afterwards. It may be lost, but outside the Early lane it is delivered at most once.
 	// A device in no circle can be answered for as long as the path that it opened lasts.
 	Send(to ids.Device, lane Lane, message []byte)
+	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave.
+	Unsent(to ids.Device, lane Lane) int
 
 	// SetCircle starts or changes a strand's use of the network; DropCircle ends it. Neither blocks.
 	SetCircle(strand ids.Strand, circle Circle)

@@ -101,6 +101,18 @@ func (m *Mesh) Send(to ids.Device, lane link.Lane, message []byte) {
 	}
 }
 
+// Unsent implements [link.Network].
+func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
+	if up := m.awake.Load(); up != nil {
+		if p := up.findPeer(to); p != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.queues[lane].bytes - p.queues[lane].offset
+		}
+	}
+	return 0
+}
+
 // SetCircle implements [link.Network]. Malformed relay addresses are ignored.
 func (m *Mesh) SetCircle(strand ids.Strand, circle link.Circle) {
 	if m.directory.set(strand, &circle) {

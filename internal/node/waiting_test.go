@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -82,4 +84,23 @@ func TestASlowLinkIsNotFilledWithRepeats(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALargeTransactionCrossesASlowUplinkOnce(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		const size, bytesPerSecond = 1_800_000, 30_000
+		phone := c.devices[1]
+		var copies atomic.Int32
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if len(message) >= size {
+				copies.Add(1)
+			}
+			return oneWay + time.Duration(len(message))*time.Second/bytesPerSecond, false
+		})
+		program, err := engine.OneShot([]engine.Statement{{SQL: "UPDATE t SET pad = ?", Args: []any{make([]byte, size)}}}, engine.OneShotOptions{})
+		c.must(err)
+		if _, err := phone.strand().Submit(c.Context(), strand.Request{Program: program}); err != nil || copies.Load() != 1 {
+			c.Fatalf("it was sent %d times: %v", copies.Load(), err)
+		}
+	})
 }

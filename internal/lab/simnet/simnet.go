@@ -91,7 +91,12 @@ type packet struct {
 }
 
 // pipe keeps one lane's messages in order.
-type pipe struct{ packets []packet }
+type pipe struct {
+	packets []packet
+	// The latest message leaves at an even rate, from sent until it is due.
+	latest packet
+	sent   time.Time
+}
 
 func (p *port) up() bool { return p != nil && !p.suspended && p.net.ports[p.self] == p }
 
@@ -119,7 +124,19 @@ func (p *port) Send(to ids.Device, lane link.Lane, message []byte) {
 		p.pipes[name] = new(pipe)
 		go p.carry(name, p.pipes[name])
 	}
-	p.pipes[name].packets = append(p.pipes[name].packets, packet{time.Now().Add(delay), message})
+	through := p.pipes[name]
+	through.latest, through.sent = packet{time.Now().Add(delay), message}, time.Now()
+	through.packets = append(through.packets, through.latest)
+}
+
+func (p *port) Unsent(to ids.Device, lane link.Lane) int {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	through := p.pipes[pipeName{to, lane}]
+	if through == nil || !time.Now().Before(through.latest.due) {
+		return 0
+	}
+	return int(float64(len(through.latest.message)) * float64(time.Until(through.latest.due)) / float64(through.latest.due.Sub(through.sent)))
 }
 
 func (p *port) carry(name pipeName, through *pipe) {
