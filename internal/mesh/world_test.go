@@ -59,6 +59,7 @@ type socket struct {
 	inbox          chan datagram
 	ctx            context.Context
 	stop           context.CancelCauseFunc
+	uplink         cappedLink // the world's lock guards it
 }
 
 func (w *world) listen(address string) (net.PacketConn, error) {
@@ -101,13 +102,56 @@ func (s *socket) ReadFrom(b []byte) (int, net.Addr, error) {
 func (s *socket) WriteTo(b []byte, to net.Addr) (int, error) {
 	s.world.mu.Lock()
 	defer s.world.mu.Unlock()
-	if target := s.world.ports[uint16(to.(*net.UDPAddr).Port)]; target != nil && s.ctx.Err() == nil {
+	target := s.world.ports[uint16(to.(*net.UDPAddr).Port)]
+	if target == nil || s.ctx.Err() != nil {
+		return len(b), nil
+	}
+	data := slices.Clone(b)
+	deliver := func() {
 		select {
-		case target.inbox <- datagram{packet{time.Now().Add(latency), slices.Clone(b)}, s.address}:
+		case target.inbox <- datagram{packet{time.Now().Add(latency), data}, s.address}:
 		default:
 		}
 	}
+	if s.uplink.rate == 0 {
+		deliver()
+	} else if wait, ok := s.uplink.take(len(b)); ok {
+		time.AfterFunc(wait, deliver)
+	}
 	return len(b), nil
+}
+
+// cappedLink queues 50 ms of packets, and drops the rest.
+type cappedLink struct {
+	rate    int // bytes a second
+	free    time.Time
+	dropped int
+}
+
+func (l *cappedLink) take(size int) (wait time.Duration, ok bool) {
+	const headers, queue = 28, 50 * time.Millisecond
+	if wait = max(time.Until(l.free), 0); wait > queue {
+		l.dropped++
+		return 0, false
+	}
+	wait += time.Duration(size+headers) * time.Second / time.Duration(l.rate)
+	l.free = time.Now().Add(wait)
+	return wait, true
+}
+
+// capUplink limits what a port sends, and returns a count of the packets dropped.
+func capUplink(t *testing.T, address string, rate int) (dropped func() int) {
+	found, _ := worlds.Load(t)
+	w := found.(*world)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l := &w.ports[netip.MustParseAddrPort(address).Port()].uplink
+	l.rate = rate
+	return func() int {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return l.dropped
+	}
 }
 
 func (s *socket) Close() error {

@@ -83,7 +83,7 @@ type Outbox struct {
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
 	failures int
-	underWay bool // the leader has been told of the present backlog
+	underWay bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
 }

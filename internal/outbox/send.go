@@ -49,7 +49,7 @@ func (o *Outbox) send() {
 		o.retry.Reset(task.Backoff(o.failures, firstRetry, lastRetry))
 		o.Logger.Debug("queued writes stay queued", "reason", err)
 	case len(o.waiting) > 0:
-		o.failures, o.underWay = 0, true
+		o.failures = 0
 		o.sender.Kick()
 	default:
 		o.underWay = false
@@ -81,6 +81,7 @@ func (o *Outbox) sendOldest() error {
 			o.Settled(ID{m.GetIncarnation(), m.GetTransactions()[i].GetSequence()}, answer)
 		}
 	}
+	o.underWay = o.underWay || (m.GetBacklog() && undelivered == nil)
 	o.changed.Broadcast()
 	return undelivered
 }

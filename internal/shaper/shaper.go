@@ -21,6 +21,8 @@ const (
 	sliceTime = time.Millisecond
 	minSlice  = 1200
 	maxSlice  = 32 << 10
+	// headStart is what a flow can save up, which puts a light one ahead of all the heavy ones.
+	headStart = minSlice
 	// maxDebt bounds how long circuits pause for what was sent beside them.
 	maxDebt = 100 * time.Millisecond
 )
@@ -42,7 +44,7 @@ const (
 func (c Class) String() string { return [Classes]string{"live", "feed", "bulk"}[c] }
 
 // costs say what a byte counts as when classes compete. Under a flood of live traffic, catch-up keeps 5%.
-var costs = [Classes]uint64{Live: 1, Feed: 9, Bulk: 19}
+var costs = [Classes]int64{Live: 1, Feed: 9, Bulk: 19}
 
 // Flow is the unit of fairness: all that one device sends another in one class, over however many circuits.
 type Flow struct {
@@ -65,8 +67,8 @@ type Shaper struct {
 	filled  time.Time
 	charged int64 // of sent, or granted and about to be
 	queues  [Classes]fairQueue
-	clock   uint64
-	next    [Classes]uint64 // when by the clock each class may go again
+	clock   int64
+	next    [Classes]int64 // when by the clock each class may go again
 	held    bool
 }
 
@@ -161,7 +163,7 @@ func (s *Shaper) grant() time.Duration {
 		bytes := s.queues[class].serve()
 		s.tokens, s.charged = s.tokens-float64(bytes), s.charged+int64(bytes)
 		s.clock = max(s.clock, s.next[class])
-		s.next[class] = s.clock + uint64(bytes)*costs[class]
+		s.next[class] = s.clock + int64(bytes)*costs[class]
 	}
 }
 
@@ -182,37 +184,37 @@ func (s *Shaper) nextClass() (best Class, waiting bool) {
 }
 
 type turn struct {
-	start, order uint64
+	start, order int64
 	bytes        int
 	granted      chan struct{}
 }
 
 type fairQueue struct {
 	turns         turnHeap
-	clock, joined uint64
-	next          map[Flow]uint64 // when by the clock each recent flow may go again
+	clock, joined int64
+	next          map[Flow]int64 // when by the clock each recent flow may go again
 	kept          int             // of those, at the last sweep
 }
 
 func (q *fairQueue) join(f Flow, bytes int) *turn {
 	if q.next == nil {
-		q.next = map[Flow]uint64{}
+		q.next = map[Flow]int64{}
 	}
 	if len(q.next) > 2*q.kept {
-		maps.DeleteFunc(q.next, func(_ Flow, next uint64) bool { return next <= q.clock })
+		maps.DeleteFunc(q.next, func(_ Flow, next int64) bool { return next <= q.clock-headStart })
 		q.kept = len(q.next)
 	}
 	q.joined++
-	t := &turn{max(q.clock, q.next[f]), q.joined, bytes, make(chan struct{})}
-	q.next[f] = t.start + uint64(bytes)
+	t := &turn{max(q.clock-headStart, q.next[f]), q.joined, bytes, make(chan struct{})}
+	q.next[f] = t.start + int64(bytes)
 	heap.Push(&q.turns, t)
 	return t
 }
 
 func (q *fairQueue) serve() (bytes int) {
 	t := heap.Pop(&q.turns).(*turn)
-	if q.clock = t.start; len(q.turns) == 0 {
-		q.clock += uint64(t.bytes)
+	if q.clock = max(q.clock, t.start); len(q.turns) == 0 {
+		q.clock += int64(t.bytes)
 	}
 	close(t.granted)
 	return t.bytes

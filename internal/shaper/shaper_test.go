@@ -79,3 +79,36 @@ func TestSmallMessageBarelyWaitsBehindFloods(t *testing.T) {
 		}
 	})
 }
+
+func TestLightFlowDoesNotWaitForHeavyOnesOfItsClass(t *testing.T) {
+	withShaper(t, func(t *testing.T, s *Shaper) {
+		for n := range 500 {
+			flood(s, flowTo(n, Live), 1)
+		}
+		time.Sleep(time.Second)
+		for n := range 100 {
+			time.Sleep(7 * time.Millisecond)
+			began := time.Now()
+			if _ = s.Send(io.Discard, make([]byte, 4000), flowTo(-1-n, Live), nil); time.Since(began) > 3*sliceTime {
+				t.Fatalf("waited %v", time.Since(began))
+			}
+		}
+	})
+}
+
+// doubler is a link on which every byte costs two.
+type doubler struct{ sent *atomic.Int64 }
+
+func (d doubler) Write(b []byte) (int, error) {
+	d.sent.Add(2 * int64(len(b)))
+	return len(b), nil
+}
+
+func TestWhatIsSentWithoutAGrantCountsAgainstTheRate(t *testing.T) {
+	withShaper(t, func(t *testing.T, s *Shaper) {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
+			_ = s.Send(doubler{s.sent}, make([]byte, 1000), flowTo(1, Live), nil)
+		}
+		expectShare(t, "the link", s.sent, 10, 1)
+	})
+}

@@ -1,0 +1,181 @@
+package mesh
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+func numberedNames(n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint(i))
+	}
+	return names
+}
+
+// waits times an echo every 20 ms for so long, and returns the waits in order of size.
+func (d *device) waits(t *testing.T, to *device, period time.Duration) (all []time.Duration) {
+	for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		all = append(all, d.reach(t, to.id, 5*time.Second))
+	}
+	slices.Sort(all)
+	return all
+}
+
+func TestQueuedAnswerIsNotTakenForADeadPath(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 1)
+		w := startWire(t, relays[0])
+		b := startDevice(t, "b", relayedOnly).join([]string{w.address}, true, "a").awaitHomes(t, 1)
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
+		a.reach(t, b.id, time.Second)
+		time.Sleep(time.Second)
+		w.set(func(w *wire) { w.delay = 700 * time.Millisecond })
+		a.reach(t, b.id, 2*time.Second)
+		if stalls, sessions := a.metrics.stalls.Load(), a.metrics.relayed.Load(); stalls > 0 || sessions > 1 {
+			t.Errorf("%d stalls and %d sessions", stalls, sessions)
+		}
+	})
+}
+
+func TestFedDeviceSeldomAcknowledges(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const messages, emptyRecord = 60, lengthBytes + tagBytes
+		_, addresses := startRelays(t, 1)
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, "phone").awaitHomes(t, 1)
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "storage")
+		phone.reach(t, storage.id, time.Second)
+		time.Sleep(time.Second)
+		before := phone.metrics.sentBytes.Load()
+		for range messages {
+			storage.Send(phone.id, link.Steady, []byte("entry"))
+			phone.next(t)
+			time.Sleep(time.Second)
+		}
+		if acks := (phone.metrics.sentBytes.Load() - before) / emptyRecord; acks == 0 || acks > 3 {
+			t.Errorf("%d acknowledgements of %d messages", acks, messages)
+		}
+	})
+}
+
+func TestCrowdAtACappedRelayGetsInAndSparesThoseInside(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const uplink = 1_250_000
+		r := startRelay(t, relay.Config{Bandwidth: uplink * 9 / 10})
+		dropped, addresses, names := capUplink(t, r.address.HostPort, uplink), []string{r.Address()}, numberedNames(200)
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, append(names, "busy")...).awaitHomes(t, 1)
+		busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
+		busy.reach(t, storage.id, time.Second)
+		var crowd []*device
+		for _, name := range names {
+			crowd = append(crowd, startDevice(t, name, relayedOnly))
+		}
+		var arriving sync.WaitGroup
+		defer arriving.Wait()
+		for _, d := range crowd {
+			arriving.Go(func() { d.join(addresses, false, "storage").reach(t, storage.id, 6*time.Second) })
+		}
+		if waits := busy.waits(t, storage, 5*time.Second); waits[len(waits)*9/10] > 10*time.Millisecond || dropped() > 0 {
+			t.Errorf("a tenth of echoes took over %v, and the link dropped %d packets", waits[len(waits)*9/10], dropped())
+		}
+	})
+}
+
+func TestBulkFillsAnUplinkOfUnknownRateButNotItsQueue(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const uplink, piece, seconds = 1_250_000, 50_000, 10
+		wires, addresses := startWires(t, 1)
+		wires[0].set(func(w *wire) { w.delay = 10 * time.Millisecond })
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, "busy", "behind").awaitHomes(t, 1)
+		busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
+		behind := startDevice(t, "behind", relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
+		capUplink(t, storage.awake.Load().endpoint.Local().String(), uplink)
+		calm := busy.waits(t, storage, time.Second)[0]
+		for range 2 * seconds * uplink / piece {
+			storage.Send(behind.id, link.Bulk, make([]byte, piece))
+		}
+		waits := busy.waits(t, storage, seconds*time.Second)
+		queued, used := waits[len(waits)*9/10]-calm, float64(len(behind.inbox))*piece/seconds/uplink
+		if t.Logf("a tenth of echoes queued over %v, and bulk had %.2f of the link", queued, used); queued > 10*time.Millisecond || used < 0.7 {
+			t.Fail()
+		}
+	})
+}
+
+func TestStorageRationsItsSearchesForDevicesThatHaveGone(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const seconds = 10
+		relays, direct := startRelays(t, 1)
+		w, names := startWire(t, relays[0]), numberedNames(300)
+		storage := startDevice(t, "storage", relayedOnly).join([]string{w.address}, true, names...).awaitHomes(t, 1)
+		for _, name := range names {
+			d := startDevice(t, name, relayedOnly).join(direct, false, "storage")
+			d.reach(t, storage.id, time.Second)
+			d.Close()
+		}
+		w.set(func(w *wire) { w.bytes = 0 })
+		for range seconds {
+			for _, name := range names {
+				storage.Send(idOf(name), link.Steady, []byte("entry"))
+			}
+			time.Sleep(time.Second)
+		}
+		const bytesPerCall = 1000
+		w.set(func(w *wire) {
+			if t.Log(w.bytes); w.bytes > (callsBackBurst+seconds*callsBackPerSecond)*bytesPerCall {
+				t.Errorf("the searches took %d bytes", w.bytes)
+			}
+		})
+	})
+}
+
+// startHoarder returns three relays, of which the device's first choice answers everything and forwards next to nothing.
+func startHoarder(t *testing.T, name string) (addresses []string) {
+	relays, addresses := startRelays(t, 3)
+	first := relays[place(name, addresses, 0)]
+	first.Close()
+	first.config.Bandwidth = 1
+	startRelay(t, first.config)
+	return addresses
+}
+
+func (d *device) hasLeftItsFirstChoice() bool {
+	first := d.Relays(testStrand)[0]
+	return !first.Reserved && first.Problem == errNotForwarding.Error() && len(d.homes()) == 1
+}
+
+func TestRelayThatForwardsNothingIsLeftWithinSeconds(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		addresses := startHoarder(t, "phone")
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "x").awaitHomes(t, 1)
+		hub := startHub(t, "x", addresses, "phone")
+		phone.awake.Load().directory.noteHub(hub.id, true)
+		phone.reach(t, hub.id, time.Second)
+		eventually(t, 4*time.Second, "the phone has a home that works", phone.hasLeftItsFirstChoice)
+	})
+}
+
+func TestIdleDeviceLeavesARelayThatForwardsNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		phone := startDevice(t, "phone", relayedOnly).join(startHoarder(t, "phone"), false)
+		time.Sleep((echoBeats - 1) * heartbeat)
+		eventually(t, heartbeat+5*time.Second, "the phone has a home that works", phone.hasLeftItsFirstChoice)
+	})
+}
+
+func TestSlowRelayIsNotTakenForOneThatForwardsNothing(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 1)
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false).awaitHomes(t, 1)
+		wires[0].set(func(w *wire) { w.delay = 900 * time.Millisecond })
+		time.Sleep(3 * echoBeats * heartbeat)
+		if dials := phone.metrics.relayDials.Load(); dials != 1 {
+			t.Errorf("%d dials", dials)
+		}
+	})
+}
