@@ -33,8 +33,8 @@ const (
 	headStartAfterTCP  = 20 * time.Millisecond
 	// afterTCPFails is how much longer QUIC is given. It can't tell a closed port from a slow one, and TCP can.
 	afterTCPFails = 600 * time.Millisecond
-	// handshakeTimeout bounds every handshake, in or out.
-	handshakeTimeout = 5 * time.Second
+	// dialTimeout bounds a dial, beyond its allowance. The other end waits longer, so as not to waste a slow caller's work.
+	dialTimeout, handshakeTimeout = 5 * time.Second, 15 * time.Second
 	// maxHandshakes bounds incoming handshakes in progress, so that those admitted finish before their callers give up.
 	maxHandshakes = 512
 )
@@ -103,6 +103,7 @@ type Endpoint struct {
 	socket     net.PacketConn
 	simulated  bool
 	sent       *atomic.Int64
+	allowance  func() time.Duration
 	quic       *quic.Transport
 	tcp        net.Listener
 	handshakes atomic.Int32
@@ -118,13 +119,18 @@ type Port struct {
 	// TCP takes calls by TCP as well as by QUIC.
 	TCP     bool
 	Sockets Sockets
+	// Allowance, if set, says how much longer than usual a dial should wait for an answer.
+	Allowance func() time.Duration
 	// Sent, if set, counts every byte that leaves the port, with an estimate of the packets' headers.
 	Sent *atomic.Int64
 }
 
 // Listen opens a port.
 func Listen(identity *Identity, p Port, gate Gate) (*Endpoint, error) {
-	e := &Endpoint{identity: identity, gate: gate, simulated: p.Sockets != nil, sent: p.Sent}
+	e := &Endpoint{identity: identity, gate: gate, simulated: p.Sockets != nil, sent: p.Sent, allowance: p.Allowance}
+	if e.allowance == nil {
+		e.allowance = func() time.Duration { return 0 }
+	}
 	err := e.bind(p)
 	// The port that the system picks for UDP may be taken for TCP.
 	if _, port, _ := net.SplitHostPort(p.Address); port == "0" {
@@ -211,8 +217,12 @@ type dialed struct {
 
 // Dial connects by QUIC, or by TCP if that is slow to answer.
 func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		e.wait(ctx, dialTimeout, nil)
+		cancel()
+	}()
 	if e.simulated {
 		return e.dialQUIC(ctx, to)
 	}
@@ -254,13 +264,23 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 }
 
 func (e *Endpoint) dialTCPLater(ctx context.Context, to Target, quicFailed <-chan struct{}) (Conn, error) {
-	select {
-	case <-time.After(cmp.Or(time.Duration(e.headStart.Load()), firstHeadStart)):
-	case <-quicFailed:
-	case <-ctx.Done():
+	if e.wait(ctx, cmp.Or(time.Duration(e.headStart.Load()), firstHeadStart), quicFailed); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return e.dialTCP(ctx, to)
+}
+
+// wait returns after d and the allowance as it then stands, unless it is cut short.
+func (e *Endpoint) wait(ctx context.Context, d time.Duration, short <-chan struct{}) {
+	for began, left := time.Now(), d; left > 0; left = d + e.allowance() - time.Since(began) {
+		select {
+		case <-time.After(left):
+		case <-short:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func addrPort(a net.Addr) netip.AddrPort {

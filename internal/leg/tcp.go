@@ -148,7 +148,7 @@ func (c *tcpConn) Close(code Code) {
 }
 
 func (c *tcpConn) Open() (Stream, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	s, err := c.session.OpenStream(ctx)
 	return tcpStream{s, c}, err

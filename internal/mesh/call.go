@@ -145,16 +145,23 @@ func (p *peer) candidateAt(a relay.Address) candidate {
 	return candidate{r, r.station.isTroubled(), stalled}
 }
 
-// candidates returns the routes to the peer, likeliest first, and how many denials end the search.
-func (p *peer) candidates(c class) (routes []candidate, depth int) {
+// search is the plan for one round.
+type search struct {
+	routes []candidate // likeliest first
+	// depth is how many denials end the search, and budget how many working relays may be tried without one.
+	depth, budget int
+}
+
+func (p *peer) plan(c class) search {
 	relays, pools := p.up.directory.whereabouts(p.id)
 	shortcuts := p.up.directory.shortcuts(p.id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var routes []candidate
 	if direct := p.directPath(); (c == bulk || c == steady) && direct != nil {
 		routes = append(routes, candidate{route: route{direct: direct}})
 		if p.current[c] != nil {
-			return routes, 1
+			return search{routes, 1, 1}
 		}
 	}
 	p.up.mu.Lock()
@@ -162,11 +169,8 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	if s := p.current[live]; s != nil && c != live && c != mirror && !s.route.isDirect() {
 		shortcuts = []relay.Address{s.route.station.address} // the peer was there a moment ago
 	}
-	if shortcut, ok := p.shortcutAmong(shortcuts); ok && slices.Index(relays, shortcut.station.address) > 0 {
-		relays = slices.DeleteFunc(relays, func(a relay.Address) bool { return a == shortcut.station.address })
-		routes, pools = append(routes, shortcut), pools+1
-	}
-	for _, a := range relays {
+	shortcuts = p.up.usable(shortcuts)
+	for _, a := range append(shortcuts, slices.DeleteFunc(relays, func(a relay.Address) bool { return slices.Contains(shortcuts, a) })...) {
 		if next := p.candidateAt(a); p.current[c] == nil || !next.isLeaving() {
 			routes = append(routes, next)
 		}
@@ -175,15 +179,23 @@ func (p *peer) candidates(c class) (routes []candidate, depth int) {
 	if s := p.current[live]; c == mirror && s != nil && s.storage && len(routes) > 1 && routes[0].route == s.route {
 		routes[0], routes[1] = routes[1], routes[0]
 	}
+	depth := p.searchDepth(c, pools, len(relays))
+	if len(shortcuts) > 0 { // other relays would be new connections, and no likelier to reach a peer that is slow
+		return search{routes, depth + len(shortcuts), maxShortcuts}
+	}
+	return search{routes, depth, max(depth, searchDepth)}
+}
+
+func (p *peer) searchDepth(c class, pools, relays int) int {
 	state := &p.calls[c]
 	if time.Since(state.searched) < searchGap {
-		return routes, pools
+		return pools
 	}
 	state.searched = time.Now()
 	if state.searches++; state.searches%deepSearch == 0 && errors.Is(p.problem, errOffline) {
-		return routes, len(routes)
+		return relays
 	}
-	return routes, searchDepth + pools - 1
+	return searchDepth + pools - 1
 }
 
 // round tries routes in order, each as soon as the one before has failed or is slow, until a session is in use.
@@ -192,11 +204,12 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 	if !p.mayCall(c) {
 		return errCallsSpent
 	}
-	routes, depth := p.candidates(c)
+	plan := p.plan(c)
+	routes, depth, budget := plan.routes, plan.depth, plan.budget
 	results, pending := make(chan error, len(routes)), 0
 	problem = errNoRelay
 	// A callee that is merely slow must not send its callers on to every relay, each a new connection.
-	for budget := max(depth, searchDepth); ; {
+	for {
 		wait := 2 * hedge
 		if len(routes) > 0 && depth > 0 && budget > 0 {
 			next := routes[0]
@@ -221,7 +234,8 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 			}
 			if errors.Is(err, relay.ErrAbsent) {
 				depth--
-			} else if errors.Is(err, relay.ErrTurnedAway) {
+			}
+			if isDenial(err) {
 				budget++
 			}
 			problem = worse(problem, err)

@@ -17,7 +17,7 @@ import (
 type opener func(first []byte) (leg.Stream, error)
 
 func (p *peer) attempt(c class, r route) error {
-	ctx, cancel := context.WithTimeout(p.up.ctx, attemptTimeout)
+	ctx, cancel := p.up.withPatience(attemptTimeout)
 	defer cancel()
 	if r.isDirect() {
 		return p.greet(ctx, c, r, r.direct.open)
@@ -28,12 +28,12 @@ func (p *peer) attempt(c class, r route) error {
 	}
 	defer r.station.release()
 	defer time.AfterFunc(livePatience, r.station.check).Stop()
-	defer time.AfterFunc(queuePatience, r.station.suspect).Stop()
+	defer time.AfterFunc(queuePatience+p.up.allowance(), r.station.suspect).Stop()
 	p.mu.Lock()
 	class := c.rank(p.served)
 	p.mu.Unlock()
 	err = p.greet(ctx, c, r, func(first []byte) (leg.Stream, error) { return client.Connect(ctx, p.id, class, first) })
-	if errors.Is(err, context.DeadlineExceeded) {
+	if err != nil && ctx.Err() != nil {
 		return errStalled
 	}
 	return err
@@ -154,7 +154,7 @@ func (up *uplink) accept(from ids.Device, stream leg.Stream, r route, known bool
 }
 
 func (up *uplink) respond(from ids.Device, stream leg.Stream) (h *handshake, theirs *meshpb.Hello, err error) {
-	ctx, cancel := context.WithTimeout(up.ctx, attemptTimeout)
+	ctx, cancel := up.withPatience(attemptTimeout)
 	defer cancel()
 	err = leg.Within(ctx, stream, func() (err error) {
 		if h, err = up.keys.handshake(from, false); err != nil {

@@ -13,6 +13,8 @@ import (
 const (
 	hubStrands  = 16
 	hubSessions = 24
+	// maxShortcuts is how many of its own relays a caller tries before those where the hub would otherwise be.
+	maxShortcuts = 2
 	// hubMemory is how long a device stays a hub after its callers have gone, since they remember that it was.
 	hubMemory = time.Hour
 )
@@ -49,13 +51,15 @@ func (d *directory) shortcuts(device ids.Device) []relay.Address {
 	return ties[len(ties)-1].pool.homes
 }
 
-// shortcutAmong returns the first of these relays that works, which is where this device has its home or soon will.
-// The peer and the uplink are locked.
-func (p *peer) shortcutAmong(homes []relay.Address) (candidate, bool) {
+// usable returns the first few of these relays that work, which is where this device has its home or soon will.
+// The uplink is locked.
+func (up *uplink) usable(homes []relay.Address) (usable []relay.Address) {
 	for _, a := range homes {
-		if c := p.candidateAt(a); !c.troubled && !c.stalled {
-			return c, true
+		if !up.station(a).isTroubled() {
+			if usable = append(usable, a); len(usable) == maxShortcuts {
+				break
+			}
 		}
 	}
-	return candidate{}, false
+	return usable
 }

@@ -47,7 +47,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 			go func() { answers <- st.find(ctx, tags) }()
 		}
 	}
-	if connected = min(connected, firstAsked); connected == 0 || rand.N(wideLookups) == 0 {
+	if connected = min(connected, firstAsked); connected == 0 || (rand.N(wideLookups) == 0 && up.allowance() < hedge) {
 		connected++
 	}
 	var failures []error
@@ -72,12 +72,12 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 	return errors.Join(append(failures, ctx.Err())...)
 }
 
-// connectedFirst returns the relays' stations: those with a sound connection, and then the rest in random order.
+// connectedFirst returns the relays' stations: those with a sound connection or soon to have one, and then the rest in random order.
 func (up *uplink) connectedFirst(relays []relay.Address) (stations []*station, connected int) {
 	up.mu.Lock()
 	defer up.mu.Unlock()
 	for _, i := range rand.Perm(len(relays)) {
-		if st := up.station(relays[i]); st.client != nil && !st.isTroubled() {
+		if st := up.station(relays[i]); (st.client != nil || st.dialing != nil) && !st.isTroubled() {
 			stations, connected = slices.Insert(stations, 0, st), connected+1
 		} else {
 			stations = append(stations, st)

@@ -179,3 +179,35 @@ func TestSlowRelayIsNotTakenForOneThatForwardsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowNetworkDoesNotSendADeviceToEveryRelay(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 12)
+		var far []string
+		var wires []*wire
+		for _, r := range relays {
+			w := startWire(t, r)
+			wires, far = append(wires, w), append(far, w.address)
+		}
+		voters := []string{"x", "y", "z"}
+		phone := startDevice(t, "phone", relayedOnly).join(far, false, voters...)
+		for _, name := range voters {
+			phone.reach(t, startHub(t, name, addresses, "phone").id, time.Second)
+		}
+		time.Sleep(time.Minute)
+		before := phone.metrics.relayDials.Load()
+		for second := range 60 {
+			for _, w := range wires {
+				w.set(func(w *wire) { w.delay = min(time.Duration(second)*300*time.Millisecond, 3*time.Second) })
+			}
+			for _, name := range voters {
+				phone.Send(idOf(name), link.Early, []byte("?"))
+			}
+			time.Sleep(time.Second)
+		}
+		phone.reach(t, idOf("x"), 7*time.Second)
+		if dials := phone.metrics.relayDials.Load() - before; dials > 2 {
+			t.Errorf("%d dials", dials)
+		}
+	})
+}

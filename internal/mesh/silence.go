@@ -68,6 +68,9 @@ func (s *session) hear(now time.Time, pinged bool, messages int) {
 	if waited := now.Sub(s.owed); s.suspect && s.class != bulk && waited > s.patience() {
 		p.slowness, p.slowAt = min(waited, maxSlowness), now
 	}
+	if !s.owed.IsZero() && s.storage && s.class != bulk && !p.up.hub.Load() { // among a hub's peers, some are always slow
+		p.up.noteAnswer(now.Sub(s.owed))
+	}
 	s.heard, s.owed, s.inquiry = now, time.Time{}, inquiry{}
 	if s.writing || s.finishing {
 		s.expectAnswer(now)

@@ -155,11 +155,15 @@ func (st *station) dial(reserve bool) {
 func (st *station) queueUp(reserve bool) (*relay.Client, error) {
 	up := st.up
 	for try, began := 1, time.Now(); ; try++ {
+		dialled := time.Now()
 		client, err := relay.Dial(up.ctx, up.endpoint, st.address, up.instance, reserve)
+		if err == nil && client.OverUDP() {
+			up.noteAnswer(time.Since(dialled))
+		}
 		if !errors.Is(err, relay.ErrCrowded) || time.Since(began) > maxQueueing {
 			return client, err
 		}
-		up.crowded.Store(new(time.Now().Add(crowdMemory)))
+		up.slowness.raise(crowdAllowance)
 		if !task.Sleep(up.ctx, jitter(task.Backoff(try, firstRequeue, lastRequeue))) {
 			return nil, err
 		}
@@ -307,6 +311,9 @@ func (e stationEvents) Standing(s relay.Standing) {
 	} else {
 		// Not on the first answer, so that a relay that answers once and hangs up is still backed off from.
 		st.failingSince = time.Time{}
+	}
+	if st.standing.Answered < st.awaited && st.awaited <= s.Answered {
+		st.up.noteAnswer(now.Sub(st.pingedAt))
 	}
 	st.standing, st.failure, st.silent = s, nil, false
 	if s.RetryAfter > 0 {

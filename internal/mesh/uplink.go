@@ -24,11 +24,10 @@ const (
 	heartbeat = 15 * time.Second
 	// glance is how often the clock is looked at. It uses no radio.
 	glance = 3 * time.Second
-	// oversleep is how late a glance must be, by the wall clock, to mean that the device slept.
-	oversleep    = 5 * time.Second
-	maxAllowance = 2 * time.Second
-	// crowdAllowance applies for crowdMemory after a relay has put a dial off.
-	crowdAllowance, crowdMemory = 4 * time.Second, 2 * time.Second
+	// oversleep is how far the wall clock must have run on alone to mean that the device slept.
+	oversleep = 5 * time.Second
+	// frozen is how long a process must have stood still to count as stopped by its system, rather than starved.
+	frozen = 30 * time.Second
 	// farewell is how long queued messages get to leave on the way down.
 	farewell = 250 * time.Millisecond
 )
@@ -44,9 +43,8 @@ type uplink struct {
 	kicked   chan struct{}
 	done     chan struct{}
 
-	lag     atomic.Int64              // how late timers have been running
-	crowded atomic.Pointer[time.Time] // until when this device counts as part of a crowd
-	twins   atomic.Uint64             // numbers the messages that are sent twice
+	slowness fading
+	twins    atomic.Uint64 // numbers the messages that are sent twice
 
 	hub       atomic.Bool
 	crowdedAt time.Time // when it last had a hub's number of sessions; only run touches it
@@ -81,7 +79,7 @@ func newUplink(m *Mesh, port leg.Port) (up *uplink, err error) {
 		directs:       map[leg.Conn]struct{}{},
 	}
 	up.ctx, up.stop = context.WithCancel(context.Background())
-	port.Sent = &up.spare.sent
+	port.Sent, port.Allowance = &up.spare.sent, up.allowance
 	gate := leg.Gate{Room: up.isPunching, Name: up.expects, Accept: up.acceptDirect}
 	if up.endpoint, err = leg.Listen(m.identity, port, gate); err != nil {
 		up.stop()
@@ -128,36 +126,9 @@ func (up *uplink) run() {
 }
 
 // slept judges two glances by the wall clock, since Go's monotonic clock stops while a machine sleeps.
-func slept(last, now time.Time) bool { return now.Round(0).Sub(last.Round(0)) > glance+oversleep }
-
-func (up *uplink) noteLag(late time.Duration) {
-	if late < oversleep { // beyond that the device was asleep, not busy
-		up.lag.Store(max(int64(late), up.lag.Load()/4*3))
-	}
-}
-
-// allowance is added to every wait for an answer. A process starved of processor time may not have read the answer
-// yet, and blaming the network would only add handshakes to its load. So would looking for a way round a crowd.
-func (up *uplink) allowance() time.Duration {
-	if until := up.crowded.Load(); until != nil && time.Now().Before(*until) {
-		return crowdAllowance
-	}
-	return min(4*time.Duration(up.lag.Load()), maxAllowance)
-}
-
-// overdue returns a channel that is closed after d and the allowance, which may grow meanwhile.
-func (up *uplink) overdue(d time.Duration) <-chan struct{} {
-	over, began := make(chan struct{}), time.Now()
-	var look func()
-	look = func() {
-		if left := d + up.allowance() - time.Since(began); left > 0 && up.ctx.Err() == nil {
-			time.AfterFunc(min(left, hedge), look)
-		} else {
-			close(over)
-		}
-	}
-	time.AfterFunc(d, look)
-	return over
+func slept(last, now time.Time) bool {
+	running := now.Sub(last)
+	return now.Round(0).Sub(last.Round(0))-running > oversleep || running > frozen
 }
 
 // earliest collects the next moment at which something needs attention.
@@ -190,6 +161,7 @@ func (up *uplink) beat(now time.Time) {
 
 // doubtEverything forgets past failures, and trusts no path until it has answered again.
 func (up *uplink) doubtEverything() {
+	up.slowness.last.Store(nil)
 	up.mu.Lock()
 	for _, st := range up.stations {
 		st.failingSince, st.failedAt, st.filing.notBefore = time.Time{}, time.Time{}, time.Time{}

@@ -22,8 +22,8 @@ import (
 
 const (
 	// admissionTimeout is how long a connection may go without showing the pass.
-	admissionTimeout = 5 * time.Second
-	// maxUnadmittedStreams is how many streams it may open meanwhile.
+	admissionTimeout = 15 * time.Second
+	// maxUnadmittedStreams is how many streams it may open meanwhile. With more, it has a second.
 	maxUnadmittedStreams = 256
 	// retryAfter is the least that a refused device is told to wait. It is told up to twice this, at random.
 	retryAfter = 30 * time.Second
@@ -78,7 +78,7 @@ func (s *Server) serve(conn leg.Conn) {
 			conn.Close(codeWrongPass)
 		}
 	}).Stop()
-	for streams := 0; streams < maxUnadmittedStreams || g.awaitAdmission(admissionTimeout); streams++ {
+	for streams := 0; streams < maxUnadmittedStreams || g.awaitAdmission(time.Second); streams++ {
 		stream, err := conn.Accept()
 		if err != nil || g.pace.Wait(s.ctx) != nil {
 			return

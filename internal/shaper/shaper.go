@@ -193,7 +193,7 @@ type fairQueue struct {
 	turns         turnHeap
 	clock, joined int64
 	next          map[Flow]int64 // when by the clock each recent flow may go again
-	kept          int             // of those, at the last sweep
+	kept          int            // of those, at the last sweep
 }
 
 func (q *fairQueue) join(f Flow, bytes int) *turn {
