@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,19 +30,46 @@ const (
 	maxFlight     = maxEarly + 1<<10
 )
 
-var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
-
 // keys is a device's key in the form that Noise uses: the same secret, on the equivalent curve.
 type keys struct {
 	self   ids.Device
-	static noise.DHKey
+	static *ecdh.PrivateKey
 }
 
 func newKeys(key ed25519.PrivateKey) keys {
 	scalar := sha512.Sum512(key.Seed())
 	private, _ := ecdh.X25519().NewPrivateKey(scalar[:32]) // only a wrong length fails
-	return keys{ids.DeviceOf(key), noise.DHKey{Private: private.Bytes(), Public: private.PublicKey().Bytes()}}
+	return keys{ids.DeviceOf(key), private}
 }
+
+// curve is Noise's 25519 for one handshake. The library's own works out the public key afresh for every exchange,
+// which doubles the cost.
+type curve struct{ static, ephemeral *ecdh.PrivateKey }
+
+func pairOf(key *ecdh.PrivateKey) noise.DHKey {
+	return noise.DHKey{Private: key.Bytes(), Public: key.PublicKey().Bytes()}
+}
+
+func (c *curve) GenerateKeypair(random io.Reader) (_ noise.DHKey, err error) {
+	if c.ephemeral, err = ecdh.X25519().GenerateKey(random); err != nil {
+		return noise.DHKey{}, err
+	}
+	return pairOf(c.ephemeral), nil
+}
+
+func (c *curve) DH(private, public []byte) ([]byte, error) {
+	theirs, err := ecdh.X25519().NewPublicKey(public)
+	if err != nil {
+		return nil, err
+	}
+	if subtle.ConstantTimeCompare(private, c.static.Bytes()) == 1 {
+		return c.static.ECDH(theirs)
+	}
+	return c.ephemeral.ECDH(theirs)
+}
+
+func (*curve) DHLen() int     { return noise.DH25519.DHLen() }
+func (*curve) DHName() string { return noise.DH25519.DHName() }
 
 func staticOf(device ids.Device) ([]byte, error) {
 	point, err := new(edwards25519.Point).SetBytes(device[:])
@@ -65,7 +93,8 @@ func (k keys) handshake(peer ids.Device, calling bool) (*handshake, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := noise.Config{CipherSuite: suite, Pattern: noise.HandshakeIK, Initiator: calling, StaticKeypair: k.static}
+	suite := noise.NewCipherSuite(&curve{static: k.static}, noise.CipherAESGCM, noise.HashSHA256)
+	config := noise.Config{CipherSuite: suite, Pattern: noise.HandshakeIK, Initiator: calling, StaticKeypair: pairOf(k.static)}
 	caller, callee := peer, k.self
 	if calling {
 		caller, callee, config.PeerStatic = k.self, peer, peerStatic
