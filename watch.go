@@ -43,7 +43,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func
 		if err := p.WaitReady(ctx); err != nil {
 			return err
 		}
-		began := time.Now()
+		began, applied := time.Now(), watcher.Position()
 		r, tables, err := s.readWithTables(ctx, query)
 		if err != nil {
 			return err
@@ -53,7 +53,9 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func
 			return nil
 		}
 		task.Sleep(ctx, took) // a slow query over a busy table takes half a core at most
-		if err := awaitChange(ctx, watcher, tables); err != nil {
+		if r.Position < applied {
+			task.Sleep(ctx, progressEvery) // the disk has yet to take the change, and no other need follow
+		} else if err := awaitChange(ctx, watcher, tables); err != nil {
 			return err
 		}
 	}

@@ -50,6 +50,9 @@ func (w *Watcher) Changed() []string {
 	return slices.Sorted(maps.Keys(w.tables))
 }
 
+// Position is that of a state with every change collected so far.
+func (w *Watcher) Position() uint64 { return w.replica.State().Position }
+
 // Close ends the watch.
 func (w *Watcher) Close() {
 	w.replica.mu.Lock()

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -102,4 +103,25 @@ func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
 		t.Errorf("a backlog of %d MB took %d MB to deliver", megabytes, received>>20)
 	}
 	s.must(host.SetLink(netlab.Link{}))
+}
+
+// A stale read beside a slow disk shows the state before the change that woke the live query.
+func TestLiveQueryCatchesUpAfterAHungDisk(t *testing.T) {
+	s := newStage(t, false)
+	watcher := s.devices[1]
+	s.commit(watcher)
+	ctx, cancel := context.WithCancel(s.ctx)
+	var following sync.WaitGroup
+	following.Go(func() { s.followLive(ctx, watcher.node) })
+	defer following.Wait()
+	defer cancel()
+	time.Sleep(pollInterval)
+	end := s.suffer("hung", watcher.node, check.Stalled)
+	s.must(s.volume(watcher).freeze())
+	s.commit(s.devices[0])
+	time.Sleep(2 * time.Second)
+	s.must(s.volume(watcher).thaw())
+	end()
+	s.awaitWhole(s.ctx, watcher)
+	time.Sleep(check.LiveLimit + time.Second)
 }
