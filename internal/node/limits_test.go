@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestLargeChangesCommitIfTheyCompress(t *testing.T) {
@@ -93,4 +94,28 @@ func TestATransactionSeesItsDevicesLastCommit(t *testing.T) {
 		phone.mustExec(increment)
 		phone.wantCount(strand.Optimistic, 1)
 	})
+}
+
+func TestAStaleReadKnowsThatItLacksOwnCommitsAfterARestart(t *testing.T) {
+	for name, end := range map[string]func(*device){
+		"closed":                func(d *device) { d.stop() },
+		"suspended, and killed": func(d *device) { d.node.Suspend(); time.Sleep(time.Second); d.crash() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) {
+				phone := c.devices[3]
+				c.overhear(func(e *wire.Envelope) bool { return e.GetFeed() != nil }, func() {
+					phone.mustExec(increment)
+					end(phone)
+				})
+				c.isolate(phone)
+				phone.start()
+				reading, err := phone.strand().Read(c.Context(), strand.Stale)
+				c.must(err)
+				if reading.Release(); !reading.LacksOwnWrites {
+					c.Error("the read doesn't say so")
+				}
+			})
+		})
+	}
 }

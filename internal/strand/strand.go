@@ -123,6 +123,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s := &Strand{device: d, id: id, log: d.Logger.With("strand", m.GetName()), askers: map[ids.Device]asker{}, direct: newNumbering()}
 	s.exclusive = task.NewLongLock()
 	s.membership.Store(m)
+	s.acknowledged.Store(m.GetAcknowledged())
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.steward, s.chaining = task.NewWorker(s.adjust), task.NewWorker(s.sendChains)
 	var err error
@@ -180,7 +181,15 @@ func (s *Strand) Close() error {
 	s.exclusive.Unlock()
 	s.busy.Wait()
 	s.source.Close()
+	s.saveAcknowledged()
 	return s.replica.Close()
+}
+
+// saveAcknowledged lets the next run's stale reads say that they lack a commit of this one's.
+func (s *Strand) saveAcknowledged() {
+	if index := s.acknowledged.Load(); index > s.replica.State().Index {
+		_ = s.remember(func(m *wire.Membership) { m.Acknowledged = index }) // if this fails, it is as after a crash
+	}
 }
 
 // Erase closes the strand, and deletes its replica.
@@ -326,7 +335,9 @@ func (s *Strand) Rouse() {
 	if f := s.follower.Load(); f != nil {
 		f.Pause(suspended)
 	}
-	if !suspended {
+	if suspended {
+		s.spawn(s.saveAcknowledged) // a phone may end the process at any time now
+	} else {
 		s.Start()
 	}
 }
