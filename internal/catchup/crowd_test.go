@@ -1,13 +1,14 @@
 package catchup
 
 import (
-	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/ids"
 )
 
 // fetchAll has so many new phones fetch from a donor for a while, and returns when each finished, if it did.
@@ -33,34 +34,74 @@ func (w *world) fetchAll(phones int, donor *device, within time.Duration, prepar
 	return took
 }
 
-// A third of the donor's uplink carries a busy strand's feed. The brisk manner would queue over 20 ms.
-func TestACommittingDonorKeepsItsQueueShort(t *testing.T) {
-	for _, jitter := range []time.Duration{0, 2 * time.Millisecond} {
-		simulate(t, func(t *testing.T, w *world) {
-			const length, liveShare, perTick = 30 * time.Second, 1.0 / 3, 4
-			w.jitter = jitter
-			donor := w.addOn(vfs.NewMem(), "data").commit(5000, 0)
-			donor.uplink.rate = 20e6 / 8
-			var waits []time.Duration
-			random := rand.New(rand.NewPCG(1, 2))
-			donor.donor.Committing()
-			stop := every(10*time.Millisecond, func() {
-				donor.donor.Committing()
-				waits = append(waits, donor.uplink.send(0))
-				for at := random.ExpFloat64(); at < perTick; at += random.ExpFloat64() {
-					donor.uplink.send(int(donor.uplink.rate * liveShare / 100 / perTick))
-				}
-			})
-			finished := w.fetchAll(20, donor, length, func(*device) {})
-			stop()
-			slices.Sort(waits)
-			used, p99 := float64(donor.bytes.Load())/(donor.uplink.rate*(1-liveShare)*length.Seconds()), waits[len(waits)*99/100]
-			t.Logf("jitter %v: used %.2f, queue p50 %v p90 %v p99 %v; finished %v", jitter, used, waits[len(waits)/2], waits[len(waits)*9/10], p99, finished)
-			if used < 0.7 || p99 > 17*time.Millisecond || len(finished) == 0 {
-				t.Error("phones should use the spare bandwidth, a few at a time, and hardly queue")
-			}
-		})
+func TestAFullLinkSeatsFew(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const count, length = 2500, 50 * time.Second
+		w.jitter = 2 * time.Millisecond
+		donor := w.addOn(vfs.NewMem(), "data").commit(count, 0)
+		donor.uplink.rate = 500_000
+		finished := w.fetchAll(20, donor, length, func(*device) {})
+		// The link needs 11 s for each.
+		if used := float64(donor.bytes.Load()) / donor.uplink.rate / length.Seconds(); used < 0.9 || len(finished) < 2 || finished[1] > length/2 {
+			t.Errorf("%.2f of the link was used, and phones finished after %v", used, finished)
+		}
+	})
+}
+
+func TestShortTransfersAndStorageDontWaitBehindACrowd(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(10, 0)
+		for phone := range byte(10) {
+			donor.ask(phone, openRequest(1e5))
+		}
+		if donor.ask(10, openRequest(5e4)).GetOffer() != nil || donor.ask(11, openRequest(5e3)).GetOffer() == nil {
+			t.Error("only a much shorter transfer should go ahead")
+		}
+		pressing := donor.holdings()
+		pressing.Pressing = true
+		if reply, err := donor.donor.serve(t.Context(), visitor{strand: strand}, pressing, openRequest(1e5)); reply.GetOffer() == nil {
+			t.Errorf("a storage member got %v, %v", reply, err)
+		}
+	})
+}
+
+// occupy keeps a donor's seats taken.
+func (d *device) occupy() (stop func()) {
+	sit := func() {
+		for phone := range byte(2*leastSeats + 2) {
+			d.ask(phone, openRequest(smallTransfer+1))
+		}
 	}
+	sit()
+	return every(seatTimeout/100, sit)
+}
+
+func TestAWaitingPhoneSendsLittleAndNothingAsBulk(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		phone, donor := w.add().commit(200, 0), w.add().commit(200, 0).commit(3000, 0)
+		defer donor.occupy()()
+		failures := 0
+		_, err := phone.fetch(trialTime-time.Millisecond, Options{Trusted: list(donor), Failed: func() { failures++ }})
+		if err == nil || phone.bulkRequests.Load() > 0 || donor.bytes.Load() > 100 || failures > 0 {
+			t.Errorf("%d bulk requests, %d bytes of replies, %d failures, error %v", phone.bulkRequests.Load(), donor.bytes.Load(), failures, err)
+		}
+	})
+}
+
+func TestAWaitingPhoneTakesItsPagesFromThePeerThatItIsReferredTo(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		phone, laptop, donor := w.add().commit(200, 0), w.add().commit(200, 0).commit(3000, 0), w.add().commit(200, 0).commit(3000, 0)
+		donor.subscribers = []*device{laptop}
+		defer donor.occupy()()
+		var peers atomic.Pointer[[]ids.Device]
+		peers.Store(new([]ids.Device))
+		phone.mustReach(donor, 5*time.Second, Options{
+			Trusted: list(donor), Untrusted: func() []ids.Device { return *peers.Load() }, Referred: func(d []ids.Device) { peers.Store(&d) },
+		})
+		if sent := donor.bytes.Load(); sent > 50*wirePage {
+			t.Errorf("storage sent %d bytes", sent)
+		}
+	})
 }
 
 func TestAnIdleLinkSeatsMoreSlowPhones(t *testing.T) {

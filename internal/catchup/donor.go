@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
@@ -23,7 +22,6 @@ const (
 	sharePinsFrom, sharePinsFor = 4, time.Minute
 	maxPins                     = 32
 	sweepEvery                  = 5 * time.Second
-	committingFor               = 2 * time.Second
 	// maxQueued bounds the requests that wait for a worker.
 	maxQueued = 1024
 )
@@ -34,8 +32,6 @@ type Donor struct {
 	OnDamage func(ids.Strand)
 
 	workers chan struct{} // bounds the CPU and disk that catch-up takes from live work
-
-	committed atomic.Int64 // in Unix seconds
 
 	mu      sync.Mutex
 	visits  map[visitor]*visit
@@ -83,13 +79,6 @@ func NewDonor() *Donor {
 		opening: map[ids.Strand]int{},
 		seats:   newSeats(),
 	}
-}
-
-// Committing says that this node is taking part in a commit, which transfers should then make more room for.
-func (d *Donor) Committing() { d.committed.Store(time.Now().Unix()) }
-
-func (d *Donor) isCommitting() bool {
-	return time.Since(time.Unix(d.committed.Load(), 0)).Abs() < committingFor
 }
 
 // OldestPin returns the index after which a strand's receivers need the log, or soon will.

@@ -207,7 +207,7 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchuppb.Request) (anchor ids.Device, offer *catchuppb.Offer, err error) {
 	type answer struct {
 		from  ids.Device
-		reply *catchuppb.Reply
+		offer *catchuppb.Offer
 		took  time.Duration
 		err   *donorError
 	}
@@ -230,15 +230,14 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
-				answers <- answer{donor, reply, time.Since(began), err}
+				answers <- answer{donor, reply.GetOffer(), time.Since(began), err}
 			})
 		}
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				r := f.recordOf(a.from)
-				r.opening, r.committing = a.took, a.reply.GetCommitting()
-				return a.from, a.reply.GetOffer(), nil
+				f.recordOf(a.from).opening = a.took
+				return a.from, a.offer, nil
 			}
 			answered, err = answered+1, a.err
 			f.blame(a.err, false)

@@ -167,7 +167,7 @@ func TestBadPeersAreDropped(t *testing.T) {
 				bad, storage := w.add().commit(2000, 0), w.add().commit(2000, 0)
 				spoil(bad)
 				w.add().mustReach(storage, 5*time.Second, Options{Trusted: list(storage), Untrusted: list(bad)})
-				if asked := bad.requests.Load(); asked == 0 || asked > 32 {
+				if asked := bad.requests.Load(); asked == 0 || asked > 2*firstWindow/minWindow {
 					t.Errorf("the bad peer was asked %d times", asked)
 				}
 			})

@@ -26,11 +26,8 @@ type source struct {
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
 	r := f.recordOf(anchor)
-	s := &source{device: anchor, window: newWindow(mannerFor(r.committing))}
-	s.size = min(s.size, cmp.Or(r.window, s.size))
-	if !r.committing { // a gentle window would take a page's own time on the wire for a queue
-		s.opening = r.opening
-	}
+	s := &source{device: anchor, window: newWindow()}
+	s.size, s.opening = min(s.size, cmp.Or(r.window, s.size)), r.opening
 	return s
 }
 
@@ -69,14 +66,13 @@ type pipeline[T any] struct {
 }
 
 type outcome[T any] struct {
-	from       *source
-	weight     int // in the window
-	sent       time.Time
-	roundTrip  time.Duration
-	seatings   uint32
-	committing bool
-	result     T
-	err        error
+	from      *source
+	weight    int // in the window
+	sent      time.Time
+	roundTrip time.Duration
+	seatings  uint32
+	result    T
+	err       error
 }
 
 func newPipeline[T any](f *fetch) pipeline[T] {
@@ -91,7 +87,7 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, now time
 		o.result, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
 			began := time.Now()
 			reply, err := p.asker(ctx, s.device, patience)(request)
-			o.roundTrip, o.seatings, o.committing = time.Since(began), reply.GetSeatings(), reply.GetCommitting()
+			o.roundTrip, o.seatings = time.Since(began), reply.GetSeatings()
 			return reply, err
 		})
 		if errors.Is(o.err, errBadReply) {
@@ -137,7 +133,6 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 		s.inFlight -= o.weight
 		return
 	}
-	s.manner = mannerFor(o.committing)
 	if s.answered(o.weight, o.roundTrip, time.Now()); o.seatings > s.seatings {
 		s.drain()
 		s.seatings = o.seatings

@@ -145,7 +145,7 @@ func (r *replay) run(ctx context.Context) error {
 
 // ask requests the next piece. The end is known only when a piece comes back short, so some requests lie beyond it.
 func (r *replay) ask(ctx context.Context, now time.Time) bool {
-	p := piece{offset: r.asked, length: uint32(max(r.anchor.chunk(), minWindow) * logBytesPerPage)}
+	p := piece{offset: r.asked, length: uint32(r.anchor.chunk() * logBytesPerPage)}
 	switch {
 	case len(r.again) > 0:
 		p, r.again = r.again[0], r.again[1:]

@@ -194,7 +194,7 @@ func TestACrowdOnTheLogTakesTurnsAndYields(t *testing.T) {
 		slices.Sort(took)
 		slices.Sort(waits)
 		ideal, p90 := time.Duration(phones*3000*wirePage/donor.uplink.rate*float64(time.Second)), waits[len(waits)*9/10]
-		if t.Log(took, p90); took[3] > ideal*6/10 || took[phones-1] > ideal*5/4 || p90 > 3*brisk.target {
+		if t.Log(took, p90); took[3] > ideal*6/10 || took[phones-1] > ideal*5/4 || p90 > 3*targetDelay {
 			t.Errorf("the link needs %v for all", ideal)
 		}
 	})

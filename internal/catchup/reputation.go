@@ -20,10 +20,8 @@ type record struct {
 	queueing  bool // it is only a seat that must be waited for
 	pause     time.Duration
 	// window is where the last transfer from it ended, if that was given up.
-	window float64
-	// These came with its last offer.
-	opening    time.Duration // the round trip
-	committing bool
+	window  float64
+	opening time.Duration // the round trip of its last offer
 }
 
 // donorError is a failure that is a donor's rather than this device's.

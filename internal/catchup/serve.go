@@ -121,7 +121,7 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
 		d.seats.leave(&j.visit.ticket)
 	}
-	reply.Seatings, reply.Committing = d.seats.seatings, d.isCommitting()
+	reply.Seatings = d.seats.seatings
 	return reply, nil
 }
 

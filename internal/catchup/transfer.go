@@ -118,7 +118,7 @@ func (t *transfer) choosePeer(now time.Time) {
 		if device == t.anchor.device {
 			continue
 		}
-		if t.peer = (&source{device: device, peer: true, window: newWindow(brisk)}); t.peersSince.IsZero() {
+		if t.peer = (&source{device: device, peer: true, window: newWindow()}); t.peersSince.IsZero() {
 			t.peersSince = now
 		}
 		return

@@ -7,8 +7,18 @@ import (
 )
 
 const (
+	// targetDelay is the queue that a transfer may add at its bottleneck, be that a link, a disk or a CPU.
+	// On a donor's own uplink the network moves that queue out of live traffic's way.
+	targetDelay = 15 * time.Millisecond
+
 	// Windows are in pages. The largest bounds the receiver's memory, and allows 100 MB/s at 150 ms.
-	minWindow, maxWindow = 2, 4096
+	minWindow, firstWindow, maxWindow = 2, 32, 4096
+	// A window starts by growing maxGrowth in each round trip. After a queue has stopped that, each round trip
+	// without one brings it nearer that rate again, by boldness.
+	maxGrowth, boldness = 0.5, 0.02
+	// A request asks for what the window moves in replyTime, so that one reply is a small part of the queue.
+	replyTime = targetDelay / 4
+
 	// The path's own round trip is the least seen in the last few periods, so a longer path is soon accepted.
 	basePeriod, basePeriods = 10 * time.Second, 3
 	// Jitter is filtered over runs of replies that last about this long.
@@ -17,37 +27,9 @@ const (
 	paceSlack = 2 * time.Millisecond
 )
 
-// manner is how hard a transfer presses on its bottleneck, be that a link, a disk or a CPU.
-type manner struct {
-	// target is the queue that it may add.
-	target time.Duration
-	// It starts with a window of first pages, which grows by the share growth in each round trip until a queue forms.
-	// Each round trip with no queue then brings it nearer that rate again, by boldness.
-	first, growth, boldness float64
-	// step is the pages added in each round trip after that, which makes rival transfers converge on equal shares.
-	step float64
-	// A request asks for what the window moves in replyTime, so that one reply is a small part of the queue.
-	replyTime  time.Duration
-	leastPages int
-}
-
-var (
-	brisk = manner{target: 15 * time.Millisecond, first: 32, growth: 0.5, boldness: 0.02, step: 0.5, replyTime: 4 * time.Millisecond, leastPages: 2}
-	// gentle is for a donor that is also committing. A commit crosses three such uplinks, and waits at each.
-	gentle = manner{target: 2 * time.Millisecond, first: 4, growth: 0.25, boldness: 0.01, step: 0.1, replyTime: time.Millisecond, leastPages: 1}
-)
-
-func mannerFor(committing bool) manner {
-	if committing {
-		return gentle
-	}
-	return brisk
-}
-
 // window limits the pages in flight from one donor. Like LEDBAT, it reads a rising round trip as a queue forming,
 // and so yields to other traffic without knowing any link's capacity.
 type window struct {
-	manner
 	size     float64
 	inFlight int
 	surge    float64   // the share by which it grows in a round trip because no queue has been seen for a while
@@ -68,13 +50,13 @@ type least struct {
 	since     time.Time
 }
 
-func newWindow(m manner) window { return window{manner: m, size: m.first, surge: m.growth} }
+func newWindow() window { return window{size: firstWindow, surge: maxGrowth} }
 
 // chunk is the number of pages that one request should ask for.
 func (w *window) chunk() int {
 	const leastRequests = 4 // in a window
-	share := min(float64(w.replyTime)/float64(cmp.Or(w.roundTrip(), w.opening, time.Second)), 1.0/leastRequests)
-	return min(maxGet, max(w.leastPages, int(w.size*share+0.5)))
+	share := min(float64(replyTime)/float64(cmp.Or(w.roundTrip(), w.opening, time.Second)), 1.0/leastRequests)
+	return min(maxGet, max(minWindow, int(w.size*share+0.5)))
 }
 
 func (w *window) hasRoom() bool { return float64(w.inFlight)+float64(w.chunk())/2 <= w.size }
@@ -88,7 +70,7 @@ func (w *window) sent(pages int, now time.Time) {
 	if earliest := now.Add(-paceSlack); w.next.Before(earliest) {
 		w.next = earliest
 	}
-	w.next = w.next.Add(time.Duration(float64(w.roundTrip()) * float64(pages) / w.size / (1 + w.growth)))
+	w.next = w.next.Add(time.Duration(float64(w.roundTrip()) * float64(pages) / w.size / (1 + maxGrowth)))
 }
 
 // answered notes a reply, and moves the window halfway to the target in each round trip.
@@ -98,13 +80,14 @@ func (w *window) answered(pages int, roundTrip time.Duration, now time.Time) {
 	w.sample(max(roundTrip, 1), now)
 
 	delay := w.roundTrip() - slices.Min(w.bases[:])
-	if delay > w.target {
+	if delay > targetDelay {
 		w.resize(w.size / (1 + w.surge)) // it has grown by that since the queue formed
 		w.surge = 0
 	} else if used {
-		w.surge = min(w.growth, w.surge+w.boldness*float64(pages)/w.size)
+		w.surge = min(maxGrowth, w.surge+boldness*float64(pages)/w.size)
 	}
-	growth := min(w.growth, w.surge+0.5*float64(w.target-delay)/float64(w.roundTrip())+w.step/w.size)
+	// The half page added in each round trip is what makes rival transfers converge on equal shares.
+	growth := min(maxGrowth, w.surge+0.5*float64(targetDelay-delay)/float64(w.roundTrip())+0.5/w.size)
 	if growth < 0 || used {
 		w.resize(w.size + growth*float64(pages))
 	}
@@ -134,8 +117,8 @@ func (w *window) sample(roundTrip time.Duration, now time.Time) {
 // drain gives up enough of the window for its queue to empty. A queue that never did would pass for part of the path,
 // and the delay would creep up.
 func (w *window) drain() {
-	if base := slices.Min(w.bases[:]); w.surge < w.growth {
-		w.resize(w.size * float64(base) / float64(base+2*w.target))
+	if base := slices.Min(w.bases[:]); w.surge < maxGrowth {
+		w.resize(w.size * float64(base) / float64(base+2*targetDelay))
 	}
 }
 

@@ -76,6 +76,7 @@ type device struct {
 	uplink, downlink uplink
 	dead             atomic.Bool
 	tamper           func(reply []byte) []byte
+	bulkRequests     atomic.Int64 // that it has made
 	requests, bytes  atomic.Int64
 }
 
@@ -208,7 +209,10 @@ func (d *device) mustReach(donor *device, within time.Duration, o Options) {
 	}
 }
 
-func (d *device) call(ctx context.Context, peer ids.Device, _ link.Lane, request []byte) ([]byte, error) {
+func (d *device) call(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
+	if lane == link.Bulk {
+		d.bulkRequests.Add(1)
+	}
 	w, donor := d.world, d.world.devices[peer]
 	w.mu.Lock()
 	oneWay, lost := w.roundTrip/2, w.rng.Float64() < w.loss

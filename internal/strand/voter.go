@@ -98,7 +98,6 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 		q.Applied()
 	}
 	v.source.Applied()
-	v.device.Donor.Committing()
 	v.device.Witness.Worked()
 	v.device.Metrics.entries.Add(float64(len(entries)))
 	return v.replica.State().Config, nil

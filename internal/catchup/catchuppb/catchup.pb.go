@@ -545,9 +545,7 @@ type Reply struct {
 	// so that the newcomer can measure the empty path.
 	Seatings uint32 `protobuf:"varint,5,opt,name=seatings,proto3" json:"seatings,omitempty"`
 	// In answer to an Open for a large transfer: some devices that are up to date.
-	Peers [][]byte `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
-	// The donor has just taken part in a commit, in any strand, so receivers should keep its queues shorter still.
-	Committing    bool `protobuf:"varint,8,opt,name=committing,proto3" json:"committing,omitempty"`
+	Peers         [][]byte `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,13 +644,6 @@ func (x *Reply) GetPeers() [][]byte {
 		return x.Peers
 	}
 	return nil
-}
-
-func (x *Reply) GetCommitting() bool {
-	if x != nil {
-		return x.Committing
-	}
-	return false
 }
 
 type isReply_Kind interface {
@@ -1022,7 +1013,7 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04Tail\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\xf8\x02\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xd8\x02\n" +
 	"\x05Reply\x127\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.strandline.catchup.RefusalH\x00R\arefusal\x121\n" +
 	"\x05offer\x18\x02 \x01(\v2\x19.strandline.catchup.OfferH\x00R\x05offer\x12C\n" +
@@ -1030,10 +1021,7 @@ const file_catchup_proto_rawDesc = "" +
 	"\x05pages\x18\x04 \x01(\v2\x19.strandline.catchup.PagesH\x00R\x05pages\x121\n" +
 	"\x05piece\x18\x06 \x01(\v2\x19.strandline.catchup.PieceH\x00R\x05piece\x12\x1a\n" +
 	"\bseatings\x18\x05 \x01(\rR\bseatings\x12\x14\n" +
-	"\x05peers\x18\a \x03(\fR\x05peers\x12\x1e\n" +
-	"\n" +
-	"committing\x18\b \x01(\bR\n" +
-	"committingB\x06\n" +
+	"\x05peers\x18\a \x03(\fR\x05peersB\x06\n" +
 	"\x04kind\"\xc6\x01\n" +
 	"\aRefusal\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".strandline.catchup.Refusal.ReasonR\x06reason\x12$\n" +
