@@ -6,7 +6,7 @@ const (
 	// trialTime is long enough for a newcomer's window to open.
 	trialTime = 2 * time.Second
 	// trialPause follows a trial that failed.
-	trialPause = 20 * time.Second
+	trialPause = 10 * time.Second
 	// Added seats must each carry this share of what the others did, without taking it from them.
 	worthwhile = 0.4
 	// A rate that has just grown by more than this is no yardstick, since it may go on growing by itself.
@@ -16,39 +16,42 @@ const (
 // capacity finds by trial how many seats fill whatever limits a donor: its link, its relays, its disk or its cores.
 // While receivers wait it adds seats, and keeps them if more pages are then taken in all. The zero value is ready.
 type capacity struct {
-	proven, trial int // seats; trial is 0 unless one is under way
-	notBefore     time.Time
+	proven int // seats
+	// A trial compares so many seats with the number that were taken before it. It is 0 unless one is under way.
+	trial, taken int
+	notBefore    time.Time
 
-	// In the period since began, so many pages were taken, and somebody wanted a seat in vain.
-	began  time.Time
-	pages  int
-	wanted bool
-	rate   float64 // of the period before
+	// In the period since began, so many pages were taken, in so many seats at most, and somebody wanted a seat in vain.
+	began       time.Time
+	pages, most int
+	wanted      bool
+	rate        float64 // of the period before
 }
 
 func (c *capacity) limit() int { return max(leastSeats, c.proven, c.trial) }
 
 // review ends the period if it is time. It returns how many seats are enough if a trial has failed, and else allSeats.
-func (c *capacity) review(now time.Time) (enough int) {
+func (c *capacity) review(taken int, now time.Time) (enough int) {
+	c.most = max(c.most, min(taken, c.trial))
 	elapsed := now.Sub(c.began)
 	if enough = allSeats; elapsed < trialTime {
 		return enough
 	}
-	before, wanted, passed := c.rate, c.wanted, false
-	c.began, c.rate, c.pages, c.wanted = now, float64(c.pages)/elapsed.Seconds(), 0, false
+	before, wanted, passed, added := c.rate, c.wanted, false, c.most-c.taken
+	c.began, c.rate, c.pages, c.most, c.wanted = now, float64(c.pages)/elapsed.Seconds(), 0, 0, false
 	switch {
 	case elapsed > trialPause:
 		c.proven = 0 // that was another crowd
-	case c.trial == 0:
-	case c.rate > before*(1+worthwhile*float64(c.trial-c.proven)/float64(c.proven)):
-		c.proven, passed = c.trial, true
+	case c.trial == 0 || added <= 0:
+	case c.rate > before*(1+worthwhile*float64(added)/float64(c.taken)):
+		c.proven, passed = c.taken+added, true
 	default:
 		// From now on one seat fewer, or chance would only ever add them.
 		enough, c.proven, c.notBefore = c.proven, c.proven-1, now.Add(trialPause)
 	}
 	if c.trial = 0; wanted && !now.Before(c.notBefore) && (passed || c.rate <= before*steadyWithin) {
-		c.proven = c.limit()
-		c.trial = min(c.proven+c.proven/2, allSeats)
+		c.proven, c.taken = c.limit(), max(c.limit(), taken)
+		c.trial = min(c.taken+c.taken/2, allSeats)
 	}
 	return enough
 }

@@ -114,3 +114,14 @@ func TestAnIdleLinkSeatsMoreSlowPhones(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdOfSmallJoinsIsSoonOver(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const phones = 200
+		w.roundTrip = 10 * time.Millisecond
+		took := w.fetchAll(phones, w.add().commit(inlinePages+20, 0), time.Minute, func(*device) {})
+		if t.Log(took[len(took)-1]); len(took) < phones || took[phones-1] > 8*time.Second {
+			t.Errorf("%d phones finished, the last after %v", len(took), took[len(took)-1])
+		}
+	})
+}

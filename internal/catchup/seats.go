@@ -24,9 +24,10 @@ const (
 	// A transfer this many times shorter than those under way doesn't wait for them.
 	muchShorter = 10
 
-	// Those turned away are given times to return that are returnGap apart, so a crowd comes back as a trickle.
-	returnGap                = 100 * time.Millisecond
-	minReturnIn, maxReturnIn = 250 * time.Millisecond, 50 * time.Second
+	// Those turned away are given times to return, so that a crowd comes back as a trickle. The times are as far apart
+	// as a fast donor needs for the transfer, within limits.
+	returnGapPerPage, minReturnGap, maxReturnGap = 50 * time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond
+	minReturnIn, maxReturnIn                     = 250 * time.Millisecond, 50 * time.Second
 )
 
 // seats decides who may take many pages now, and when the others should return.
@@ -41,7 +42,7 @@ type seats struct {
 func newSeats() seats {
 	return seats{
 		standing: rate.NewLimiter(standingRate, standingBurst),
-		returns:  task.Appointments{Gap: returnGap, Horizon: maxReturnIn - minReturnIn},
+		returns:  task.Appointments{Horizon: maxReturnIn - minReturnIn},
 	}
 }
 
@@ -52,6 +53,14 @@ type ticket struct {
 	remaining uint32
 	standing  int // pages taken without a seat
 	returnAt  time.Time
+}
+
+// timeout is short near the end, since the request that says so may have overtaken others.
+func (t *ticket) timeout() time.Duration {
+	if t.remaining <= 2*maxGet {
+		return seatTimeout / 10
+	}
+	return seatTimeout
 }
 
 // claim is what a request asks of seats.
@@ -76,7 +85,9 @@ func (s *seats) admit(t *ticket, c claim, now time.Time) bool {
 		return false
 	}
 	t.last, t.remaining = now, c.remaining
-	s.capacity.pages += c.pages
+	if s.capacity.pages += c.pages; c.remaining == 0 {
+		s.leave(t)
+	}
 	return true
 }
 
@@ -106,14 +117,14 @@ func (s *seats) dwarf(remaining uint32) bool {
 
 // review frees the seats of the silent. If more seats have proved useless, it frees those of the longest transfers too.
 func (s *seats) review(now time.Time) {
-	if enough := s.capacity.review(now); enough < len(s.taken) {
+	if enough := s.capacity.review(len(s.taken), now); enough < len(s.taken) {
 		slices.SortStableFunc(s.taken, func(a, b *ticket) int { return cmp.Compare(a.remaining, b.remaining) })
 		for _, t := range s.taken[enough:] {
 			t.last = time.Time{}
 		}
 	}
 	s.taken = slices.DeleteFunc(s.taken, func(t *ticket) bool {
-		t.seated = now.Sub(t.last) < seatTimeout
+		t.seated = now.Sub(t.last) < t.timeout()
 		return !t.seated
 	})
 }
@@ -126,8 +137,9 @@ func (s *seats) leave(t *ticket) {
 }
 
 // returnIn says how long a receiver that was turned away should wait. Asking again early gets the same time.
-func (s *seats) returnIn(t *ticket, now time.Time) time.Duration {
+func (s *seats) returnIn(t *ticket, remaining uint32, now time.Time) time.Duration {
 	if !t.returnAt.After(now) {
+		s.returns.Gap = min(max(time.Duration(remaining)*returnGapPerPage, minReturnGap), maxReturnGap)
 		t.returnAt = s.returns.Next(now.Add(minReturnIn))
 	}
 	return t.returnAt.Sub(now)

@@ -199,7 +199,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	}
 	if !admitted {
 		busy := refuse(catchuppb.Refusal_BUSY)
-		busy.GetRefusal().RetryAfterMs = uint32(d.seats.returnIn(&v.ticket, now).Milliseconds()) + 1
+		busy.GetRefusal().RetryAfterMs = uint32(d.seats.returnIn(&v.ticket, j.claim.remaining, now).Milliseconds()) + 1
 		return busy
 	}
 	if j.visit, j.tail, j.snapshot = v, v.tail, head; r.GetOpen() != nil || r.GetState() != nil {
