@@ -147,3 +147,24 @@ func TestTheLogIsHeldBetweenReadingAHeadAndPinningIt(t *testing.T) {
 		}
 	})
 }
+
+func TestPagesGoUncompressedOnlyWhenWorkersAreScarce(t *testing.T) {
+	for _, scarce := range []bool{false, true} {
+		simulate(t, func(t *testing.T, w *world) {
+			const count = 1000
+			donor := w.add().commit(count, 0)
+			donor.donor.workers = make(chan struct{}, 1)
+			if scarce {
+				defer every(time.Millisecond, func() {
+					donor.donor.workers <- struct{}{}
+					time.Sleep(4 * hurryAfter)
+					<-donor.donor.workers
+				})()
+			}
+			w.add().mustReach(donor, time.Minute, Options{Trusted: list(donor)})
+			if sent := donor.bytes.Load(); scarce != (sent > count*wirePage*11/10) {
+				t.Errorf("scarce: %t, and %d bytes were sent", scarce, sent)
+			}
+		})
+	}
+}

@@ -24,7 +24,14 @@ func (g staging) unpack(contents []byte, count int, each func(i int, page *pages
 	buffer := buffers.Get().(*pageBuffer)
 	defer buffers.Put(buffer)
 	plain, err := pages.Decompress(buffer[:0], contents, count*pages.Size)
-	if err != nil || len(plain) != count*pages.Size {
+	if err != nil {
+		return errBadReply
+	}
+	return eachPage(plain, count, each)
+}
+
+func eachPage(plain []byte, count int, each func(i int, page *pages.Page) error) error {
+	if len(plain) != count*pages.Size {
 		return errBadReply
 	}
 	for i := range count {
@@ -98,7 +105,11 @@ func getPages(ask asker, g staging, state *catchuppb.State, wants []want, remain
 			sent = append(sent, w)
 		}
 	}
-	return lacked, g.unpack(found.GetContents(), len(sent), func(i int, page *pages.Page) error {
+	unpack := g.unpack
+	if found.GetPlain() {
+		unpack = eachPage
+	}
+	return lacked, unpack(found.GetContents(), len(sent), func(i int, page *pages.Page) error {
 		if pages.DigestOf(page[:]) != sent[i].digest {
 			return errBadReply
 		}

@@ -15,8 +15,13 @@ import (
 	"github.com/strandline/strandline/internal/store"
 )
 
-// maxRequest is well above the size of any honest request.
-const maxRequest = 4096
+const (
+	// maxRequest is well above the size of any honest request.
+	maxRequest = 4096
+	// A request that has waited this long for a worker shows that cores are scarcer than the link.
+	// Its pages go uncompressed, which takes a quarter of the time.
+	hurryAfter = targetDelay / 3
+)
 
 var (
 	errBadRequest = errors.New("malformed catch-up request")
@@ -100,9 +105,10 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	}
 	defer j.snapshot.Release()
 
+	queued := time.Now()
 	select {
 	case d.workers <- struct{}{}:
-		reply, err = j.answer()
+		reply, err = j.answer(time.Since(queued) > hurryAfter)
 		<-d.workers
 	case <-ctx.Done():
 		err = ctx.Err()
@@ -210,7 +216,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	return nil
 }
 
-func (j *job) answer() (*catchuppb.Reply, error) {
+func (j *job) answer(hurried bool) (*catchuppb.Reply, error) {
 	switch r, s := j.request, j.snapshot; {
 	case r.GetOpen() != nil:
 		offer, err := offer(s, j.log, r.GetOpen())
@@ -222,7 +228,7 @@ func (j *job) answer() (*catchuppb.Reply, error) {
 		piece, err := j.tail.read(j.log, s.Mark().Index, r.GetTail().GetOffset(), r.GetTail().GetLength())
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Piece{Piece: piece}}, err
 	default:
-		found, err := get(s, r.GetGet())
+		found, err := get(s, r.GetGet(), hurried)
 		return &catchuppb.Reply{Kind: &catchuppb.Reply_Pages{Pages: found}}, err
 	}
 }
@@ -264,8 +270,8 @@ func compare(s *store.Snapshot, c *catchuppb.Compare) (*catchuppb.Differences, e
 	return differences, nil
 }
 
-func get(s *store.Snapshot, g *catchuppb.Get) (found *catchuppb.Pages, err error) {
-	found = new(catchuppb.Pages)
+func get(s *store.Snapshot, g *catchuppb.Get, plain bool) (found *catchuppb.Pages, err error) {
+	found = &catchuppb.Pages{Plain: plain}
 	var present []uint32
 	for i, n := range g.GetPages() {
 		has := n < s.Count()
@@ -282,7 +288,11 @@ func get(s *store.Snapshot, g *catchuppb.Get) (found *catchuppb.Pages, err error
 			found.Lacking = append(found.Lacking, n)
 		}
 	}
-	found.Contents, err = pack(s, present)
+	if plain {
+		found.Contents, err = readInto(make([]byte, len(present)*pages.Size), s, present)
+	} else {
+		found.Contents, err = pack(s, present)
+	}
 	return found, err
 }
 
@@ -290,11 +300,16 @@ func get(s *store.Snapshot, g *catchuppb.Get) (found *catchuppb.Pages, err error
 func pack(s *store.Snapshot, numbers []uint32) ([]byte, error) {
 	buffer := buffers.Get().(*pageBuffer)
 	defer buffers.Put(buffer)
+	plain, err := readInto(buffer[:], s, numbers)
+	return pages.Compress(make([]byte, 0, len(plain)*3/4), plain), err
+}
+
+// readInto returns the part of buffer that it has filled with some pages.
+func readInto(buffer []byte, s *store.Snapshot, numbers []uint32) ([]byte, error) {
 	for i, n := range numbers {
 		if err := s.Read(n, (*pages.Page)(buffer[i*pages.Size:])); err != nil {
 			return nil, err
 		}
 	}
-	size := len(numbers) * pages.Size
-	return pages.Compress(make([]byte, 0, size*3/4), buffer[:size]), nil
+	return buffer[:len(numbers)*pages.Size], nil
 }

@@ -875,8 +875,9 @@ type Pages struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requested pages that the donor doesn't have, in the order of the request.
 	Lacking []uint32 `protobuf:"varint,1,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
-	// The others, compressed.
+	// The others, compressed unless plain is set.
 	Contents      []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	Plain         bool   `protobuf:"varint,3,opt,name=plain,proto3" json:"plain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +924,13 @@ func (x *Pages) GetContents() []byte {
 		return x.Contents
 	}
 	return nil
+}
+
+func (x *Pages) GetPlain() bool {
+	if x != nil {
+		return x.Plain
+	}
+	return false
 }
 
 type Piece struct {
@@ -1045,10 +1053,11 @@ const file_catchup_proto_rawDesc = "" +
 	"\n" +
 	"_log_bytes\"%\n" +
 	"\vDifferences\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\fR\x06groups\"=\n" +
+	"\x06groups\x18\x01 \x03(\fR\x06groups\"S\n" +
 	"\x05Pages\x12\x18\n" +
 	"\alacking\x18\x01 \x03(\rR\alacking\x12\x1a\n" +
-	"\bcontents\x18\x02 \x01(\fR\bcontents\"/\n" +
+	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x14\n" +
+	"\x05plain\x18\x03 \x01(\bR\x05plain\"/\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04restB=Z;github.com/strandline/strandline/internal/catchup/catchuppbb\x06proto3"
