@@ -14,9 +14,9 @@ func newProcessorClock() processorClock { return processorClock{} }
 func (processorClock) read() time.Duration {
 	var created, exited, kernel, user windows.Filetime
 	_ = windows.GetProcessTimes(windows.CurrentProcess(), &created, &exited, &kernel, &user) // a process may always ask of itself
-	return span(kernel) + span(user)
+	return durationOf(kernel) + durationOf(user)
 }
 
-func span(t windows.Filetime) time.Duration {
+func durationOf(t windows.Filetime) time.Duration {
 	return (time.Duration(t.HighDateTime)<<32 | time.Duration(t.LowDateTime)) * 100
 }
