@@ -1,14 +1,18 @@
 package catchup
 
-import "time"
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/task"
+)
 
 const (
 	// trialTime is long enough for a newcomer's window to open.
 	trialTime = 2 * time.Second
-	// trialPause follows a trial that failed.
-	trialPause = 10 * time.Second
+	// The pause after a trial that failed doubles with each in a row.
+	firstTrialPause, lastTrialPause = 10 * time.Second, 40 * time.Second
 	// Added seats must each carry this share of what the others did, without taking it from them.
-	worthwhile = 0.4
+	worthwhile = 0.3
 	// A rate that has just grown by more than this is no yardstick, since it may go on growing by itself.
 	steadyWithin = 1.2
 )
@@ -19,6 +23,7 @@ type capacity struct {
 	proven int // seats
 	// A trial compares so many seats with the number that were taken before it. It is 0 unless one is under way.
 	trial, taken int
+	failures     int
 	notBefore    time.Time
 
 	// In the period since began, so many pages were taken, in so many seats at most, and somebody wanted a seat in vain.
@@ -40,18 +45,21 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 	before, wanted, passed, added := c.rate, c.wanted, false, c.most-c.taken
 	c.began, c.rate, c.pages, c.most, c.wanted = now, float64(c.pages)/elapsed.Seconds(), 0, 0, false
 	switch {
-	case elapsed > trialPause:
-		c.proven = 0 // that was another crowd
+	case elapsed > firstTrialPause:
+		c.proven, c.failures, c.notBefore = 0, 0, now // that was another crowd
 	case c.trial == 0 || added <= 0:
 	case c.rate > before*(1+worthwhile*float64(added)/float64(c.taken)):
-		c.proven, passed = c.taken+added, true
+		c.proven, c.failures, passed = c.taken+added, 0, true
 	default:
 		// From now on one seat fewer, or chance would only ever add them.
-		enough, c.proven, c.notBefore = c.proven, c.proven-1, now.Add(trialPause)
+		enough, c.proven, c.failures = c.proven, c.proven-1, c.failures+1
+		c.notBefore = now.Add(task.Backoff(c.failures, firstTrialPause, lastTrialPause))
 	}
 	if c.trial = 0; wanted && !now.Before(c.notBefore) && (passed || c.rate <= before*steadyWithin) {
 		c.proven, c.taken = c.limit(), max(c.limit(), taken)
-		c.trial = min(c.taken+c.taken/2, allSeats)
+		if c.trial = min(c.taken+c.taken/2, allSeats); passed {
+			c.trial = min(2*c.taken, allSeats)
+		}
 	}
 	return enough
 }

@@ -28,7 +28,7 @@ const (
 	maxCompare, maxGet = 16, 64
 	// A strand of up to inlinePages comes whole with the offer, so joining it takes one round trip.
 	inlinePages = 128
-	// A transfer of up to smallTransfer pages never waits for a seat behind large ones.
+	// A transfer of up to smallTransfer pages never waits behind long ones.
 	smallTransfer = 1024
 	// Seats and windows count pages. This much of the log weighs as one: about what a compressed page takes.
 	logBytesPerPage = 2048

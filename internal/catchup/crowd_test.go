@@ -40,10 +40,18 @@ func TestAFullLinkSeatsFew(t *testing.T) {
 		w.jitter = 2 * time.Millisecond
 		donor := w.addOn(vfs.NewMem(), "data").commit(count, 0)
 		donor.uplink.rate = 500_000
+		seated, looks := 0, 0
+		stop := every(100*time.Millisecond, func() {
+			donor.donor.mu.Lock()
+			defer donor.donor.mu.Unlock()
+			seated, looks = seated+len(donor.donor.seats.long.taken), looks+1
+		})
 		finished := w.fetchAll(20, donor, length, func(*device) {})
+		stop()
 		// The link needs 11 s for each.
-		if used := float64(donor.bytes.Load()) / donor.uplink.rate / length.Seconds(); used < 0.9 || len(finished) < 2 || finished[1] > length/2 {
-			t.Errorf("%.2f of the link was used, and phones finished after %v", used, finished)
+		used, seats := float64(donor.bytes.Load())/donor.uplink.rate/length.Seconds(), float64(seated)/float64(looks)
+		if t.Log(seats, finished); used < 0.9 || seats > leastSeats+0.3 || len(finished) < 3 {
+			t.Errorf("%.2f of the link was used by %.2f seats, and phones finished after %v", used, seats, finished)
 		}
 	})
 }
@@ -122,6 +130,22 @@ func TestACrowdOfSmallJoinsIsSoonOver(t *testing.T) {
 		took := w.fetchAll(phones, w.add().commit(inlinePages+20, 0), time.Minute, func(*device) {})
 		if t.Log(took[len(took)-1]); len(took) < phones || took[phones-1] > 8*time.Second {
 			t.Errorf("%d phones finished, the last after %v", len(took), took[len(took)-1])
+		}
+	})
+}
+
+func TestManySmallTransfersPassALongQueue(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const phones = 100
+		donor := w.add().commit(inlinePages+70, 0)
+		defer every(time.Second, func() {
+			for phone := range byte(250) {
+				donor.ask(phone, openRequest(1e5))
+			}
+		})()
+		time.Sleep(time.Second + time.Millisecond)
+		if took := w.fetchAll(phones, donor, 4*time.Second, func(*device) {}); len(took) < phones {
+			t.Errorf("only %d finished", len(took))
 		}
 	})
 }

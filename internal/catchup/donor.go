@@ -77,7 +77,6 @@ func NewDonor() *Donor {
 		visits:  map[visitor]*visit{},
 		pins:    map[ids.Strand][]*pin{},
 		opening: map[ids.Strand]int{},
-		seats:   newSeats(),
 	}
 }
 
@@ -166,7 +165,7 @@ func (d *Donor) forget(chosen func(visitor, *visit) bool) {
 	for who, v := range d.visits {
 		switch {
 		case chosen(who, v):
-			d.seats.leave(&v.ticket)
+			v.leave()
 			delete(d.visits, who)
 		case v.pin != nil && time.Since(v.pin.since) < maxPinAge && !v.pin.snapshot.Expired():
 			used[v.pin] = true

@@ -5,24 +5,21 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/strandline/strandline/internal/task"
 )
 
 const (
-	// A donor serves as few large transfers at once as fill its link, since with equal shares for all none would outrun
+	// A donor serves as few long transfers at once as fill its link, since with equal shares for all none would outrun
 	// a busy strand. With fewer than leastSeats the link would idle between one receiver and the next.
 	leastSeats, allSeats = 2, 48
 	seatTimeout          = 1500 * time.Millisecond
-	// standingPages is what a receiver may take without a seat by saying that its transfer is small.
-	standingPages = 4 * smallTransfer
-	// All who have no seat share standingRate pages a second, or a crowd of small transfers would fill the link.
-	standingRate, standingBurst = 256, 2 * standingPages
 	// Whoever had a seat this recently may take it again, so that the log can follow the pages without a second wait.
 	rejoinWithin = 30 * time.Second
-	// A transfer this many times shorter than those under way doesn't wait for them.
-	muchShorter = 10
+	// Short transfers have allSeats of their own, and so never wait for long ones. They are those of up to smallTransfer
+	// pages, and those that are muchShorter than the long ones under way.
+	muchShorter = 4
+	// One stays short for standingPages, or for twice what it first said that it needed.
+	standingPages = 4 * smallTransfer
 
 	// Those turned away are given times to return, so that a crowd comes back as a trickle. The times are as far apart
 	// as a fast donor needs for the transfer, within limits.
@@ -30,37 +27,28 @@ const (
 	minReturnIn, maxReturnIn                     = 250 * time.Millisecond, 50 * time.Second
 )
 
-// seats decides who may take many pages now, and when the others should return.
+// seats decides who may take pages now, and when the others should return. The zero value is ready.
 type seats struct {
-	taken    []*ticket
-	capacity capacity
-	standing *rate.Limiter
-	seatings uint32
-	returns  task.Appointments
+	short, long room
+	capacity    capacity // of long
+	seatings    uint32
 }
 
-func newSeats() seats {
-	return seats{
-		standing: rate.NewLimiter(standingRate, standingBurst),
-		returns:  task.Appointments{Horizon: maxReturnIn - minReturnIn},
-	}
+// room holds the seats for one kind of transfer, and the queue for them.
+type room struct {
+	taken   []*ticket
+	returns task.Appointments
 }
 
 // ticket is one receiver's standing with seats.
 type ticket struct {
-	seated    bool
+	seatedIn  *room
 	last      time.Time // of the last request
+	wasLong   bool      // that request
 	remaining uint32
-	standing  int // pages taken without a seat
-	returnAt  time.Time
-}
-
-// timeout is short near the end, since the request that says so may have overtaken others.
-func (t *ticket) timeout() time.Duration {
-	if t.remaining <= 2*maxGet {
-		return seatTimeout / 10
-	}
-	return seatTimeout
+	// It has taken so many pages as a short transfer, of an allowance.
+	standing, allowance int
+	returnAt            time.Time
 }
 
 // claim is what a request asks of seats.
@@ -71,76 +59,97 @@ type claim struct {
 	pressing  bool
 }
 
-// admit reports whether a receiver may take some pages now.
-func (s *seats) admit(t *ticket, c claim, now time.Time) bool {
+// admit reports whether a receiver may take some pages now, and otherwise how long it should wait.
+func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, admitted bool) {
 	s.review(now)
-	mayStand := t.standing+c.pages <= standingPages
-	small := c.remaining == 0 || c.remaining <= smallTransfer && !t.seated
-	if small && mayStand && s.standing.AllowN(now, c.pages) {
-		s.leave(t)
-		t.standing += c.pages
-		return true
+	if c.pages == 0 && c.remaining <= smallTransfer {
+		return 0, true
 	}
-	if !t.seated && !s.seat(t, c.pressing || now.Sub(t.last) < rejoinWithin || mayStand && s.dwarf(c.remaining), now) {
-		return false
+	r, limit := s.roomFor(t, c, now)
+	if t.seatedIn != r {
+		if t.leave(); len(r.taken) >= limit {
+			s.capacity.wanted = s.capacity.wanted || r == &s.long
+			return r.returnIn(t, c.remaining, now), false
+		}
+		if t.seatedIn, r.taken = r, append(r.taken, t); r == &s.long {
+			s.seatings++
+		}
 	}
-	t.last, t.remaining = now, c.remaining
-	if s.capacity.pages += c.pages; c.remaining == 0 {
-		s.leave(t)
+	if t.last, t.wasLong, t.remaining = now, r == &s.long, c.remaining; t.wasLong {
+		s.capacity.pages += c.pages
+	} else {
+		t.standing, t.allowance = t.standing+c.pages, t.allowanceFor(c)
 	}
-	return true
+	if c.remaining == 0 {
+		t.leave()
+	}
+	return 0, true
 }
 
-// seat gives a receiver a seat if there is one. One that may jump the queue is added to a full house.
-func (s *seats) seat(t *ticket, jumps bool, now time.Time) bool {
-	limit := s.capacity.limit()
-	if jumps {
+// roomFor returns where a request belongs, and how many seats there are for it. Some are added to a full house.
+func (s *seats) roomFor(t *ticket, c claim, now time.Time) (_ *room, limit int) {
+	short := t.seatedIn == &s.short || c.remaining <= smallTransfer || s.long.dwarfs(c.remaining)
+	if short && t.seatedIn != &s.long && t.standing+c.pages <= t.allowanceFor(c) {
+		return &s.short, allSeats
+	}
+	if limit = s.capacity.limit(); c.pressing || t.wasLong && now.Sub(t.last) < rejoinWithin {
 		limit = 2*limit + leastSeats
 	}
-	if len(s.taken) >= min(limit, allSeats) {
-		s.capacity.wanted = true
-		return false
-	}
-	t.seated, s.taken = true, append(s.taken, t)
-	s.seatings++
-	return true
+	return &s.long, min(limit, allSeats)
 }
 
-// dwarf reports whether the transfers under way are on average much longer than so many pages.
-func (s *seats) dwarf(remaining uint32) bool {
+func (t *ticket) allowanceFor(c claim) int {
+	return cmp.Or(t.allowance, max(standingPages, 2*int(min(c.remaining, 1<<29))))
+}
+
+// dwarfs reports whether the transfers under way are on average much longer than so many pages.
+func (r *room) dwarfs(remaining uint32) bool {
 	var total uint64
-	for _, t := range s.taken {
+	for _, t := range r.taken {
 		total += uint64(t.remaining)
 	}
-	return uint64(remaining)*muchShorter*uint64(len(s.taken)) < total
+	return uint64(remaining)*muchShorter*uint64(len(r.taken)) < total
 }
 
 // review frees the seats of the silent. If more seats have proved useless, it frees those of the longest transfers too.
 func (s *seats) review(now time.Time) {
-	if enough := s.capacity.review(len(s.taken), now); enough < len(s.taken) {
-		slices.SortStableFunc(s.taken, func(a, b *ticket) int { return cmp.Compare(a.remaining, b.remaining) })
-		for _, t := range s.taken[enough:] {
+	taken := s.long.taken
+	if enough := s.capacity.review(len(taken), now); enough < len(taken) {
+		slices.SortStableFunc(taken, func(a, b *ticket) int { return cmp.Compare(a.remaining, b.remaining) })
+		for _, t := range taken[enough:] {
 			t.last = time.Time{}
 		}
 	}
-	s.taken = slices.DeleteFunc(s.taken, func(t *ticket) bool {
-		t.seated = now.Sub(t.last) < t.timeout()
-		return !t.seated
-	})
+	for _, r := range []*room{&s.short, &s.long} {
+		r.taken = slices.DeleteFunc(r.taken, func(t *ticket) bool {
+			if now.Sub(t.last) >= t.timeout() {
+				t.seatedIn = nil
+			}
+			return t.seatedIn == nil
+		})
+	}
 }
 
-func (s *seats) leave(t *ticket) {
-	if t.seated {
-		t.seated = false
-		s.taken = slices.DeleteFunc(s.taken, func(other *ticket) bool { return other == t })
+// timeout is short near the end, since the request that says so may have overtaken others.
+func (t *ticket) timeout() time.Duration {
+	if t.remaining <= 2*maxGet {
+		return seatTimeout / 10
+	}
+	return seatTimeout
+}
+
+func (t *ticket) leave() {
+	if r := t.seatedIn; r != nil {
+		t.seatedIn, r.taken = nil, slices.DeleteFunc(r.taken, func(other *ticket) bool { return other == t })
 	}
 }
 
 // returnIn says how long a receiver that was turned away should wait. Asking again early gets the same time.
-func (s *seats) returnIn(t *ticket, remaining uint32, now time.Time) time.Duration {
+func (r *room) returnIn(t *ticket, remaining uint32, now time.Time) time.Duration {
 	if !t.returnAt.After(now) {
-		s.returns.Gap = min(max(time.Duration(remaining)*returnGapPerPage, minReturnGap), maxReturnGap)
-		t.returnAt = s.returns.Next(now.Add(minReturnIn))
+		r.returns.Gap = min(max(time.Duration(remaining)*returnGapPerPage, minReturnGap), maxReturnGap)
+		r.returns.Horizon = maxReturnIn - minReturnIn
+		t.returnAt = r.returns.Next(now.Add(minReturnIn))
 	}
 	return t.returnAt.Sub(now)
 }

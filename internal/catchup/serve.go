@@ -125,7 +125,7 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 		return nil, err
 	}
 	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
-		d.seats.leave(&j.visit.ticket)
+		j.visit.leave()
 	}
 	reply.Seatings = d.seats.seatings
 	return reply, nil
@@ -190,7 +190,10 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 		return refuse(catchuppb.Refusal_GONE)
 	}
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
-	admitted := d.queued < maxQueued && (r.GetCompare() != nil || d.seats.admit(&v.ticket, j.claim, now))
+	wait, admitted := minReturnIn, d.queued < maxQueued
+	if admitted && r.GetCompare() == nil {
+		wait, admitted = d.seats.admit(&v.ticket, j.claim, now)
+	}
 	switch {
 	case r.GetOpen() != nil:
 		if v.tail = nil; !v.holds(r.GetOpen().GetResume()) || r.GetOpen().GetResume().GetIndex() < r.GetOpen().GetAtLeast() {
@@ -205,7 +208,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	}
 	if !admitted {
 		busy := refuse(catchuppb.Refusal_BUSY)
-		busy.GetRefusal().RetryAfterMs = uint32(d.seats.returnIn(&v.ticket, j.claim.remaining, now).Milliseconds()) + 1
+		busy.GetRefusal().RetryAfterMs = uint32(max(wait, minReturnIn).Milliseconds()) + 1
 		return busy
 	}
 	if j.visit, j.tail, j.snapshot = v, v.tail, head; r.GetOpen() != nil || r.GetState() != nil {
