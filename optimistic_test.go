@@ -219,3 +219,26 @@ func TestTransactionsOverlapInAChain(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderGoesBeforeTheLinkThatSpoiledIt(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		conflictOften(b, device, 11)
+		var clients sync.WaitGroup
+		for range 200 { // enough without a conflict for places to overlap
+			clients.Go(func() {
+				must(device.Update(b.Context(), func(tx *strandline.Tx) error { return errOf(tx.Exec("UPDATE flag SET n = n")) }))
+			})
+		}
+		clients.Wait()
+		reader, writer := must(device.Begin(b.Context(), strandline.Chained())), must(device.Begin(b.Context(), strandline.Chained()))
+		must(reader.Exec("UPDATE account SET credit = credit + ?", flagIn(reader)))
+		must(writer.Exec("UPDATE flag SET n = n + 1"))
+		var written strandline.Position
+		clients.Go(func() { written = must(writer.Commit(b.Context())) })
+		time.Sleep(time.Millisecond)
+		read, err := reader.Commit(b.Context())
+		if clients.Wait(); err != nil || read != written-1 {
+			b.Errorf("the reader got position %d and %v, and the writer %d", read, err, written)
+		}
+	})
+}

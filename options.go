@@ -1,6 +1,8 @@
 package strandline
 
 import (
+	"fmt"
+	"hash/maphash"
 	"time"
 
 	"github.com/strandline/strandline/internal/strand"
@@ -13,6 +15,7 @@ type options struct {
 	stale, remote            bool
 	optimism                 strand.Level // or Fresh for none
 	readOnly, foreignKeysOff bool
+	topic                    uint64
 	key                      string
 	expires                  time.Time
 }
@@ -31,6 +34,14 @@ func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism
 // Those may yet fail, so the caller must check the error of [Tx.Rollback] as it does that of Commit.
 // It is what BEGIN IMMEDIATE means over HTTP, and what Update does.
 func Chained() Option { return func(o *options) { o.optimism = strand.Chained } }
+
+// StartsWith names the first query of a [Chained] transaction or of [Strand.Update]. Under contention, transactions that start alike
+// then take turns rather than conflict.
+func StartsWith(first Statement) Option {
+	return func(o *options) { o.topic = maphash.String(topics, fmt.Sprint(first)) }
+}
+
+var topics = maphash.MakeSeed()
 
 // ReadOnly makes [Strand.Begin] and [Strand.Run] refuse writes.
 func ReadOnly() Option { return func(o *options) { o.readOnly = true } }

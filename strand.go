@@ -168,7 +168,8 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // If fn returns an error nothing is written, and the error is returned once what fn saw is confirmed to be current.
 // So "insufficient funds" never rests on an old snapshot.
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
-	o := options{optimism: strand.Retried, foreignKeysOff: gather(opts).foreignKeysOff}
+	given := gather(opts)
+	o := options{optimism: strand.Retried, foreignKeysOff: given.foreignKeysOff, topic: given.topic}
 	var fresh uint64
 	for {
 		tx, err := s.begin(ctx, o)

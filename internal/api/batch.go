@@ -18,6 +18,9 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
 			continue
 		}
+		if s.upcoming = (hrana.Stmt{}); i+1 < len(steps) {
+			s.upcoming = steps[i+1].Stmt
+		}
 		if c, ok := s.chainAt(steps, i); ok {
 			s.runChain(ctx, c, steps, outcomes)
 			i = c.commit

@@ -39,7 +39,8 @@ type stream struct {
 
 // turn is what a stream knows only during one HTTP request.
 type turn struct {
-	key        string // the Idempotency-Key
+	key        string     // the Idempotency-Key
+	upcoming   hrana.Stmt // the next step of the batch in progress, if any
 	oneShots   int
 	began      bool // tx started in this request, so repeating the request would repeat tx
 	wrote      bool // tx has run a write in this request

@@ -41,6 +41,9 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	switch kind {
 	case engine.BeginImmediate:
 		opts = append(s.writeOptions(), strandline.Chained())
+		if first, err := s.resolve(&s.upcoming); err == nil && first.SQL != "" && !engine.Writes(first.SQL) {
+			opts = append(opts, strandline.StartsWith(first))
+		}
 	case engine.BeginReadOnly:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:

@@ -139,7 +139,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		place, err := g.Wait(ctx, 0, func() {})
+		place, err := g.Wait(ctx, Claim{}, func() {})
 		if errors.Is(err, context.DeadlineExceeded) {
 			place = -1
 		}
@@ -151,7 +151,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 
 func admit(g *Gate[int]) (n int) {
 	next := g.Admit(0)
-	for granted := next(0); granted != nil; granted = next(0) {
+	for granted, _ := next(nil); granted != nil; granted, _ = next(nil) {
 		n++
 		granted <- n
 	}
@@ -190,7 +190,7 @@ func TestAChainWaitsForRetriesButNotForTheDoomed(t *testing.T) {
 		g.Answered(2, true)
 		doomed, retry := wait(t, g, 100*ms), make(chan int, 1)
 		time.AfterFunc(lingerTime/2, func() {
-			place, _ := g.Wait(t.Context(), 0, func() {})
+			place, _ := g.Wait(t.Context(), Claim{}, func() {})
 			retry <- place
 		})
 		if n := admit(g); n != 1 || <-retry != 1 || <-doomed != -1 {
@@ -223,4 +223,26 @@ func TestPlacesOverlapOnlyWhileThatPays(t *testing.T) {
 	if _, conflicts := run(1); conflicts > 50 {
 		t.Errorf("overlap that always conflicts was tried %d times", conflicts)
 	}
+}
+
+func TestAPlaceWaitsForItsTopicAndItsBase(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := closedGate()
+		g.overlap = maxOverlap
+		for _, claim := range []Claim{{Topic: 1}, {Needs: 11, Topic: 2}, {Needs: 10, Topic: 3}} {
+			go func() { _, _ = g.Wait(t.Context(), claim, func() {}) }()
+			synctest.Wait()
+		}
+		defer g.Open()
+		admit := g.Admit(10)
+		for _, want := range []uint64{3, 0} {
+			granted, topic := admit([]uint64{1})
+			if topic != want {
+				t.Errorf("topic %d was admitted, want %d", topic, want)
+			}
+			if granted != nil {
+				granted <- 1
+			}
+		}
+	})
 }

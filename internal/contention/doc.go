@@ -5,6 +5,8 @@
 // them as a chain. The leader gathers chains into [Rounds] that all start from one committed state, and runs first
 // the device that has waited longest. One good round trip then commits a device's whole backlog.
 //
+// Within a chain, several transactions may run at once while few conflicts come of it.
+//
 // Nothing here bears on correctness. The leader replays each transaction of a chain and checks what it saw, as it does
 // any other, so one that built on a failed predecessor is simply a conflict.
 // Transactions outside chains wait only for a rare [Rounds.Hush].

@@ -49,9 +49,17 @@ type Gate[T any] struct {
 	overlap     float64 // how many places may be open beside the first
 }
 
+// Claim is what a transaction asks of its place.
+type Claim struct {
+	// Needs is the oldest log index on which its chain may be based.
+	Needs uint64
+	// Topic stands for its first read, or is 0. Transactions with one topic would clash, so their places don't overlap.
+	Topic uint64
+}
+
 type waiter[T any] struct {
-	granted  chan T
-	needs    uint64 // the oldest log index on which its chain may be based
+	granted chan T
+	Claim
 	since    time.Time
 	deadline time.Time // or zero
 }
@@ -76,9 +84,9 @@ func (g *Gate[T]) Closed() bool {
 	return time.Now().Before(g.closedUntil)
 }
 
-// Wait returns a place in a chain whose base has reached the log index needs, or the zero T if the gate has opened.
+// Wait returns a place in a chain or the zero T if the gate has opened.
 // It calls wake once it is in line.
-func (g *Gate[T]) Wait(ctx context.Context, needs uint64, wake func()) (place T, err error) {
+func (g *Gate[T]) Wait(ctx context.Context, claim Claim, wake func()) (place T, err error) {
 	granted := make(chan T, 1)
 	g.mu.Lock()
 	if len(g.waiting) >= maxWaiting {
@@ -86,7 +94,7 @@ func (g *Gate[T]) Wait(ctx context.Context, needs uint64, wake func()) (place T,
 		return place, failure.New(failure.Overloaded, "%d transactions are waiting for data that others keep changing", maxWaiting)
 	}
 	deadline, _ := ctx.Deadline()
-	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, needs, time.Now(), deadline}), g.retries-1
+	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, claim, time.Now(), deadline}), g.retries-1
 	g.mu.Unlock()
 	g.arrival.Broadcast()
 	wake()
@@ -125,22 +133,26 @@ func (g *Gate[T]) hasTime() func(waiter[T]) bool {
 	return func(w waiter[T]) bool { return w.deadline.IsZero() || w.deadline.After(answer) }
 }
 
-// Admit starts a chain that is based on a log index. admit returns its next transaction, to which the caller must send
-// its place, or nil if the chain should take no more until one of those that are open has ended.
-func (g *Gate[T]) Admit(base uint64) (admit func(open int) chan<- T) {
+// Admit starts a chain that is based on a log index. admit is given the topics of the open places. It returns the next
+// transaction, to which the caller must send its place, or nil if there should be none until an open one has ended.
+func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64) (granted chan<- T, topic uint64)) {
 	began, admitted := time.Now(), 0
 	limit := g.begin(began)
-	return func(open int) chan<- T {
-		if admitted == limit || time.Since(began) >= maxBuildTime || open >= g.abreast() {
-			return nil
+	return func(open []uint64) (chan<- T, uint64) {
+		if admitted == limit || time.Since(began) >= maxBuildTime || len(open) >= g.abreast() {
+			return nil, 0
 		}
-		granted := g.next(base, (admitted+1)%oldestEvery == 0, open == 0)
-		if granted != nil {
+		suits := func(c Claim) bool { return c.Needs <= base && (c.Topic == 0 || !slices.Contains(open, c.Topic)) }
+		w := g.next(suits, (admitted+1)%oldestEvery == 0, len(open) == 0)
+		if w.granted != nil {
 			admitted++
 		}
-		return granted
+		return w.granted, w.Topic
 	}
 }
+
+// Arrival returns a channel that is closed when another transaction gets in line.
+func (g *Gate[T]) Arrival() <-chan struct{} { return g.arrival.Next() }
 
 func (g *Gate[T]) abreast() int {
 	g.mu.Lock()
@@ -173,36 +185,36 @@ func (g *Gate[T]) begin(now time.Time) int {
 	return shortChain
 }
 
-func (g *Gate[T]) next(base uint64, oldest, linger bool) chan T {
+func (g *Gate[T]) next(suits func(Claim) bool, oldest, linger bool) waiter[T] {
 	for {
 		arrival := g.arrival.Next()
-		granted, expected := g.take(base, oldest)
-		if granted != nil || !expected || !linger {
-			return granted
+		w, expected := g.take(suits, oldest)
+		if w.granted != nil || !expected || !linger {
+			return w
 		}
 		select {
 		case <-arrival:
 		case <-time.After(lingerTime):
-			return nil
+			return w
 		}
 	}
 }
 
-func (g *Gate[T]) take(base uint64, oldest bool) (granted chan T, expected bool) {
+func (g *Gate[T]) take(suits func(Claim) bool, oldest bool) (taken waiter[T], expected bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	hasTime := g.hasTime()
-	fits := func(w waiter[T]) bool { return w.needs <= base && hasTime(w) }
+	fits := func(w waiter[T]) bool { return suits(w.Claim) && hasTime(w) }
 	i := slices.IndexFunc(g.waiting, fits)
 	if i < 0 {
-		return nil, g.retries > 0
+		return taken, g.retries > 0
 	}
 	if last := len(g.waiting) - 1; !oldest && time.Since(g.waiting[i].since) > longWait && fits(g.waiting[last]) {
 		i = last
 	}
-	granted = g.waiting[i].granted
+	taken = g.waiting[i]
 	g.waiting = slices.Delete(g.waiting, i, i+1)
-	return granted, true
+	return taken, true
 }
 
 // Left records whether a transaction gave up its place within PlaceTime.

@@ -3,24 +3,25 @@ package strand
 import (
 	"context"
 	"errors"
-	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 // chain is transactions that were run one on top of another, on their way to the leader together.
 // Package contention says why.
 type chain struct {
-	base    *Reading
-	changes pages.Changes // replaced, never changed: a straggler may still be reading them
-	txs     []*wire.Transaction
-	bytes   int
+	base  *Reading
+	links []chainLink
+	// open holds the places whose transactions are running, oldest first. left has room for them all.
+	open  []*place
+	left  chan *place
+	bytes int
 
 	// submit and delivery are set before sent is closed, unless it couldn't be; err is set before answered is.
 	sent, answered chan struct{}
@@ -32,22 +33,24 @@ type chain struct {
 // place is a transaction's right to be a link of a chain.
 type place struct {
 	chain *chain
-	// saw is how many links there were when it began, and index is its own number once it has joined them.
+	// saw is how many links there were when it began, and index is its own number once the chain is sent.
 	saw, index int
+	topic      uint64
 	deadline   time.Time
-	join       chan Request
-	// left is closed by the transaction when it ends, and expired by the chain when it goes on without it.
-	left, expired chan struct{}
+	// closed is set by the transaction when it ends, or by the chain when it goes on without it.
+	closed atomic.Bool
+	// tx is what the transaction left for the chain, if anything.
+	tx *wire.Transaction
 }
 
-// take adds a finished transaction to the chain, unless that has gone on without it.
-func (p *place) take(r Request) bool {
-	select {
-	case p.join <- r:
-		return true
-	case <-p.expired:
+// leave gives up the place, with a finished transaction or nil. It reports false if the place was already closed.
+func (p *place) leave(tx *wire.Transaction) bool {
+	if !p.closed.CompareAndSwap(false, true) {
 		return false
 	}
+	p.tx = tx
+	p.chain.left <- p
+	return true
 }
 
 func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, error) {
@@ -66,7 +69,7 @@ func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, e
 }
 
 // awaitPlace returns a reading at the end of a chain, or nil if the transaction should run alone after all.
-func (s *Strand) awaitPlace(ctx context.Context) (*Reading, error) {
+func (s *Strand) awaitPlace(ctx context.Context, topic uint64) (*Reading, error) {
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return nil, err
@@ -74,7 +77,8 @@ func (s *Strand) awaitPlace(ctx context.Context) (*Reading, error) {
 	defer done()
 	before := s.outage.Load()
 	// A chain that is already being built may be older than what this device has since shown or acknowledged.
-	r, err := s.gate.Wait(ctx, max(s.replica.SafeIndex(), s.acknowledged.Load()), s.chaining.Kick)
+	claim := contention.Claim{Needs: max(s.replica.SafeIndex(), s.acknowledged.Load()), Topic: topic}
+	r, err := s.gate.Wait(ctx, claim, s.chaining.Kick)
 	if outage := s.outage.Load(); r == nil && err == nil && outage != before {
 		return nil, outage // it has waited out one search for a quorum already
 	}
@@ -85,7 +89,7 @@ func (s *Strand) awaitPlace(ctx context.Context) (*Reading, error) {
 func (s *Strand) sendChains() {
 	for s.gate.Busy() {
 		c, err := s.buildChain()
-		if err == nil && len(c.txs) > 0 {
+		if err == nil && len(c.links) > 0 {
 			err = s.sendChain(c)
 		}
 		if errors.Is(err, failure.NoQuorum) {
@@ -107,85 +111,75 @@ func (s *Strand) buildChain() (*chain, error) {
 	if base.snapshot.Index < own {
 		return nil, failure.New(failure.CatchingUp, "the replica lacks this device's own commits")
 	}
-	c := &chain{base: base, sent: make(chan struct{}), answered: make(chan struct{})}
+	c := &chain{base: base, left: make(chan *place, contention.MaxChain), sent: make(chan struct{}), answered: make(chan struct{})}
 	admit := s.gate.Admit(base.snapshot.Index)
-	for open := []*place(nil); ; {
+	for {
+		arrival := s.gate.Arrival()
 		for c.hasRoom() {
-			granted := admit(len(open))
+			granted, topic := admit(c.topics())
 			if granted == nil {
 				break
 			}
-			r := s.readingAtEnd(c)
-			open = append(open, r.place)
-			granted <- r
+			granted <- s.openPlace(c, topic)
 		}
-		if len(open) == 0 {
+		if len(c.open) == 0 {
 			return c, nil
 		}
-		s.gate.Left(s.await(open[0]))
-		open = open[1:]
+		p, inTime := c.await(arrival)
+		if p == nil {
+			continue
+		}
+		c.open = slices.DeleteFunc(c.open, func(other *place) bool { return other == p })
+		if s.gate.Left(inTime); inTime && p.tx != nil {
+			s.link(c, p)
+		}
 	}
+}
+
+func (c *chain) topics() (topics []uint64) {
+	for _, p := range c.open {
+		topics = append(topics, p.topic)
+	}
+	return topics
 }
 
 func (c *chain) hasRoom() bool {
-	return c.bytes <= contention.MaxChainBytes/2 && len(c.changes.Pages) <= contention.MaxChainPages
+	return c.bytes <= contention.MaxChainBytes/2 && len(changesAfter(c.links).Pages) <= contention.MaxChainPages
 }
 
-// end returns the state after the chain's links so far.
-func (c *chain) end() engine.Base {
-	end := c.base.Base
-	if len(c.changes.Pages) > 0 {
-		end.Pages, end.Provisional = pages.Overlay{Base: end.Pages, Changes: c.changes}, true
-	}
-	return end
-}
-
-func (s *Strand) readingAtEnd(c *chain) *Reading {
+func (s *Strand) openPlace(c *chain, topic uint64) *Reading {
 	r := *c.base
 	r.snapshot.Retain()
 	s.freshen(&r.Env)
-	r.Base, r.LacksOwnWrites = c.end(), r.snapshot.Index < s.acknowledged.Load()
-	r.place = &place{
-		chain: c, saw: len(c.txs), deadline: time.Now().Add(contention.PlaceTime),
-		join: make(chan Request), left: make(chan struct{}), expired: make(chan struct{}),
-	}
+	r.Base, r.LacksOwnWrites = c.after(c.links), r.snapshot.Index < s.acknowledged.Load()
+	r.place = &place{chain: c, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
+	c.open = append(c.open, r.place)
 	return &r
 }
 
-// await reports whether the transaction in a place ended in time.
-func (s *Strand) await(p *place) bool {
-	defer close(p.expired)
+// await returns the next place to close, and whether its transaction ended in time, or nil after an arrival.
+func (c *chain) await(arrival <-chan struct{}) (_ *place, inTime bool) {
+	oldest := c.open[0]
 	select {
-	case r := <-p.join:
-		s.link(p, r)
-	case <-p.left:
-	case <-time.After(time.Until(p.deadline)):
-		return false
+	case p := <-c.left:
+		return p, true
+	case <-arrival:
+		return nil, true
+	case <-time.After(time.Until(oldest.deadline)):
 	}
-	return true
-}
-
-// link adds a transaction to its chain. If it fails there, nothing builds on it, and the leader says what becomes of it.
-func (s *Strand) link(p *place, r Request) {
-	c := p.chain
-	env := c.base.Env
-	s.freshen(&env)
-	changes, err := s.device.Pool.Rehearse(context.Background(), c.end(), env, r.Program, engine.Budget{Elapsed: contention.PlaceTime})
-	tx := r.transaction()
-	tx.Doomed = errors.Is(err, failure.Conflict)
-	p.index, c.txs, c.bytes = len(c.txs), append(c.txs, tx), c.bytes+len(r.Program)
-	s.gate.Linked(p.index > p.saw, tx.GetDoomed())
-	if len(changes.Pages) > 0 {
-		all := make(map[uint32]*pages.Page, len(c.changes.Pages)+len(changes.Pages))
-		maps.Copy(all, c.changes.Pages)
-		maps.Copy(all, changes.Pages)
-		c.changes = pages.Changes{Count: changes.Count, Pages: all}
+	if oldest.closed.CompareAndSwap(false, true) {
+		return oldest, false
 	}
+	return <-c.left, true
 }
 
 // sendChain returns once the replica holds the end of the chain's round.
 func (s *Strand) sendChain(c *chain) error {
-	if c.submit, c.err = s.direct.number(c.txs...); c.err != nil {
+	txs := make([]*wire.Transaction, len(c.links))
+	for i, l := range c.links {
+		txs[i], l.index = l.tx, i
+	}
+	if c.submit, c.err = s.direct.number(txs...); c.err != nil {
 		close(c.sent)
 		return c.err
 	}

@@ -20,8 +20,7 @@ func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bo
 	end := sync.OnceFunc(func() { tx.Close(); r.Release() })
 	defer end()
 	receipt, err := s.request(ctx, request, func(ctx context.Context) (Receipt, error) {
-		tx.Close()
-		chained := r.place != nil && ctx.Err() == nil && r.place.take(request)
+		chained := r.place != nil && ctx.Err() == nil && r.place.leave(request.transaction())
 		end()
 		switch {
 		case chained:

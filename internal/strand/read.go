@@ -59,14 +59,19 @@ type Reading struct {
 func (r *Reading) Release() {
 	r.snapshot.Release()
 	if r.place != nil {
-		close(r.place.left)
+		r.place.leave(nil)
 	}
 }
 
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
 func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
+	return s.ReadFor(ctx, level, 0)
+}
+
+// ReadFor is Read for a transaction whose topic is known. See [contention.Claim].
+func (s *Strand) ReadFor(ctx context.Context, level Level, topic uint64) (*Reading, error) {
 	if level >= Chained && s.gate.Closed() {
-		if r, err := s.awaitPlace(ctx); r != nil || err != nil {
+		if r, err := s.awaitPlace(ctx, topic); r != nil || err != nil {
 			return r, err
 		}
 	}
