@@ -30,7 +30,7 @@ const (
 	LiveQuery     Promise = "live_query"     // a live query keeps up with its replica
 	Settled       Promise = "settled"        // a queued write or unknown outcome gets one verdict
 	OutboxOrder   Promise = "outbox_order"   // queued writes commit in the order queued
-	RemovedWrites Promise = "removed_writes" // a removed device commits nothing
+	RemovedWrites Promise = "removed_writes" // a device commits nothing once it is removed, or may only read
 	RemovedReads  Promise = "removed_reads"  // a removed device gets nothing ordered after its removal
 	SingleUse     Promise = "single_use"     // an invitation admits one device, unless revoked or expired
 	NoQuorum      Promise = "no_quorum"      // without a majority, commits are refused promptly

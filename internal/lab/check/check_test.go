@@ -314,6 +314,14 @@ var stories = []struct {
 		paid := s.pay(1)
 		s.add(Op{Kind: Remove, Node: "b", Subject: "device-a", Position: pick(flawed, paid.Position-1, paid.Position+1)})
 	}},
+	{"demoted device commits", RemovedWrites, func(s *story, flawed bool) {
+		s.add(Op{Kind: Demote, Node: "b", Subject: pick(flawed, "device-a", "device-c")})
+		s.pay(1)
+	}},
+	{"forbidden for no reason", Answered, func(s *story, flawed bool) {
+		s.add(Op{Kind: Demote, Node: "b", Subject: pick(flawed, "device-c", "device-a")})
+		s.fail(failure.Forbidden, 1)
+	}},
 	{"removed device reads on", RemovedReads, func(s *story, flawed bool) {
 		s.add(Op{Kind: Remove, Subject: "device-b"})
 		s.pay(1)

@@ -58,10 +58,15 @@ func (c *checker) repeats(op *Op) bool {
 
 // checkAnswers verifies that every failure is one that the faults can explain.
 func (c *checker) checkAnswers() {
-	removedFrom := map[string]time.Duration{}
+	// Each refusal is explained from the moment at which its cause was first asked for.
+	causes := map[failure.Code]map[string]time.Duration{failure.Removed: {}, failure.Forbidden: {}}
 	for _, op := range slices.Backward(c.ops) {
-		if op.Kind == Remove {
-			removedFrom[op.Subject] = op.Start
+		switch op.Kind {
+		case Remove:
+			causes[failure.Removed][op.Subject] = op.Start
+		case Demote:
+			causes[failure.Forbidden][op.Subject] = op.Start
+		default:
 		}
 	}
 	for _, op := range c.ops {
@@ -71,9 +76,9 @@ func (c *checker) checkAnswers() {
 			fits = c.suffered(op.Node, op.Start, op.End, Stalled, Down)
 		case NoReply:
 			fits = c.suffered(op.Node, op.Start, op.End, Down)
-		case failure.Removed:
-			from, removed := removedFrom[op.Device]
-			fits = removed && from < op.End
+		case failure.Removed, failure.Forbidden:
+			from, asked := causes[op.Code][op.Device]
+			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read)
 		case failure.Conflict:
 			// A restart ends the reads that were open. checkSettled judges verdicts.
 			fits = len(op.Saw) > 0 || op.Kind == Settle || (op.Kind == Read || op.Kind == Look) && c.suffered(op.Node, op.Start, op.End, Down)
@@ -84,7 +89,7 @@ func (c *checker) checkAnswers() {
 			})
 		case failure.Internal, failure.NotFound:
 			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost)
-		case failure.SQL, failure.Forbidden, failure.Invalid, failure.TooLarge:
+		case failure.SQL, failure.Invalid, failure.TooLarge:
 			fits = false
 		default:
 		}

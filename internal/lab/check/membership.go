@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,12 +15,7 @@ const ExpirySlack = 2 * time.Second
 
 // checkRemovals uses the removal's position where a reply has one, and real time where it has none.
 func (c *checker) checkRemovals() {
-	removals := map[string]*Op{}
-	for _, op := range c.ops {
-		if op.Kind == Remove && op.succeeded() && removals[op.Subject] == nil {
-			removals[op.Subject] = op
-		}
-	}
+	removals, demotions := c.firstSuccesses(Remove), c.firstSuccesses(Demote)
 	beyond := func(op, removal *Op) bool { return removal.Position > 0 && op.Position > removal.Position }
 	for _, op := range c.ops {
 		if removal := removals[op.Device]; removal != nil && (op.Kind == Read || op.Kind == Look || op.Kind == Live) && op.End > removal.Start {
@@ -28,11 +24,22 @@ func (c *checker) checkRemovals() {
 		}
 	}
 	for _, w := range c.writes {
-		if removal := removals[w.first().Device]; removal != nil {
+		if removal := cmp.Or(demotions[w.first().Device], removals[w.first().Device]); removal != nil {
 			late := c.beganAfter(w.seq, removal.End) || slices.ContainsFunc(w.acknowledgements(), func(ack *Op) bool { return beyond(ack, removal) })
-			c.expect(!late, RemovedWrites, "a removed device committed", append(w.evidence(), removal)...)
+			c.expect(!late, RemovedWrites, "a device committed after it had lost the right to", append(w.evidence(), removal)...)
 		}
 	}
+}
+
+// firstSuccesses returns, by subject, the first request of a kind that succeeded.
+func (c *checker) firstSuccesses(kind Kind) map[string]*Op {
+	found := map[string]*Op{}
+	for _, op := range slices.Backward(c.ops) {
+		if op.Kind == kind && op.succeeded() {
+			found[op.Subject] = op
+		}
+	}
+	return found
 }
 
 // beganAfter reports whether the transfer at seq was first asked for after t.

@@ -46,6 +46,8 @@ const (
 	Revoke Kind = "revoke"
 	Join   Kind = "join"
 	Remove Kind = "remove"
+	// Demote leaves a device with only the right to read, for good.
+	Demote Kind = "demote"
 )
 
 // Level is the kind of read asked for.
@@ -115,7 +117,7 @@ type Op struct {
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
 	Provisional    bool `json:"provisional,omitempty"`
 
-	// Subject is the invitation of an Invite, Revoke or Join, or the device of a Remove.
+	// Subject is the invitation of an Invite, Revoke or Join, or the device of a Remove or Demote.
 	Subject string `json:"subject,omitempty"`
 	// Lifetime is how long an Invite asked its invitation to last.
 	Lifetime time.Duration `json:"lifetime,omitempty"`

@@ -87,7 +87,32 @@ func (f *fault) hostGuest() (err error) {
 		return nil
 	}
 	f.wait(0, longestFault/2)
+	switch f.random.IntN(4) {
+	case 0:
+		return f.expel(guest, false, func() check.Op { return f.leave(guest) })
+	case 1:
+		f.demote(guest)
+	}
 	return f.remove(guest)
+}
+
+// demote takes away a device's right to write, while it goes on trying.
+func (f *fault) demote(m *machine) {
+	admin := f.admin()
+	f.insist(admin.node, check.Op{Kind: check.Demote, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
+		op.Position, err = admin.strand.Grant(ctx, m.name, "read")
+		return err
+	})
+	f.wait(0, time.Second)
+}
+
+func (f *fault) leave(m *machine) check.Op {
+	return f.insist(m.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
+		if op.Position, err = m.strand.Leave(ctx); errors.Is(err, failure.Removed) {
+			return nil // an earlier try did it
+		}
+		return err
+	})
 }
 
 func (f *fault) joinLate() error {
@@ -158,16 +183,23 @@ func (f *fault) replaceVoter() error {
 // remove removes a device that is under load, and goes on loading it. Sometimes it sleeps through its removal.
 func (f *fault) remove(m *machine) error {
 	admin := f.admin()
-	var removal check.Op
-	var canary []byte
-	removeNow := func() {
-		removal = f.insist(admin.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
+	return f.expel(m, f.random.IntN(3) == 0, func() check.Op {
+		return f.insist(admin.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
 			op.Position, err = admin.strand.Remove(ctx, m.device)
 			return err
 		})
+	})
+}
+
+// expel checks that a device's writes are all settled, and that nothing reaches it, after the removal that request makes.
+func (f *fault) expel(m *machine, asleep bool, request func() check.Op) error {
+	var removal check.Op
+	var canary []byte
+	removeNow := func() {
+		removal = request()
 		canary = f.writeCanary()
 	}
-	if f.random.IntN(3) > 0 {
+	if !asleep {
 		removeNow()
 	} else if err := f.holdStill(m, removeNow); err != nil {
 		return err
