@@ -60,6 +60,38 @@ Four got through at first, and three of those were the rig's fault:
 - **No expiry** survived because a coin chose revocation three times running. They are now two faults, and faults are dealt from a shuffled deck.
 - **Removal ignored** let no write through, since the sequencer has a second check, meant for devices that rejoined. Both had to go.
 
+## What the first checks left out
+
+A second reading set every promise in the manual beside the checks. All of them judged how requests *ended*, over HTTP, in one strand that never slept.
+
+| Promised, and unchecked | Now |
+|---|---|
+| What a transaction is shown before it conflicts or rolls back | Each first reply is recorded as a *look*, and must be the state at its stamp. Reading the ledger's head would make every transaction conflict, so the checker finds that state from the stamps on either side |
+| A provisional state holds only the device's own transactions | A transaction reads the whole state and the ids at the ledger's end, and the checker rebuilds it from the committed prefix |
+| Conflicts have a cause; results and rejections name their place | Checked against the replayed states |
+| `Update`, deadlines, `Suspend` and `SyncOnce` | Phones inside the rig. A context's error counts as a final refusal |
+| Strands that rest, close and wake; live queries that stay open | Four quiet strands. Under steady load the next change hides a missed one |
+| Progress while a minority stays away | `outlast`. Every other fault heals by itself, which hides a node that only waits |
+| Migrations, slow transactions, leaving and demotion under faults | Each heavy transaction carries a payment, so the ledger shows whether it ran once |
+| `disk_full` has a cause | It was accepted at any time. Judged again, seed 9107's record has 372 unexplained ones |
+
+These were planted with seed 7 at 600 requests a second, for 12 to 50 s:
+
+| Planted bug | Faults | Caught by |
+|---|---|---|
+| A provisional state isn't labelled | `stampede` | `snapshot` 3,112 |
+| Its rollback isn't validated | `stampede` | `provisional` 883 |
+| One replayed statement in 53 conflicts for nothing | `flap` | `real_conflict` 73 |
+| A keyed repeat gets another payment's results | `flap` | `serializable` 143 |
+| A rejection names a position five too early | `flap` | `stamp` 96 |
+| A live query sleeps through every other change | `lull` | `live_query` 4 |
+| `SyncOnce` returns once it has reached the leader | `background-sync` | `settled` 13, `fresh_read` 4 |
+| A deadline that passes in flight is reported as a refusal | `flap` | `refusal_final` 10 |
+| `Update` doesn't validate a decline | `flap` | `serializable` 21 |
+| `Suspend` does nothing | `suspend` | `no_quorum` 620 |
+
+The audit also runs `PRAGMA integrity_check` on every replica. No planted bug has shown that one failing.
+
 ## Real bugs
 
 | Bug | Found by |
@@ -74,11 +106,14 @@ Four got through at first, and three of those were the rig's fault:
 | **An expired invitation admitted a device.** With two voters in touch the earlier clock counted, and one was three days slow | `expired-invitation` during `clock-jump` and a change of seat, once in 1.45 million requests |
 | A contended transaction took 6 s to get `no_quorum`: it waited out another's search before its own | `no-majority` just after `stampede` |
 | A flipped bit in the folder's version made a node refuse to start, as if a later version had written it | `damaged-disk` |
+| **Positions went back.** A contended transaction was given the snapshot on which its chain had begun, older than what the device had shown since, and without the label for missing own commits | The first run with looks: 218 and 283 times in two minutes |
+| A live query that was woken during a slow sync showed the old state, and then waited for another change | `live_query`, once, in a run that was aimed at a planted bug. A hung disk repeats it every time |
+| A request waited over 30 s for a replica that kept advancing behind a slow link | `bloat` on the mobile profile |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
 | Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
 
-Random faults found one wrong answer, the expired invitation; the rest were hangs and late refusals. That one and the long wait of a contended transaction
+Random faults found two wrong answers, the expired invitation and the positions; the rest were hangs and late refusals. The invitation and the long wait of a contended transaction
 had both been noticed by reading, and written into the guarantees as boundaries, before a run showed that they broke the rules. The forged recovery needs a device that lies,
 which no fault here imitates.
 
@@ -97,9 +132,9 @@ All shared a 32-core machine with other work, at load averages from 15 to 250. O
 | b4e8a37 | 9003, `--relayed` | 10 | 712,116 | 296 | Nothing |
 | e3cad52 | 9107 | 6 | 587,270 | 164 | Three violations, all from a fault in the rig: see below |
 
-In seed 9107 the rig backed a device up while its disk was full, so the backup held the 2 GB file that filled it. Restoring that left the disk full for good, and the device
-said `catching_up` to the end: two violations of `converges` and one of `stale_works`. No other check broke. Backups now leave that file out. The change has had no
-independent review, and the seed has not been run again.
+In seed 9107 a device's disk stayed full to the end, so after a restore it never caught up. The first diagnosis blamed a backup taken during `full-disk`, and left the rig's filler
+out of backups. That can't happen: both faults claim the node. The record shows the disk full for a minute before the backup. The rig had deleted its filler without a sync,
+and a blackout that began a millisecond later brought the file back. The deletion is now synced, the other change is undone, and `TestFreedSpaceOutlastsAPowerCut` holds the rig to it.
 
 Of seed 9001's faults, 46 were lulls and stampedes, which only change the load. Each bug from the failed runs has a scripted test that failed before its fix,
 except the late `no_quorum`, which only the random runs cover. Four minutes with the product built with the race detector, on earlier code, found no race.
