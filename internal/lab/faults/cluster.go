@@ -255,7 +255,8 @@ func (c *cluster) awaitLeader(ctx context.Context) (leader *machine, err error) 
 func (c *cluster) awaitWhole(ctx context.Context, m *machine) bool {
 	return m.process.Running() && c.await(ctx, check.Converges, m.name+" to be whole", func(ctx context.Context) error {
 		if err := failureOf(c.read(m.node, check.Fresh)); err != nil {
-			return err
+			status, _ := m.strand.Status(ctx) // it only explains
+			return fmt.Errorf("%w (at position %d, copying %+v)", err, status.Position, status.CatchUp)
 		}
 		if m.process.Role != devnet.Storage {
 			return each(c.quiet, func(q *session) error { return q.isWhole(ctx, m.name) })
