@@ -18,8 +18,8 @@ const (
 	// shortWait for easyLooks looks.
 	longWait, shortWait = time.Millisecond, 250 * time.Microsecond
 	easyLooks           = 20
-	// heapPerThread keeps enough threads for a collection, during which their number can't change.
-	heapPerThread = 384 << 20
+	// collectAt is the percentage of the way to its goal at which Fit collects the heap. The runtime never starts before 70.
+	collectAt = 60
 )
 
 // Fit runs this process on as few threads as keep up, until ctx ends. It is for a process that is only a relay.
@@ -31,13 +31,19 @@ func Fit(ctx context.Context) {
 		return
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
-	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	fit := fitter{threads: 1, most: runtime.GOMAXPROCS(0)}
 	var before []uint64
 	for task.Sleep(ctx, fitEvery) {
 		metrics.Read(samples)
 		waits := samples[0].Value.Float64Histogram()
-		runtime.GOMAXPROCS(fit.next(slowTenth(waits, before), samples[1].Value.Uint64()))
+		// On a thread or two, a collection holds packets up for 100 ms and more. The number can't change once it has begun.
+		if live, used, goal := samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64(); used > live+(goal-live)/100*collectAt {
+			runtime.SetDefaultGOMAXPROCS()
+			runtime.GC()
+		}
+		runtime.GOMAXPROCS(fit.next(slowTenth(waits, before)))
 		before = slices.Clone(waits.Counts)
 	}
 }
@@ -59,7 +65,7 @@ func slowTenth(waits *metrics.Float64Histogram, before []uint64) time.Duration {
 
 type fitter struct{ threads, most, easy int }
 
-func (f *fitter) next(wait time.Duration, heap uint64) int {
+func (f *fitter) next(wait time.Duration) int {
 	switch f.easy++; {
 	case wait > longWait:
 		f.threads, f.easy = f.threads+(f.threads+1)/2, 0
@@ -68,6 +74,6 @@ func (f *fitter) next(wait time.Duration, heap uint64) int {
 	case f.easy >= easyLooks:
 		f.threads, f.easy = f.threads-1, 0
 	}
-	f.threads = min(max(f.threads, 1+int(heap/heapPerThread)), f.most)
+	f.threads = min(max(f.threads, 1), f.most)
 	return f.threads
 }

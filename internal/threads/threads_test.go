@@ -1,8 +1,11 @@
 package threads
 
 import (
+	"context"
 	"math"
+	"runtime"
 	"runtime/metrics"
+	"sync"
 	"testing"
 	"time"
 )
@@ -11,19 +14,17 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	f := fitter{threads: 1, most: 8}
 	for _, step := range []struct {
 		wait        time.Duration
-		heap        uint64
 		looks, want int
 	}{
-		{0, 0, 100, 1},
-		{2 * longWait, 0, 2, 3},
-		{2 * shortWait, 0, 100, 3},
-		{2 * longWait, 0, 100, 8},
-		{0, 0, easyLooks, 7},
-		{0, 2 * heapPerThread, 1000, 3},
-		{0, 0, 1000, 1},
+		{0, 100, 1},
+		{2 * longWait, 2, 3},
+		{2 * shortWait, 100, 3},
+		{2 * longWait, 100, 8},
+		{0, easyLooks, 7},
+		{0, 1000, 1},
 	} {
 		for range step.looks {
-			f.next(step.wait, step.heap)
+			f.next(step.wait)
 		}
 		if f.threads != step.want {
 			t.Fatalf("%d threads after %+v", f.threads, step)
@@ -38,4 +39,26 @@ func TestOnlyNewWaitsCount(t *testing.T) {
 			t.Errorf("since %v: %v, want %v", before, got, want)
 		}
 	}
+}
+
+func TestFitCollectsBeforeTheRuntimeDoes(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	held := make([]byte, 256<<20)
+	runtime.GC()
+	ctx, stop := context.WithCancel(t.Context())
+	var fitting sync.WaitGroup
+	fitting.Go(func() { Fit(ctx) })
+	defer fitting.Wait()
+	defer stop()
+
+	var before, now runtime.MemStats
+	runtime.ReadMemStats(&before)
+	garbage := make([]byte, (before.NextGC-before.HeapAlloc)/100*(collectAt+5))
+	for deadline := time.Now().Add(time.Minute); now.NumGC <= before.NumGC && time.Now().Before(deadline); time.Sleep(fitEvery) {
+		runtime.ReadMemStats(&now)
+	}
+	if now.NumForcedGC == before.NumForcedGC {
+		t.Error("Fit did not collect")
+	}
+	runtime.KeepAlive([][]byte{held, garbage})
 }
