@@ -60,6 +60,7 @@ type Follower struct {
 
 	mu       sync.Mutex
 	inbox    []*wire.Feed
+	assembly assembly
 	source   ids.Device
 	former   [3]ids.Device // the sources before it, whose entries may still be on their way
 	wanted   uint64        // an index known to be committed
@@ -153,6 +154,7 @@ func (f *Follower) follow(source ids.Device, restart bool) {
 	f.mu.Lock()
 	f.pace, f.hurry = f.interest.pace(time.Now(), f.Replica.Watched()), false
 	m := &wire.Follow{Applied: f.Replica.State().Index, Restart: restart, PaceMs: uint32(f.pace.Milliseconds()), Wanted: f.wanted}
+	m.Held, m.HeldSum = uint32(len(f.assembly.data)), f.assembly.sum
 	f.mu.Unlock()
 	f.send(source, m)
 }
@@ -192,10 +194,10 @@ func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 	defer f.mu.Unlock()
 	if from != f.source {
 		// On a slow link a source is given up while its entries are in flight. Dropping them would fill the link with repeats.
-		if len(m.GetEntries()) == 0 || !slices.Contains(f.former[:], from) {
+		if len(m.GetEntries()) == 0 && m.GetPart() == nil || !slices.Contains(f.former[:], from) {
 			return false
 		}
-		m = &wire.Feed{Entries: m.GetEntries()}
+		m = &wire.Feed{Entries: m.GetEntries(), Part: m.GetPart()}
 	}
 	if len(f.inbox) >= maxInbox {
 		return false
@@ -240,7 +242,7 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 	for _, m := range inbox {
 		r.heard, r.acknowledge, r.declined = true, r.acknowledge || m.GetAcknowledge(), r.declined || m.GetDeclined()
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
-		for _, e := range m.GetEntries() {
+		for _, e := range f.entriesOf(m, next, &r) {
 			r.repeated = r.repeated || e.GetIndex() < next
 			if r.gap = e.GetIndex() > next; e.GetIndex() == next {
 				entries = append(entries, raftEntry(e))
@@ -248,10 +250,29 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 			}
 		}
 	}
-	if r.advanced = len(entries) > 0 && advance(f.Replica, entries) == nil; r.advanced {
-		f.Applied()
+	if len(entries) > 0 {
+		if r.advanced = advance(f.Replica, entries) == nil; r.advanced {
+			f.Applied()
+		}
 	}
 	return r
+}
+
+// entriesOf returns a message's whole entries. A part of any entry but the next stands for its entry, as a gap or a repeat.
+func (f *Follower) entriesOf(m *wire.Feed, next uint64, r *report) []*wire.Entry {
+	p := m.GetPart()
+	if p == nil {
+		return m.GetEntries()
+	}
+	if p.GetEntry().GetIndex() != next {
+		return []*wire.Entry{p.GetEntry()}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if whole := f.assembly.add(p, r); whole != nil {
+		return []*wire.Entry{whole}
+	}
+	return nil
 }
 
 type step int
@@ -283,7 +304,8 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 	if r.advanced || r.repeated || f.wanted <= applied {
 		f.wantedAt = now
 	}
-	if f.wanted = max(f.wanted, r.sourceApplied); f.wanted <= applied {
+	// Once a source has no more to send, a wait is no longer the link's doing.
+	if f.wanted = max(f.wanted, r.sourceApplied); f.wanted <= applied || r.sourceApplied > 0 && r.sourceApplied <= applied {
 		f.slack = 0
 	}
 }

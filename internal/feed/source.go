@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
@@ -20,10 +22,10 @@ const (
 	// newsFor is how long a commit shows that there is a quorum. After that it is a backlog, though it may be the latest.
 	newsFor      = 250 * time.Millisecond
 	messageBytes = 128 << 10
-	// A subscriber is sent to package catchup, which takes turns, yields to live traffic and resumes in the middle of
-	// an entry, if it needs an entry larger than both largeEntry and its window. So is a newcomer that needs more than
-	// a message of old entries. They become old between livePeriod and twice that.
-	largeEntry = 256 << 10
+	// A subscriber is sent to package catchup, which takes turns and yields to live traffic, if it needs an entry larger
+	// than largeEntry. So is a newcomer that needs more than a message of old entries.
+	// They become old between livePeriod and twice that.
+	largeEntry = 4 << 20
 	livePeriod = 5 * time.Second
 	referEvery = 5 * time.Second
 )
@@ -40,7 +42,8 @@ type Source struct {
 	mu          sync.Mutex
 	subscribers map[ids.Device]*subscriber
 	horizon     horizon
-	phase       float64 // the last given out
+	begun       map[uint64]chunk // by the index before it
+	phase       float64          // the last given out
 }
 
 // horizon tracks where the live entries begin, without a timer.
@@ -67,7 +70,7 @@ func (h *horizon) observe(index uint64, now time.Time) {
 // NewSource returns a Source with no subscribers. It declines them unless current says that Raft keeps the replica so:
 // a subscriber can't tell an ex-voter that hears nothing from a strand in which nothing happens.
 func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Source {
-	s := &Source{replica: r, send: send, current: current, born: time.Now(), subscribers: map[ids.Device]*subscriber{}}
+	s := &Source{replica: r, send: send, current: current, born: time.Now(), subscribers: map[ids.Device]*subscriber{}, begun: map[uint64]chunk{}}
 	s.horizon.last = r.State().Index
 	s.pump = task.NewWorker(func() {
 		if s.push() {
@@ -97,6 +100,7 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	if sub == nil || m.GetRestart() {
 		old := cmp.Or(sub, new(subscriber))
 		sub = &subscriber{window: firstWindow, owed: true, admitted: old.admitted, referred: old.referred}
+		sub.place = place{m.GetHeldSum(), int(m.GetHeld())}
 		s.subscribers[from] = sub
 	}
 	sub.heard(m.GetApplied(), time.Now())
@@ -139,9 +143,9 @@ func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
 func (s *Source) push() (sent bool) {
 	// One state decides both who is a member and how far the feed goes, so nothing after a removal reaches the removed.
 	state := s.replica.State()
-	chunks := map[uint64]chunk{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	chunks := s.begun
 	now := time.Now()
 	s.horizon.observe(state.Index, now)
 	soonest := time.Duration(math.MaxInt64)
@@ -173,10 +177,25 @@ func (s *Source) push() (sent bool) {
 		s.feed(device, sub, c, state.Index, now)
 		sent = sent || len(c.entries) > 0
 	}
+	if s.keepBegun(); len(s.begun) > 0 {
+		soonest = min(soonest, idlePace) // to let go of it if its subscriber vanishes
+	}
 	if soonest <= idlePace {
 		s.slot.Reset(soonest)
 	}
 	return sent
+}
+
+// keepBegun forgets what has been read, but for a few entries that subscribers are in the middle of.
+func (s *Source) keepBegun() {
+	const maxBegun = 4
+	begun := map[uint64]bool{}
+	for _, sub := range s.subscribers {
+		if sub.place.offset > 0 && s.begun[sub.sent].sum == sub.place.sum && len(begun) < maxBegun {
+			begun[sub.sent] = true
+		}
+	}
+	maps.DeleteFunc(s.begun, func(after uint64, c chunk) bool { return !begun[after] || !inParts(c.entries) })
 }
 
 func (s *Source) drop(device ids.Device, notice *wire.Feed) {
@@ -185,7 +204,12 @@ func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 }
 
 func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64, now time.Time) {
-	m := sub.take(c.entries, now)
+	var m *wire.Feed
+	if inParts(c.entries) {
+		m = sub.sending(sub.takePart(c.entries[0], c.sum), now)
+	} else {
+		m = sub.take(c.entries, now)
+	}
 	m.Applied = applied
 	m.News = len(m.GetEntries()) > 0 && sub.sent == applied && now.Sub(s.horizon.advanced) < newsFor
 	s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
@@ -200,6 +224,7 @@ func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint6
 type chunk struct {
 	entries []*wire.Entry
 	gone    bool
+	sum     uint64 // of an entry that goes in parts
 }
 
 func (s *Source) read(after, upTo uint64) chunk {
@@ -207,5 +232,9 @@ func (s *Source) read(after, upTo uint64) chunk {
 		return chunk{}
 	}
 	entries, err := readEntries(s.replica, after, upTo, messageBytes)
-	return chunk{entries, err != nil}
+	c := chunk{entries: entries, gone: err != nil}
+	if inParts(entries) {
+		c.sum = xxh3.Hash(entries[0].GetData())
+	}
+	return c
 }

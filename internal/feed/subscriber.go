@@ -23,6 +23,7 @@ const (
 // subscriber is a source's flow control for one device.
 type subscriber struct {
 	sent             uint64 // index
+	place            place  // in the entry after that
 	inFlight, window int    // bytes
 	// The outstanding request for an acknowledgement: when it was sent, and what it covers.
 	asked      time.Time
@@ -60,8 +61,8 @@ func (sub *subscriber) holdFor(now time.Time) time.Duration {
 
 // suits reports whether the feed should carry the subscriber's next entries, given the index up to which they are old.
 func (sub *subscriber) suits(entries []*wire.Entry, old uint64) bool {
-	if len(entries) > 0 && len(entries[0].GetData()) > max(largeEntry, sub.window) {
-		return false
+	if inParts(entries) {
+		return len(entries[0].GetData()) <= largeEntry && (sub.admitted || sub.sent >= old)
 	}
 	return sub.admitted || sub.sent+uint64(len(entries)) >= old
 }
@@ -72,9 +73,14 @@ func (sub *subscriber) take(entries []*wire.Entry, now time.Time) *wire.Feed {
 	for ; n < len(entries) && (n == 0 || sub.inFlight < sub.window); n++ {
 		sub.inFlight += len(entries[n].GetData()) + entryOverhead
 	}
-	sub.sent, sub.owed, sub.admitted = sub.sent+uint64(n), false, true
-	m := &wire.Feed{Entries: entries[:n]}
-	due := sub.inFlight >= sub.window/4 || n > 0 && now.Sub(sub.acked) > ackEvery
+	sub.sent += uint64(n)
+	return sub.sending(&wire.Feed{Entries: entries[:n]}, now)
+}
+
+// sending has a message ask for an acknowledgement if one is due.
+func (sub *subscriber) sending(m *wire.Feed, now time.Time) *wire.Feed {
+	sub.owed, sub.admitted = false, true
+	due := sub.inFlight >= sub.window/4 || len(m.GetEntries()) > 0 && now.Sub(sub.acked) > ackEvery
 	if due && sub.asked.IsZero() {
 		m.Acknowledge, sub.asked, sub.askedIndex, sub.askedBytes = true, now, sub.sent, sub.inFlight
 	}

@@ -50,14 +50,14 @@ func TestTheHorizonTrailsTheReplica(t *testing.T) {
 }
 
 func TestWhoIsSentToCatchUp(t *testing.T) {
-	small, large := []*wire.Entry{{}}, []*wire.Entry{{Data: make([]byte, largeEntry+1)}}
+	small, large, huge := []*wire.Entry{{}}, []*wire.Entry{{Data: make([]byte, messageBytes+1)}}, []*wire.Entry{{Data: make([]byte, largeEntry+1)}}
 	sub := &subscriber{window: firstWindow}
-	if !sub.suits(small, 1) || sub.suits(small, 2) || sub.suits(large, 0) {
-		t.Error("a newcomer should get one message of old entries, and no large one")
+	if !sub.suits(small, 1) || sub.suits(small, 2) || sub.suits(large, 1) || !sub.suits(large, 0) {
+		t.Error("a newcomer should get one message of old entries, and a large one only if it is new")
 	}
 	sub.take(small, time.Now())
-	if sub.window = maxWindow; !sub.suits(small, 1000) || !sub.suits(large, 0) {
-		t.Error("a subscriber that lags, or whose link has proved fast, should stay")
+	if !sub.suits(small, 1000) || !sub.suits(large, 1000) || sub.suits(huge, 0) {
+		t.Error("a subscriber that lags should stay, unless an entry is huge")
 	}
 }
 

@@ -1,6 +1,9 @@
 package node_test
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestCatchUpPassesOverAVoterThatLagsAsMuch(t *testing.T) {
@@ -53,5 +57,28 @@ func TestNodeClosesCleanlyOnAFullDisk(t *testing.T) {
 		d.stop()
 		d.start()
 		d.wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestALargeEntryReachesACurrentFollowerByTheFeed(t *testing.T) {
+	const size = 2_000_000
+	run(t, 3, 1, func(c *cluster) {
+		for i, loseEvery := range []int{math.MaxInt, 10} {
+			phone, parts, bytes := c.devices[3], 0, 0
+			phone.wantCount(strand.Fresh, int64(i))
+			sent := c.overhear(func(e *wire.Envelope) bool {
+				if e.GetFeed().GetPart() == nil {
+					return false
+				}
+				parts, bytes = parts+1, bytes+len(e.GetFeed().GetPart().GetEntry().GetData())
+				return parts%loseEvery == 0
+			}, func() {
+				c.leader().mustExec(fmt.Sprintf("UPDATE t SET n = n + 1, pad = randomblob(%d)", size))
+				phone.wantCount(strand.Fresh, int64(i+1))
+			})
+			if bytes < size || bytes > 3*size || slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetCall() != nil }) {
+				c.Errorf("losing every %dth part, the feed carried %d bytes, or the phone went to catch-up", loseEvery, bytes)
+			}
+		}
 	})
 }

@@ -1300,8 +1300,11 @@ type Follow struct {
 	// End the subscription.
 	Stop bool `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
 	// How often the subscriber wants to be fed, at most. Entries up to wanted are sent at once.
-	PaceMs        uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
-	Wanted        uint64 `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	PaceMs uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	Wanted uint64 `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// With restart: the subscriber has so many bytes of the entry with this sum.
+	Held          uint32 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	HeldSum       uint64 `protobuf:"fixed64,7,opt,name=held_sum,json=heldSum,proto3" json:"held_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1374,20 @@ func (x *Follow) GetWanted() uint64 {
 	return 0
 }
 
+func (x *Follow) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Follow) GetHeldSum() uint64 {
+	if x != nil {
+		return x.HeldSum
+	}
+	return 0
+}
+
 // Feed carries committed entries.
 type Feed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1383,7 +1400,9 @@ type Feed struct {
 	// The sender can't feed this subscriber.
 	Declined bool `protobuf:"varint,5,opt,name=declined,proto3" json:"declined,omitempty"`
 	// The last entry was committed a moment ago, so there was a quorum then.
-	News          bool `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
+	News bool `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
+	// In place of entries.
+	Part          *Part `protobuf:"bytes,7,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1479,82 @@ func (x *Feed) GetNews() bool {
 	return false
 }
 
+func (x *Feed) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// Part is some of an entry's data, at an offset. Size and sum, an XXH3, are those of all of it.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_messages_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Part) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *Part) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Part) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Part) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1472,7 +1567,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1579,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1592,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -1548,7 +1643,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1655,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1668,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Peer) GetStamp() *Stamp {
@@ -1633,7 +1728,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1740,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1753,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -1706,7 +1801,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1813,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1826,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -1758,7 +1853,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1865,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1878,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1877,7 +1972,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1984,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1997,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -1941,7 +2036,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2048,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2061,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2020,7 +2115,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2127,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2140,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2064,7 +2159,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2171,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2184,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ticket) GetName() string {
@@ -2137,7 +2232,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2244,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2257,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -2276,20 +2371,28 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eReadIndexReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
-	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"\x81\x01\n" +
+	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"\xb0\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
 	"\x04stop\x18\x03 \x01(\bR\x04stop\x12\x17\n" +
 	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x16\n" +
-	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\"\xca\x01\n" +
+	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\rR\x04held\x12\x19\n" +
+	"\bheld_sum\x18\a \x01(\x06R\aheldSum\"\xf5\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12 \n" +
 	"\vacknowledge\x18\x03 \x01(\bR\vacknowledge\x12$\n" +
 	"\x0etoo_far_behind\x18\x04 \x01(\bR\ftooFarBehind\x12\x1a\n" +
 	"\bdeclined\x18\x05 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04news\x18\x06 \x01(\bR\x04news\"Y\n" +
+	"\x04news\x18\x06 \x01(\bR\x04news\x12)\n" +
+	"\x04part\x18\a \x01(\v2\x15.strandline.wire.PartR\x04part\"r\n" +
+	"\x04Part\x12,\n" +
+	"\x05entry\x18\x01 \x01(\v2\x16.strandline.wire.EntryR\x05entry\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"Y\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2353,7 +2456,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),        // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),       // 1: strandline.wire.Envelope
@@ -2371,16 +2474,17 @@ var file_messages_proto_goTypes = []any{
 	(*ReadIndexReply)(nil), // 13: strandline.wire.ReadIndexReply
 	(*Follow)(nil),         // 14: strandline.wire.Follow
 	(*Feed)(nil),           // 15: strandline.wire.Feed
-	(*Entry)(nil),          // 16: strandline.wire.Entry
-	(*Peer)(nil),           // 17: strandline.wire.Peer
-	(*Stamp)(nil),          // 18: strandline.wire.Stamp
-	(*StaleDisk)(nil),      // 19: strandline.wire.StaleDisk
-	(*Call)(nil),           // 20: strandline.wire.Call
-	(*Enlist)(nil),         // 21: strandline.wire.Enlist
-	(*Reply)(nil),          // 22: strandline.wire.Reply
-	(*Unknown)(nil),        // 23: strandline.wire.Unknown
-	(*Ticket)(nil),         // 24: strandline.wire.Ticket
-	(*Whereabouts)(nil),    // 25: strandline.wire.Whereabouts
+	(*Part)(nil),           // 16: strandline.wire.Part
+	(*Entry)(nil),          // 17: strandline.wire.Entry
+	(*Peer)(nil),           // 18: strandline.wire.Peer
+	(*Stamp)(nil),          // 19: strandline.wire.Stamp
+	(*StaleDisk)(nil),      // 20: strandline.wire.StaleDisk
+	(*Call)(nil),           // 21: strandline.wire.Call
+	(*Enlist)(nil),         // 22: strandline.wire.Enlist
+	(*Reply)(nil),          // 23: strandline.wire.Reply
+	(*Unknown)(nil),        // 24: strandline.wire.Unknown
+	(*Ticket)(nil),         // 25: strandline.wire.Ticket
+	(*Whereabouts)(nil),    // 26: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -2391,12 +2495,12 @@ var file_messages_proto_depIdxs = []int32{
 	13, // 5: strandline.wire.Envelope.read_index_reply:type_name -> strandline.wire.ReadIndexReply
 	14, // 6: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
 	15, // 7: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	17, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	20, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	22, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	23, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	24, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	19, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	18, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	21, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	23, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	24, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	25, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	20, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 14: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
 	0,  // 16: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
@@ -2405,17 +2509,19 @@ var file_messages_proto_depIdxs = []int32{
 	11, // 19: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
 	2,  // 20: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
 	2,  // 21: strandline.wire.ReadIndexReply.failure:type_name -> strandline.wire.Failure
-	16, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	18, // 23: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	3,  // 24: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	21, // 25: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	2,  // 26: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 27: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	17, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	16, // 23: strandline.wire.Feed.part:type_name -> strandline.wire.Part
+	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
+	19, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	22, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	2,  // 28: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 29: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -2440,7 +2546,7 @@ func file_messages_proto_init() {
 		(*Envelope_StaleDisk)(nil),
 		(*Envelope_Summons)(nil),
 	}
-	file_messages_proto_msgTypes[19].OneofWrappers = []any{
+	file_messages_proto_msgTypes[20].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -2452,7 +2558,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
