@@ -209,7 +209,7 @@ func (s *stream) writeOptions() []strandline.Option {
 
 // present converts a result. Inside a transaction, that also makes the commit depend on its counts.
 func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
-	result := &hrana.Result{Columns: presentColumns(r.Columns), RowsAffected: r.RowsAffected()}
+	result := &hrana.Result{Columns: r.Columns, RowsAffected: r.RowsAffected()}
 	result.LastInsertID, result.HasLastInsertID = r.LastInsertID()
 	if !q.NoRows {
 		result.Rows = r.Rows
@@ -218,11 +218,7 @@ func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
 	return result
 }
 
-func presentColumns(columns []strandline.Column) []hrana.Column {
-	return each(columns, func(c strandline.Column) hrana.Column { return hrana.Column{Name: c.Name, DeclType: c.Type} })
-}
-
-func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*hrana.Description, error) {
+func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Description, error) {
 	statement, err := s.resolve(q)
 	if err != nil {
 		return nil, err
@@ -236,5 +232,5 @@ func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*hrana.Descriptio
 	default:
 		d, err = s.strand.Describe(ctx, statement.SQL)
 	}
-	return &hrana.Description{Params: d.Params, Columns: presentColumns(d.Columns), Explain: d.Explain, ReadOnly: d.ReadOnly}, err
+	return &d, err
 }

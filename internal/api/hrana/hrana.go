@@ -4,6 +4,8 @@
 // Values are nil, int64, float64, string or []byte. Decoded messages never alias their input.
 package hrana
 
+import "github.com/strandline/strandline"
+
 // The HTTP headers that Strandline adds to the protocol.
 const (
 	PositionHeader       = "Strandline-Position"
@@ -147,10 +149,10 @@ type Reply struct {
 type Response struct {
 	Op          Op
 	Err         *Error
-	Result      *Result      // Execute
-	Steps       []Outcome    // Batch
-	Description *Description // Describe
-	Autocommit  bool         // GetAutocommit
+	Result      *Result                 // Execute
+	Steps       []Outcome               // Batch
+	Description *strandline.Description // Describe
+	Autocommit  bool                    // GetAutocommit
 }
 
 // Outcome is what became of a step. It is zero if the step was skipped.
@@ -161,7 +163,7 @@ type Outcome struct {
 
 // Result is what a statement returned.
 type Result struct {
-	Columns         []Column
+	Columns         []strandline.Column
 	Rows            [][]any
 	RowsAffected    int64
 	LastInsertID    int64
@@ -183,15 +185,4 @@ func (r *Result) Size() (bytes int) {
 		}
 	}
 	return bytes
-}
-
-// Column is a column of a result. DeclType is empty for an expression.
-type Column struct{ Name, DeclType string }
-
-// Description is what is known of a statement without running it. A nameless parameter is "".
-type Description struct {
-	Params   []string
-	Columns  []Column
-	Explain  bool
-	ReadOnly bool
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -139,12 +140,12 @@ func TestRepliesRoundTrip(t *testing.T) {
 		rapid.String().AsAny(), rapid.SliceOf(rapid.Byte()).AsAny())
 	rapid.Check(t, func(t *rapid.T) {
 		result := &Result{
-			Columns:      rapid.SliceOf(rapid.Make[Column]()).Draw(t, "columns"),
+			Columns:      rapid.SliceOf(rapid.Make[strandline.Column]()).Draw(t, "columns"),
 			Rows:         rapid.SliceOf(rapid.SliceOf(value)).Draw(t, "rows"),
 			RowsAffected: rapid.Int64Min(0).Draw(t, "count"),
 			LastInsertID: rapid.Int64().Draw(t, "id"), HasLastInsertID: true,
 		}
-		e, description := rapid.Make[Error]().Draw(t, "error"), rapid.Make[Description]().Draw(t, "description")
+		e, description := rapid.Make[Error]().Draw(t, "error"), rapid.Make[strandline.Description]().Draw(t, "description")
 		want := Reply{Baton: rapid.String().Draw(t, "baton"), Responses: []Response{
 			{Op: Execute, Result: result},
 			{Op: Batch, Steps: []Outcome{{Result: result}, {Err: &e}, {}}},

@@ -1,6 +1,10 @@
 package hrana
 
-import "math"
+import (
+	"math"
+
+	"github.com/strandline/strandline"
+)
 
 // AppendReply encodes the answer to a pipeline.
 func AppendReply(dst []byte, reply Reply) []byte {
@@ -133,20 +137,20 @@ func (w *writer) counts(r *Result) {
 	w.raw(`"`)
 }
 
-func (w *writer) columns(columns []Column) {
+func (w *writer) columns(columns []strandline.Column) {
 	w.raw(`[`)
 	for i, c := range columns {
 		w.separate(i)
 		w.raw(`{"name":`)
 		w.string(c.Name)
 		w.raw(`,"decltype":`)
-		w.optional(c.DeclType)
+		w.optional(c.Type)
 		w.raw(`}`)
 	}
 	w.raw(`]`)
 }
 
-func (w *writer) description(d *Description) {
+func (w *writer) description(d *strandline.Description) {
 	w.raw(`{"params":[`)
 	for i, name := range d.Params {
 		w.separate(i)
@@ -284,15 +288,15 @@ func (r *reader) result() *Result {
 	return &result
 }
 
-func (r *reader) columns() (columns []Column) {
+func (r *reader) columns() (columns []strandline.Column) {
 	for range r.elements {
-		var c Column
+		var c strandline.Column
 		for key := range r.fields {
 			switch string(key) {
 			case "name":
 				c.Name = r.string()
 			case "decltype":
-				c.DeclType = r.string()
+				c.Type = r.string()
 			default:
 				r.skip()
 			}
@@ -302,8 +306,8 @@ func (r *reader) columns() (columns []Column) {
 	return columns
 }
 
-func (r *reader) description() *Description {
-	var d Description
+func (r *reader) description() *strandline.Description {
+	var d strandline.Description
 	for key := range r.fields {
 		switch string(key) {
 		case "params":
