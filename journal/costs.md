@@ -68,6 +68,25 @@ Sending large values ahead of their place in the order would help, and needs a s
 Taking over a trial's pages, rather than running it again, fails on allocation: the trial and the payments both extend the file, and b-tree pages can't be moved without
 understanding them. For an index, the payments made meanwhile could be replayed on the trial's state instead. That is sound only if the new index changes no query's row order.
 
+### What bounds the wait
+
+It is one run of the transaction's SQL, plus the time to get its pages to a majority. On 1 GB and three cores, from the leader's profile:
+
+| Among 400 payments a second | Longest wait | Of that, the SQL's second run |
+|---|---|---|
+| 4 MB blobs | 0.16 s | Not profiled |
+| 100,000 rows in a batch | 0.37 s | Not profiled |
+| The same as a script | 0.82 s | 0.60 s, over half of it preparing statements |
+| An index over 1.2 million rows | 2.27 s | 1.66 s: SQLite's own sort, and reading the table |
+
+A third design would let the trial allocate beyond a gap, and adopt its pages if none that it read has changed. That would remove three quarters of the index's wait here, but only because
+this scenario indexes a table that nobody is writing. One message during the trial spoils it. It also means editing SQLite's free list by hand, so it was not built.
+
+The worst was not the wait but what happened in it. Behind a migration of about 30 s, 3,117 of 7,194 payments from one member failed as `overloaded` or `unknown_outcome`: the device resends every few seconds,
+and the copies filled its line at the leader. The leader now keeps one copy of each. Behind a migration of 19 s, all 4,677 waited and committed.
+
+The stall of 7.7 s did not come back. Writing and dropping tables of 54 and 470 MB held payments for 0.4 to 4 s, with the same leader throughout.
+
 The price of trying migrations first is that one which succeeds runs twice. Its author waits twice as long, and the others as long as before.
 
 `DROP TABLE` above 500 MiB stays refused. Freed pages are zeroed, and every phone would hold their old and new versions in memory to apply the delta.

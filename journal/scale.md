@@ -31,7 +31,7 @@ What the runs changed:
   from 3.2 cores to 1.3 at a scale of 0.01 on one busy machine.
 - **A probe in a busy strand.** Members who paid less than once a second always probed first. Letting a new commit in the feed count as a sign of the quorum (41968e5) took the busy p99 from 221 to 159 ms.
   The first version took a survivor's backlog for a new commit, which `faults` caught as a breach of `no_quorum`. Sources now mark what is news.
-- **Joining in a herd.** 1,800 joins at once overran the servers' allowance for strangers, and nearly all failed with `no_quorum`. The allowance was raised, and the lab paces its joins. A real herd has not been tried since.
+- **Joining in a herd.** 1,800 joins at once overran the servers' allowance for strangers, and nearly all failed with `no_quorum`. The allowance was raised, and the lab paces its joins. See [large rosters](large-rosters.md) for the cure.
 - **The audit's patience.** In the first run, 30 replicas were still waiting for a donor after the audit's 50 s of retries, and counted as violations. Donors may send a receiver away for a minute, so the audit
   was made to wait up to four minutes while a replica says `catching_up`. In the second run the slowest took 44 s. An independent review called that a looser test, so the first limit is back, and a large run may fail it until donors serve faster.
 
@@ -90,6 +90,6 @@ collapse as the storm's: overload causes work. The mesh and the courier have bee
 2. **Relays.** At 12 ms of CPU a payment, 60,000 a second need 740 cores and 21 Gbit/s: some 180 relays, not 12. Strands would have to list different relays, since a server publishes at all of a strand's.
 3. **Waking.** Its cost grows with a device's strands, not with its payments. One call to each server, and none for strands that nobody is looking at, would remove much of it.
 4. **Catch-up's queue.** A donor seats four receivers however idle its link, and keeps a seat for 5 s after its holder has gone to sleep. Twelve uncapped servers gave 25 Mbit/s each.
-5. **Large rosters.** Every replica reloads the whole roster for each join, so forming strands of 500 devices took over two minutes.
+5. **Large rosters.** Every member that is online applies every join: see [large rosters](large-rosters.md).
 
 One strand's ceiling is not on this list: it is many times the busiest strand's 400 a second.
