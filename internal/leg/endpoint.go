@@ -92,6 +92,8 @@ type Gate struct {
 	Room func() bool
 	// Name, if set, must approve the TLS server name before the caller sees this endpoint's key. It may block briefly.
 	Name func(string) bool
+	// Crowds says that many callers may come at once.
+	Crowds bool
 	// Accept takes each connection, on a goroutine of its own.
 	Accept func(Conn)
 }

@@ -72,15 +72,18 @@ func (e *Endpoint) serveQUIC() error {
 	if err != nil {
 		return err
 	}
-	go func() {
-		for {
-			conn, err := listener.Accept(context.Background())
-			if err != nil {
-				return
+	// quic-go hangs up on a finished handshake if 32 others have found nobody waiting, as they may on a starved machine.
+	waiters := 1
+	if e.gate.Crowds {
+		waiters = maxHandshakes
+	}
+	for range waiters {
+		go func() {
+			for conn, err := listener.Accept(context.Background()); err == nil; conn, err = listener.Accept(context.Background()) {
+				go e.acceptQUIC(conn)
 			}
-			go e.acceptQUIC(conn)
-		}
-	}()
+		}()
+	}
 	return nil
 }
 

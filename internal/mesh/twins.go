@@ -36,11 +36,11 @@ type mirroring struct {
 	pace   *rate.Limiter
 }
 
-// considerMirror is called for each small message sent. Only a session's caller opens a mirror, so that a server
-// that loses packets under load doesn't call all its devices. The peer is locked.
+// considerMirror is called for each small message sent. Only a session's caller opens a mirror, and no server:
+// one that loses packets is likelier full than on a radio. The peer is locked.
 func (p *peer) considerMirror() {
 	s := p.current[live]
-	if p.smallMessages++; p.smallMessages%mirrorAfter != 0 || p.current[mirror] != nil || s == nil || !s.outbound || s.serving {
+	if p.smallMessages++; p.smallMessages%mirrorAfter != 0 || p.current[mirror] != nil || s == nil || !s.outbound || s.serving || p.up.hub.Load() {
 		return
 	}
 	if p.up.isLossy() {
