@@ -28,6 +28,10 @@ inflated the slow backoff. Each wait is now as long as the outage so far, within
 **Standby reservations, not standby circuits.** A storage device is connected to its second relay already, so a caller needs one handshake to get there, about 100 ms.
 Keeping a second circuit open to every peer would save that, against the 800 ms that it takes to notice, and would double the relays' circuits.
 
+**Hubs.** A caller went to each voter's home, so with 30 servers on 12 relays a waking phone made four connections for one payment. A server has connections to every relay anyway, to file its records.
+So one with many strands or callers reserves at them all, and says so in its handshake. Its callers use their own homes, and when that dies their next is a standby for all three voters.
+Trying one's own relay without having been told would cost a round trip whenever the voter is a phone. Making all storage a hub would cost such a phone 14 MB a day.
+
 **Clones.** The newest run of a key must win, or a restarted device would be locked out by its own ghost. The loser is told why, and leaves that relay alone for 30 s, doubling each time.
 With two relays, the copies settle on one each.
 

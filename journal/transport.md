@@ -25,7 +25,7 @@ one over each. We did not build the swarm version to compare. A whole device sta
 The stock service scans every reservation under one lock. In the trial it fell from 508 reservations a core-second to 116 on the way to 15,000, while a service with a plain
 map went from 688 to 546. Ours costs 1.3 to 2.5 ms a reservation, nearly all handshake, with no trend up to 3,000.
 
-Under a cap, the trial's FIFO gave live requests 171 ms and per-circuit fairness 3.2 ms. But fairness by circuit rewards whoever opens most, so the unit here is the receiving device.
+Under a cap, the trial's FIFO gave live requests 171 ms and per-circuit fairness 3.2 ms. But fairness by circuit rewards whoever opens most, so the unit here is a pair of devices.
 Strict priority would let a flood of live traffic starve catch-up until its sessions timed out, so bulk keeps 5%.
 
 ## One circuit was not enough
@@ -63,7 +63,7 @@ a lookup stops at the first with records, and TCP waits 1.5 s once QUIC has work
 At fifteen times its cores, 3,156 devices collapsed again, and sent 147 Mbit/s. The likely cause: once every relay has failed, each device dials them all, over and over.
 Now at most two failed relays are dialled at once. A simulated phone on a dead link holds that bound. That was not enough. On the same starved machine, where half of all payments were already missed before the fault, the run still fell to 5 to 8% answered until the load ended.
 A profile showed devices with eight connections each, and about a quarter of their time in handshakes. So a peer that proves slow rather than gone now gets more patience, and lookups
-ask two relays and verify each record once. The run was no better for it: 8% answered, with about 15 cores to itself. How the network behaves when it is offered more than its processors can do is still the open question.
+ask two relays and verify each record once. The run was no better for it: 8% answered, with about 15 cores to itself. [overload.md](overload.md) has what worked.
 
 ## Tests on a simulated clock
 
