@@ -319,7 +319,7 @@ func (f *Follower) plan(r report) step {
 		return wait
 	}
 	watched, due := f.Replica.Watched(), f.heard.Truncate(IdleCheck).Add(IdleCheck)
-	if now.Before(f.dozing) && now.Before(due) && !watched && f.wanted <= applied {
+	if f.source.IsZero() && now.Before(f.dozing) && now.Before(due) && !watched && f.wanted <= applied {
 		f.timer.Reset(f.dozing.Sub(now))
 		return wait
 	}

@@ -184,3 +184,19 @@ func TestAPhoneThatSleepsRightAfterPayingHasItsPayment(t *testing.T) {
 		}
 	})
 }
+
+func TestAPhoneThatWakesForItsIdleCheckStaysSubscribed(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.node.Suspend()
+		time.Sleep(time.Hour)
+		phone.node.Resume()
+		var position uint64
+		for range 200 {
+			position = c.devices[0].mustExec("UPDATE t SET pad = randomblob(1000)").Position
+		}
+		if time.Sleep(3 * time.Second); phone.strand().Status().Position != position {
+			c.Fatal("the feed stopped at", phone.strand().Status().Position)
+		}
+	})
+}
