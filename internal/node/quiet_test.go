@@ -192,8 +192,8 @@ func TestAPhoneThatWakesForItsIdleCheckStaysSubscribed(t *testing.T) {
 		time.Sleep(time.Hour)
 		phone.node.Resume()
 		var position uint64
-		for range 200 {
-			position = c.devices[0].mustExec("UPDATE t SET pad = randomblob(1000)").Position
+		for range 400 {
+			position = c.devices[0].mustExec("UPDATE t SET pad = randomblob(150)").Position
 		}
 		if time.Sleep(3 * time.Second); phone.strand().Status().Position != position {
 			c.Fatal("the feed stopped at", phone.strand().Status().Position)
