@@ -1,0 +1,179 @@
+package courier
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+type answer struct {
+	standing *wire.Standing
+	at       time.Time
+}
+
+// Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
+func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recent := map[ids.Device]*wire.Standing{}
+	for device, a := range c.answers {
+		if time.Since(a.at) < trustedFor {
+			recent[device] = a.standing
+		}
+	}
+	if len(recent) < council.Majority(c.Council) {
+		return nil
+	}
+	return recent
+}
+
+// Introduce probes a device that may know of newer voters.
+func (c *Courier) Introduce(d ids.Device) {
+	c.mu.Lock()
+	if len(c.strangers) >= council.MaxVoters {
+		c.strangers = c.strangers[1:]
+	}
+	c.strangers = append(c.strangers, d)
+	probe := c.probe(wire.Probe_INSISTENT)
+	c.mu.Unlock()
+	c.Send(d, link.Early, probe)
+}
+
+func (c *Courier) probe(need wire.Probe_Need) *wire.Envelope {
+	return &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{
+		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Need: need, Sent: c.mark + uint64(time.Since(c.born)),
+	}}}
+}
+
+// Probe asks every voter who leads, unless that was just done.
+func (c *Courier) Probe(need wire.Probe_Need) {
+	c.mu.Lock()
+	now := time.Now()
+	began := cmp.Or(c.searching, now)
+	searched := now.Sub(began)
+	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
+	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap), min(c.recentLag(), answerLife)) {
+		c.mu.Unlock()
+		return
+	}
+	if need == wire.Probe_EXPECTANT && c.leaderIsMissing() {
+		need = wire.Probe_INSISTENT
+	}
+	if c.searching = began; need != wire.Probe_CURIOUS {
+		c.probed = now
+	}
+	targets, probe := council.Devices(c.Council), c.probe(need)
+	lost := searched > lookUpAfter && c.answering() < council.Majority(c.Council)
+	if lost {
+		targets, c.strangers = append(targets, c.strangers...), nil
+	}
+	c.mu.Unlock()
+	for _, d := range targets {
+		c.Send(d, link.Early, probe)
+	}
+	if lost {
+		c.LookUp()
+	}
+}
+
+// leaderIsMissing reports whether the last probe drew answers, but found no leader.
+func (c *Courier) leaderIsMissing() bool {
+	return c.answering() > 0 && (c.route.leader.IsZero() || c.heard.Before(c.probed))
+}
+
+// answering counts the voters whose answers are still fresh.
+func (c *Courier) answering() (n int) {
+	for _, a := range c.answers {
+		if time.Since(a.at) < answerLife && a.standing.GetVoting() {
+			n++
+		}
+	}
+	return n
+}
+
+// Standing takes an answer to a probe.
+func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
+	known := c.Voters()
+	newest := council.Advance(c.Strand, known, s.GetCouncils(), c.MayRecover)
+	c.mu.Lock()
+	learned := c.adopt(newest)
+	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()
+	if voter {
+		if at := c.dateOf(s); !at.Before(c.answers[from].at) {
+			c.answers[from] = answer{s, at}
+			c.noteLag(s)
+			c.elect()
+		}
+	}
+	if learned {
+		c.probed = time.Time{}
+	}
+	c.mu.Unlock()
+	if learned {
+		c.Learned(newest, s.GetCouncils())
+		c.Probe(wire.Probe_EXPECTANT)
+		if !voter {
+			c.Introduce(from) // it may know of later councils than fitted in its answer
+		}
+	}
+	if voter {
+		c.Heard(from, s)
+	}
+}
+
+// noteLag lets probes and resends slow down with the path. If they didn't, they would keep a full queue full.
+func (c *Courier) noteLag(s *wire.Standing) {
+	if lag := time.Since(c.born) - time.Duration(s.GetProbeSent()-c.mark); lag >= 0 && lag < GiveUpAfter {
+		c.lag, c.lagged = lag, time.Now()
+	}
+}
+
+// recentLag forgets an old delay, such as that of the last election, which would slow down the next failover.
+func (c *Courier) recentLag() time.Duration {
+	if time.Since(c.lagged) > GiveUpAfter {
+		return 0
+	}
+	return c.lag
+}
+
+// dateOf says when an answer counts as given. One that was long on its way says little of the present,
+// unless it answers the search that is still going on, as every answer on a very slow link does.
+func (c *Courier) dateOf(s *wire.Standing) time.Time {
+	now, elapsed := time.Now(), s.GetProbeSent()-c.mark
+	if elapsed > uint64(now.Sub(c.born)) {
+		return time.Time{}
+	}
+	sent := c.born.Add(time.Duration(elapsed))
+	if now.Sub(sent) < promptAnswer || !c.searching.IsZero() && !sent.Before(c.searching) && now.Sub(sent) < GiveUpAfter {
+		return now
+	}
+	return sent.Add(promptAnswer)
+}
+
+// MajorityAnswers reports whether most voters have just answered a probe.
+func (c *Courier) MajorityAnswers() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.answering() >= council.Majority(c.Council)
+}
+
+// Poll waits until a majority answers, without waking the strand.
+func (c *Courier) Poll(ctx context.Context) error {
+	for began := time.Now(); time.Since(began) < GiveUpAfter; {
+		c.Probe(wire.Probe_CURIOUS)
+		wait, cancel := context.WithTimeout(ctx, lastProbeGap)
+		err := c.changed.Until(wait, c.MajorityAnswers)
+		if cancel(); err == nil || c.MajorityAnswers() {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return c.noQuorum()
+}
