@@ -42,7 +42,7 @@ type hammerResult struct {
 	WorstPayeeShare  float64 `json:"worst_payee_share"`
 	// FeedBytes is all that a device that only watches receives, IP headers included. Loopback has no such count.
 	FeedBytes float64 `json:"feed_bytes_per_payment,omitempty"`
-	// SeenMs runs from the payer's acknowledgement to a live query's update on another device. It can be negative.
+	// These run from the payer's acknowledgement to a live query's update on another device. They can be negative.
 	SeenP50Ms float64 `json:"payee_sees_p50_ms"`
 	SeenP99Ms float64 `json:"payee_sees_p99_ms"`
 	// Elections counts the times that a voter began to lead, from the first payment to the end of the audit.

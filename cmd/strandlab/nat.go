@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/lab/testbed"
+	"github.com/strandline/strandline/internal/link"
 )
 
 const (
@@ -146,7 +147,7 @@ func (g *natGrid) runRow(ctx context.Context, env rig.Env, storage netlab.NAT) (
 	}
 	v, err := auditAllAnswered(ctx, env, economy, &journal, bed.DBs(bed.Processes(devnet.Device)...), bed.DBs(bed.Nodes()...))
 	for _, p := range row {
-		if p.punchable() && p.Path != "direct" {
+		if p.punchable() && p.Path != link.Direct {
 			v.Violate("a device behind %s found no direct path to storage behind %s", p.Device, p.Storage)
 		}
 	}
@@ -178,12 +179,12 @@ func (t natTrial) run(ctx context.Context, p *pairing, watch time.Duration) erro
 	if p.punchable() {
 		patience = natPatience
 	}
-	if p.Path = t.awaitDirect(ctx, start.Add(patience)); p.Path == "direct" {
+	if p.Path = t.awaitDirect(ctx, start.Add(patience)); p.Path == link.Direct {
 		p.DirectMs = float64(time.Since(start).Milliseconds())
 	}
 	load.SleepUntil(ctx, time.Now().Add(time.Second)) // so that nothing still in flight at the cut was sent before the path changed
 	cut := load.Window{To: time.Now()}.After(watch)
-	if p.Path == "direct" {
+	if p.Path == link.Direct {
 		for _, storage := range t.bed.Processes(devnet.Storage) {
 			t.bed.Lab.Partition([]*netlab.Host{t.bed.Host(t.device)}, []*netlab.Host{t.bed.Host(storage)})
 		}
@@ -192,7 +193,7 @@ func (t natTrial) run(ctx context.Context, p *pairing, watch time.Duration) erro
 	stop()
 	all := <-records
 	t.journal.Add(all...)
-	if p.Path == "direct" {
+	if p.Path == link.Direct {
 		p.FallbackMs = load.Summarize(all, load.Window{From: cut.From.Add(-time.Second / 4), To: cut.To}).MaxMs
 	}
 	return ctx.Err()
@@ -213,7 +214,7 @@ func (t natTrial) pay(ctx, offering context.Context, start time.Time) []load.Rec
 // awaitDirect returns the kind of the device's path to the leader, as soon as it is direct or at the deadline.
 func (t natTrial) awaitDirect(ctx context.Context, deadline time.Time) (kind string) {
 	strand := t.bed.StrandOn(t.device)
-	for kind != "direct" && time.Now().Before(deadline) && load.SleepUntil(ctx, time.Now().Add(natPoll)) {
+	for kind != link.Direct && time.Now().Before(deadline) && load.SleepUntil(ctx, time.Now().Add(natPoll)) {
 		if status, err := strand.Status(ctx); err == nil {
 			kind = status.Paths[status.Leader].Kind
 		}

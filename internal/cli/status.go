@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/link"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -108,9 +109,9 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 
 func describePath(p strandline.Path) string {
 	switch {
-	case p.Kind == "direct":
+	case p.Kind == link.Direct:
 		return "direct" + roundTrip(p.RoundTrip)
-	case p.Kind == "relayed":
+	case p.Kind == link.Relayed:
 		return "through " + cmp.Or(relayName(p.Via), "a relay") + roundTrip(p.RoundTrip)
 	case p.Problem != "":
 		return "not reached: " + p.Problem

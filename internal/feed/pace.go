@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -53,9 +52,7 @@ const sharedSlotBytes = 1200
 // otherwise leave as one burst, and the commits of the next 80 ms would queue behind it.
 func (s *Source) offset(sub *subscriber, last *wire.Feed) time.Duration {
 	if sub.phase == 0 && proto.Size(last) > sharedSlotBytes {
-		// Steps of the golden ratio are evenly spread, however many there are.
-		_, s.phase = math.Modf(s.phase + math.Phi)
-		sub.phase = s.phase
+		sub.phase = s.phases.Next()
 	}
 	return time.Duration(sub.phase * float64(sub.pace))
 }

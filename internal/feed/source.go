@@ -43,7 +43,7 @@ type Source struct {
 	subscribers map[ids.Device]*subscriber
 	horizon     horizon
 	begun       map[uint64]chunk // by the index before it
-	phase       float64          // the last given out
+	phases      task.Spread
 }
 
 // horizon tracks where the live entries begin, without a timer.

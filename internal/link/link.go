@@ -43,9 +43,15 @@ type Handler interface {
 	Receive(from ids.Device, lane Lane, message []byte)
 }
 
+// The kinds of [Path].
+const (
+	Direct  = "direct"
+	Relayed = "relayed"
+	NoPath  = "none"
+)
+
 // Path describes how a peer is reached.
 type Path struct {
-	// Kind is "direct", "relayed" or "none".
 	Kind string `json:"kind"`
 	// Via is the relay's or the peer's address, without any pass.
 	Via       string        `json:"via,omitempty"`

@@ -131,12 +131,12 @@ func (m *Mesh) DropCircle(strand ids.Strand) {
 func (m *Mesh) Path(device ids.Device) link.Path {
 	up := m.awake.Load()
 	if up == nil {
-		return link.Path{Kind: "none", Problem: errSuspended.Error()}
+		return link.Path{Kind: link.NoPath, Problem: errSuspended.Error()}
 	}
 	if p := up.findPeer(device); p != nil {
 		return p.path()
 	}
-	return link.Path{Kind: "none"}
+	return link.Path{Kind: link.NoPath}
 }
 
 // Relays implements [link.Network].

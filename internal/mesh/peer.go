@@ -262,13 +262,13 @@ func (p *peer) path() link.Path {
 	s := cmp.Or(p.current[:]...)
 	switch {
 	case s == nil && p.problem != nil:
-		return link.Path{Kind: "none", Problem: p.problem.Error()}
+		return link.Path{Kind: link.NoPath, Problem: p.problem.Error()}
 	case s == nil:
-		return link.Path{Kind: "none"}
+		return link.Path{Kind: link.NoPath}
 	case s.route.isDirect():
 		conn := s.route.direct.conn
-		return link.Path{Kind: "direct", Via: conn.Remote().String(), RoundTrip: conn.RoundTrip()}
+		return link.Path{Kind: link.Direct, Via: conn.Remote().String(), RoundTrip: conn.RoundTrip()}
 	default:
-		return link.Path{Kind: "relayed", Via: s.route.station.address.Public(), RoundTrip: s.roundTrip}
+		return link.Path{Kind: link.Relayed, Via: s.route.station.address.Public(), RoundTrip: s.roundTrip}
 	}
 }

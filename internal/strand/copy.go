@@ -114,7 +114,7 @@ func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 		}
 		reply, err := s.device.Call(ctx, peer, lane, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}}, nil)
 		size := int64(len(reply.GetBody()))
-		if all.Add(size); s.device.Network.Path(peer).Kind == "direct" {
+		if all.Add(size); s.device.Network.Path(peer).Kind == link.Direct {
 			direct.Add(size)
 		}
 		if s.device.Metered.Load() {

@@ -64,7 +64,7 @@ func (p *peerDonors) list() (devices []ids.Device) {
 	own := p.strand.fellows(p.strand.device.Self)
 	for _, d := range p.devices {
 		switch {
-		case p.strand.device.Network.Path(d).Kind != "direct":
+		case p.strand.device.Network.Path(d).Kind != link.Direct:
 		case own(d):
 			devices = slices.Insert(devices, 0, d)
 		default:

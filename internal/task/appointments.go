@@ -11,7 +11,7 @@ type Appointments struct {
 	Gap, Horizon time.Duration
 
 	free     time.Time
-	fittedIn float64
+	fittedIn Spread
 }
 
 // Next returns a time from earliest to Horizon after it.
@@ -21,7 +21,14 @@ func (a *Appointments) Next(earliest time.Time) time.Time {
 		a.free = earliest.Add(wait + a.Gap)
 		return earliest.Add(wait)
 	}
-	// Steps of the golden ratio cover an interval evenly, however many there turn out to be.
-	_, a.fittedIn = math.Modf(a.fittedIn + math.Phi)
-	return earliest.Add(time.Duration(a.fittedIn * float64(a.Horizon)))
+	return earliest.Add(time.Duration(a.fittedIn.Next() * float64(a.Horizon)))
+}
+
+// Spread gives fractions that cover the interval from 0 to 1 evenly, however many there turn out to be.
+type Spread struct{ last float64 }
+
+// Next steps on by the golden ratio.
+func (s *Spread) Next() float64 {
+	_, s.last = math.Modf(s.last + math.Phi)
+	return s.last
 }

@@ -150,7 +150,7 @@ func (d *bareDevice) call(ctx context.Context, circuits int) error {
 
 func (d *bareDevice) paths(circuits int) (open int) {
 	for _, peer := range d.peers[:circuits] {
-		if d.Path(peer).Kind == "relayed" {
+		if d.Path(peer).Kind == link.Relayed {
 			open++
 		}
 	}
