@@ -206,6 +206,16 @@ func TestASleeperKeepsADiscoveryKey(t *testing.T) {
 	}
 }
 
+// A table takes the place of a built-in table-valued function of the same name.
+func TestAMembersTableCannotObstructItsRemoval(t *testing.T) {
+	w := newWorld(t)
+	w.join("ada", "schema")
+	w.ok(w.writer.System(func(s engine.System) error {
+		return s.Exec(`CREATE TABLE json_each(v); CREATE TABLE json_tree(v); CREATE TABLE generate_series(v)`)
+	}))
+	w.ok(w.do("root", Remove("ada")))
+}
+
 func TestRelays(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "write")

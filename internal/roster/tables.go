@@ -2,7 +2,6 @@ package roster
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -61,15 +60,21 @@ var (
 // Load reads the system tables.
 func Load(s engine.System) (*Roster, error) {
 	r := &Roster{Members: map[string]Member{}, Devices: map[ids.Device]Device{}}
-	return r.complete(s, "")
+	return r.complete(s, func(t table) error { return r.read(s, t, "") })
 }
 
 // Refresh returns what [Load] would, after Ops that have touched the given ids. It reads only their rows.
 func (r *Roster) Refresh(s engine.System, touched []string) (*Roster, error) {
-	list, _ := json.Marshal(append([]string{}, touched...)) // strings can't fail
+	touched = slices.Compact(slices.Sorted(slices.Values(touched)))
 	next := r.clone()
 	next.Invitations = slices.DeleteFunc(next.Invitations, func(v Invitation) bool { return slices.Contains(touched, v.ID) })
-	return next.complete(s, ` WHERE id IN (SELECT value FROM json_each(?))`, string(list))
+	// One query with json_each won't do, since a member's table can take that name.
+	return next.complete(s, func(t table) (err error) {
+		for _, id := range touched {
+			err = cmp.Or(err, next.read(s, t, ` WHERE id = ?`, id))
+		}
+		return err
+	})
 }
 
 func (r *Roster) clone() *Roster {
@@ -78,12 +83,12 @@ func (r *Roster) clone() *Roster {
 	return &c
 }
 
-// complete reads the settings into r, and the other rows that pass a filter.
-func (r *Roster) complete(s engine.System, filter string, args ...any) (*Roster, error) {
+// complete reads the settings into r, and has read add the rows of each other table.
+func (r *Roster) complete(s engine.System, read func(table) error) (*Roster, error) {
 	r.DiscoveryKeys, r.eras = nil, nil
 	err := r.read(s, settingsTable, "")
 	for _, t := range []table{membersTable, devicesTable, invitationsTable} {
-		err = cmp.Or(err, r.read(s, t, filter, args...))
+		err = cmp.Or(err, read(t))
 	}
 	if err == nil && len(r.DiscoveryKeys) == 0 {
 		err = errors.New("the strand has no settings")
