@@ -39,7 +39,7 @@ device, another's remote reads took 24 ms at the median and 45 ms at worst, and 
 
 A second model, which had written none of the code either, read it beside the libraries and the specification that it relies on: Pebble 2.1.7,
 quic-go 0.64.1, go-libp2p 0.52.0, go-yamux 5.1.0 and libSQL's `docs/HRANA_3_SPEC.md` at 10b0591. SQLite 3.54.1 comes only as translated
-WebAssembly, so each suspicion about it was tried on the real build. Each fix has a test that failed before it.
+WebAssembly, so each suspicion about it was tried on the real build. Each fix but the accept queue's has a test that failed before it.
 
 | We assumed | The source | What went wrong | Now |
 |---|---|---|---|
@@ -50,6 +50,7 @@ WebAssembly, so each suspicion about it was tried on the real build. Each fix ha
 | Nobody asks `last_insert_rowid()` across transactions | To its client, a Hrana stream is one SQLite connection | `INSERT …; INSERT INTO child VALUES (last_insert_rowid())` stored 0 | It and `changes()` fail before the first write |
 | Only files are synced | Pebble syncs its folder for each new log (`wal/standalone_manager.go:194`) and panics if that fails (`db.go:2835`, `atomicfs/marker.go:231`) | One refused sync killed the node | Waited out, like any other |
 | What a restart finds is durable | Only a writable `Open` flushes the logs that it replays (`open.go:533`) | After a crash on a full disk, a position could be shown and then lost to a power cut | The logs are synced |
+| A finished handshake is accepted | quic-go refuses it if 32 others wait (`server.go:909`) | A starved relay would turn away callers that it had paid for. Found by reading alone | A relay keeps a waiter for each handshake |
 | Go's `log10` is C's | It multiplies a natural logarithm | `log10(1e15)` was 14.999999999999998 | Exact for powers of ten |
 
 Found and left:
@@ -57,7 +58,6 @@ Found and left:
 | What | Why |
 |---|---|
 | quic-go makes every stream below the highest that it sees (`streams_map_incoming.go:142`). One byte on stream 32,768 cost an endpoint 51 MB, before any pass | The limit can't be raised after the handshake, and a server needs thousands of circuits. Closing sooner wouldn't bound connections that strike together. It is in the security model |
-| It refuses a finished handshake if 32 wait to be accepted (`server.go:909`) | The accepting loop does nothing else, and the caller tries again |
 | An `UPDATE` runs only the checks that name a changed column. A trigger's own `INSERT … SELECT *` still takes the shortcut | The first is SQLite's meaning of `CHECK`, and the manual now says so. The second is the schema's own doing |
 | A subquery's sixth column of one name is renamed at random, so reading it always conflicts | It is loud, and the generator isn't reachable |
 | Hrana calls an unexpected named argument an error, and here it is ignored | A batch's statements may share their arguments |
@@ -79,6 +79,7 @@ What held:
 |---|---|---|
 | A fresh read or a retry waited without end for a replica that kept advancing, though a node promises an answer in 30 s | `TestKillsDuringCatchUp` | `catching_up` after 12 s |
 | **A follower whose link took over 300 ms for one message asked for it again each time,** and the repeats crowded out the rest. A minute's backlog had not arrived after 22 simulated minutes, at any of 10, 30, 100 and 300 kB/s | The first test of the fix above never converged | It allows three times the longest wait that it has seen, until it has caught up: 128, 68, 64 and 66 s. Letting the source wait longer too gave 119 s at 10 kB/s, and was left out |
+| Catch-up yields whenever round trips rise, and a starved processor looks like a queue. With 20 runnable threads a core, a reader 8 MB behind got 100 to 400 kB/s | `TestOpenSnapshotsCostBoundedDisk` took the resulting `catching_up` as fatal. Once, under a 2 ms target since removed, a new voter missed 90 s for 40 MB | Yielding is the design. The test now waits for its reader as for every other step |
 | A write cancelled offline still committed if the network returned within 4 s. The sender held its own copy | Writing the first test of `mobile`'s `Cancel` | Cancelling recalls the delivery |
 
 The same thin link, which loses nothing and queues without limit, was then put under the other transfers, each with a minute's worth of data. A join and a lagging
@@ -97,11 +98,20 @@ courier. A join goes `invite.Parse` → `node.Join` → `strand.Redeem` → `cat
 The table of layers was wrong in one place and lacked seven packages, so a test now reads it and checks every import. A search for repeated runs of
 lines found none that mattered. Reading found small helpers written two or three times, which are now written once, and four methods that nothing called.
 
+A second review followed the same two paths through all that was added for speed and for overload: overlapping chains, declines confirmed on the device,
+quiet commits, paced feeds, the shaper and hubs. `deadcode` found one method, and a search for repeated lines only imports and tests. Reading found:
+
+- **A member with `schema` could stop every change of membership, its own removal included.** The roster had begun to reread changed rows through `json_each`, and
+  `CREATE TABLE json_each` takes that name. The engine already avoided `pragma_` functions for the same reason. The node's SQL now uses no table-valued function.
+- The courier's first file had three jobs, and is now three files. An even spread was written twice, and kinds of path were compared as bare strings.
+- Fifteen functions of `mobile` had no test.
+
 Left as they are:
 
+- Waits adapt to slowness separately in the mesh, the courier, the feed and catch-up. Each sees a different delay, so they were not merged, but together they are hard to predict.
 - `strand` imports 22 of our packages. Wiring them together is its job, but it is the hardest package to read.
 - `node.Unwrap` is a global through which the lab looks beneath the public API. The other way was to export what only the lab needs.
-- `Staging.Discard` and `Store.Rebuilt` serve only tests of crashes and damage.
+- `Staging.Discard` serves only tests of crashes.
 - The engine finds SQLite's clock by a symbol's name, and the store checks Pebble's blocks itself. Recheck both at each upgrade.
 
 What is still open to a dishonest member is in [the security model](../docs/security.md).
