@@ -166,7 +166,9 @@ func (s *Source) push() (sent bool) {
 			continue
 		}
 		c, ok := chunks[sub.sent]
-		if !ok {
+		if !ok && s.isHopeless(sub) {
+			c.gone = true
+		} else if !ok {
 			c = s.read(sub.sent, state.Index)
 			chunks[sub.sent] = c
 		}
@@ -184,6 +186,15 @@ func (s *Source) push() (sent bool) {
 		s.slot.Reset(soonest)
 	}
 	return sent
+}
+
+// isHopeless spares the pump from reading the log for each of a crowd that is plainly too far behind.
+func (s *Source) isHopeless(sub *subscriber) bool {
+	if sub.admitted || sub.sent >= s.horizon.index {
+		return false
+	}
+	size, held := Backlog{Replica: s.replica}.SizeAfter(sub.sent)
+	return !held || size > 2*largeEntry
 }
 
 // keepBegun forgets what has been read, but for a few entries that subscribers are in the middle of.
