@@ -230,15 +230,8 @@ func TestOpenSnapshotsCostBoundedDisk(t *testing.T) {
 	const megabytes, rounds = 8, 24
 	for range rounds {
 		s.bloat(megabytes)
-		// Megabytes come by catch-up, which yields to live traffic, so the reader may first be told to try again.
-		s.await(s.ctx, check.Converges, "a fresh snapshot", func(ctx context.Context) error {
-			_, err := reader.client.DB(s.strand, client.Fresh).Begin().Exec(ctx, `SELECT count(*) FROM bloat`)
-			if err != nil && !errors.Is(err, failure.CatchingUp) {
-				t.Error(err)
-			}
-			return err
-		})
-		s.must(nil)
+		_, err := reader.client.DB(s.strand, client.Fresh).Begin().Exec(s.ctx, `SELECT count(*) FROM bloat`)
+		s.must(err)
 	}
 	files, err := filesIn(filepath.Join(reader.process.Data, "pages"))
 	s.must(err)
