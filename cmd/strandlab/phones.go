@@ -23,6 +23,8 @@ const (
 	phonePatience   = time.Minute
 	growthPatience  = 15 * time.Minute
 	phoneStatusPoll = 4 * time.Second
+	// settlingTime is how long queued writes may compete with catch-up.
+	settlingTime = time.Minute
 )
 
 // phones are devices that sleep while their strands grow, queue payments, and then all come back at once.
@@ -38,6 +40,8 @@ type homecoming struct {
 	Paid, Settled, CaughtUp time.Duration
 	// UsefulBytes is how much nearer it came to its strand's present state.
 	UsefulBytes int64
+	// EarlyBytes is the part of that gained by settlingTime.
+	EarlyBytes int64
 	// Seen is the last progress that it showed.
 	Seen strandline.Progress
 }
@@ -50,9 +54,10 @@ type phonesResult struct {
 	OutboxSettledS float64 `json:"outbox_settled_s"`
 	Laggards       int     `json:"laggard_phones"`
 	// FinishedS says when each phone that caught up did, in order; at most 50 are shown, evenly chosen.
-	Finished  int       `json:"finished_phones"`
-	FinishedS []float64 `json:"finished_s,omitempty"`
-	UsefulMB  int64     `json:"useful_mb"`
+	Finished     int       `json:"finished_phones"`
+	FinishedS    []float64 `json:"finished_s,omitempty"`
+	UsefulMB     int64     `json:"useful_mb"`
+	LateUsefulMB int64     `json:"useful_mb_after_60s"`
 	// Of what the phones fetched, these shares came from other members' devices, and past no relay.
 	PeerShare   float64 `json:"peer_share"`
 	DirectShare float64 `json:"direct_share"`
@@ -223,7 +228,7 @@ func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w l
 			var jobs sync.WaitGroup
 			jobs.Go(func() { h.Paid = one.payFirst(ctx, p, w.From) })
 			jobs.Go(func() { h.Settled = one.settle(online, p, w.From) })
-			h.CaughtUp, h.UsefulBytes = one.catchUp(online, &h.Seen, before.Bytes, int64(ph.behindMB)*1e6, w.From)
+			one.catchUp(online, h, before.Bytes, int64(ph.behindMB)*1e6, w.From)
 			jobs.Wait()
 			one.Unaudited = h.CaughtUp < 0 || h.Settled < 0
 		})
@@ -269,22 +274,24 @@ func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) ti
 	return time.Since(start)
 }
 
-func (one *phone) catchUp(ctx context.Context, seen *strandline.Progress, had, behind int64, start time.Time) (took time.Duration, useful int64) {
-	for online := true; online; { // the last look is as the window ends
+func (one *phone) catchUp(ctx context.Context, h *homecoming, had, behind int64, start time.Time) {
+	h.CaughtUp = -1
+	for online := true; online && h.CaughtUp < 0; { // the last look is as the window ends
+		early := time.Since(start) < settlingTime
 		online = load.SleepUntil(ctx, time.Now().Add(phoneStatusPoll/2+rand.N(phoneStatusPoll)))
 		status, err := one.Strand.Status(ctx)
-		switch {
-		case err != nil:
-		case status.State == strandline.Ready && status.CatchUp == nil && status.Bytes >= behind:
-			return time.Since(start), status.Bytes - had
-		case status.CatchUp != nil:
-			*seen = *status.CatchUp
-			useful = max(status.Bytes-had, status.CatchUp.DoneBytes) // the log grows the strand as it arrives
-		default:
-			useful = status.Bytes - had
+		if err != nil {
+			continue
+		}
+		if h.UsefulBytes = status.Bytes - had; status.CatchUp != nil {
+			h.Seen, h.UsefulBytes = *status.CatchUp, max(h.UsefulBytes, status.CatchUp.DoneBytes) // the log grows the strand as it arrives
+		} else if status.State == strandline.Ready && status.Bytes >= behind {
+			h.CaughtUp = time.Since(start)
+		}
+		if early {
+			h.EarlyBytes = h.UsefulBytes
 		}
 	}
-	return -1, useful
 }
 
 // sumUp is the conductor's job.
@@ -298,7 +305,7 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		return d.Round(100 * time.Millisecond).Seconds()
 	}
 	var finished []float64
-	var useful, done, fromPeers, direct int64
+	var useful, early, done, fromPeers, direct int64
 	for _, h := range slices.Concat(reports...) {
 		r.CanPayS, r.OutboxSettledS = max(r.CanPayS, seconds(h.Paid)), max(r.OutboxSettledS, seconds(h.Settled))
 		if h.Paid < 0 || h.Settled < 0 {
@@ -307,14 +314,14 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		if h.CaughtUp >= 0 {
 			finished = append(finished, seconds(h.CaughtUp))
 		}
-		useful += h.UsefulBytes
+		useful, early = useful+h.UsefulBytes, early+h.EarlyBytes
 		done, fromPeers, direct = done+h.Seen.DoneBytes, fromPeers+h.Seen.PeerBytes, direct+h.Seen.DirectBytes
 	}
 	slices.Sort(finished)
 	for chunk := range slices.Chunk(finished, len(finished)/50+1) {
 		r.FinishedS = append(r.FinishedS, chunk[len(chunk)-1])
 	}
-	r.Finished, r.UsefulMB = len(finished), useful/1e6
+	r.Finished, r.UsefulMB, r.LateUsefulMB = len(finished), useful/1e6, (useful-early)/1e6
 	r.PeerShare, r.DirectShare = load.Ratio(float64(fromPeers), float64(done)), load.Ratio(float64(direct), float64(done))
 	return r, err
 }

@@ -30,10 +30,12 @@ type stormResult struct {
 	BusyRateRatio float64 `json:"busy_rate_ratio"`
 	BusyP99Ratio  float64 `json:"busy_p99_ratio"`
 	// SpareUsed is the useful catch-up, as a share of what the tighter of relays and servers had to spare in the calm.
-	SpareUsed float64      `json:"spare_used"`
-	SpareMbit float64      `json:"spare_mbit_s"`
-	Calm      load.Summary `json:"calm"`
-	Storm     load.Summary `json:"storm"`
+	SpareUsed float64 `json:"spare_used"`
+	// LateSpareUsed leaves out the first minute, in which the queued writes take their share.
+	LateSpareUsed float64      `json:"spare_used_after_60s"`
+	SpareMbit     float64      `json:"spare_mbit_s"`
+	Calm          load.Summary `json:"calm"`
+	Storm         load.Summary `json:"storm"`
 	// Timeline is the busy strands' p99 in each ten seconds of the storm.
 	Timeline    []float64                     `json:"busy_p99_ms_by_10s"`
 	CalmCosts   map[crowd.Role]crowd.RoleCost `json:"calm_costs"`
@@ -114,6 +116,7 @@ func (s *storm) conduct(ctx context.Context, c *crowd.Conductor) (r stormResult,
 	r.BusyRateRatio, r.BusyP99Ratio = load.Ratio(r.Storm.AnsweredShare, r.Calm.AnsweredShare), load.Ratio(r.Storm.P99Ms, r.Calm.P99Ms)
 	r.SpareMbit = min(float64(s.capMbit*stormServers)-r.CalmCosts[crowd.Storage].SentMbit, float64(s.capMbit*c.Layout.Relays)-r.CalmCosts[crowd.Relay].SentMbit)
 	r.SpareUsed = load.Ratio(float64(r.UsefulMB)*8, r.SpareMbit*storm.Seconds())
+	r.LateSpareUsed = load.Ratio(float64(r.LateUsefulMB)*8, r.SpareMbit*max(s.window-settlingTime, 0).Seconds())
 	r.Replicas, r.Verdict = outcome.Replicas, outcome.Verdict
 	return r, nil
 }
