@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -35,8 +36,8 @@ const (
 type Options struct {
 	Strand ids.Strand
 	Send   wire.Sender
-	// Unsent returns how many bytes of large messages to a device have yet to leave.
-	Unsent func(to ids.Device) int
+	// Unsent is that of [link.Network]. It alone may be called under the lock.
+	Unsent func(to ids.Device, lane link.Lane) int
 	// Council is the newest set of voters known so far.
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.

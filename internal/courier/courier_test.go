@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -72,4 +73,19 @@ func TestSlowAnswersSlowResendsOnlyForAWhile(t *testing.T) {
 	if got := c.suspicion(); got != minSuspicion {
 		t.Errorf("long after it, suspicion starts at %v", got)
 	}
+}
+
+func TestProbesDoNotPileUpBehindAPathThatIsNotOpen(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		open, closed := ids.Device{1}, ids.Device{2}
+		probes := map[ids.Device]int{}
+		c := New(Options{
+			Council: council.New(0, 0, open, closed), LookUp: func() {},
+			Send:   func(to ids.Device, _ link.Lane, _ *wire.Envelope) { probes[to]++ },
+			Unsent: func(to ids.Device, _ link.Lane) int { return map[ids.Device]int{closed: probes[closed]}[to] },
+		})
+		if err := c.Find(t.Context()); err == nil || probes[closed] != 1 || probes[open] < 5 {
+			t.Errorf("sent %d and %d probes: %v", probes[closed], probes[open], err)
+		}
+	})
 }

@@ -86,7 +86,7 @@ func (d *Delivery) Run(ctx context.Context) error {
 	send := func(to ids.Device) (a attempt) {
 		size := d.courier.sendParcels(to, d.submit, d.parcels)
 		if a.allowance = time.Duration(size) * time.Second / slowLinkBytesPerS; size > maxUrgentBytes {
-			a.unsent = d.courier.Unsent(to)
+			a.unsent = d.courier.Unsent(to, link.Steady)
 		}
 		if d.submit.GetOrdered() {
 			a.allowance += queuedResend

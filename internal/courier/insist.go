@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -99,7 +100,7 @@ func (c *Courier) await(ctx context.Context, r route, a *attempt, patience time.
 	sent := time.Now()
 	for a.leftAt = sent; ; {
 		if a.unsent > 0 {
-			if unsent := c.Unsent(r.leader); unsent < a.unsent {
+			if unsent := c.Unsent(r.leader, link.Steady); unsent < a.unsent {
 				a.unsent, a.leftAt = unsent, time.Now()
 			}
 		}

@@ -3,6 +3,7 @@ package courier
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
@@ -64,10 +65,14 @@ func (c *Courier) Probe(need wire.Probe_Need) {
 	if need == wire.Probe_EXPECTANT && c.leaderIsMissing() {
 		need = wire.Probe_INSISTENT
 	}
+	targets, probe := council.Devices(c.Council), c.probe(need)
+	if searched > 0 && !c.probed.Before(began) {
+		// A second probe behind one that has yet to leave would only add to the crowd when the path opens.
+		targets = slices.DeleteFunc(targets, func(d ids.Device) bool { return c.answers[d].at.Before(began) && c.Unsent(d, link.Early) > 0 })
+	}
 	if c.searching = began; need != wire.Probe_CURIOUS {
 		c.probed = now
 	}
-	targets, probe := council.Devices(c.Council), c.probe(need)
 	lost := searched > lookUpAfter && c.answering() < council.Majority(c.Council)
 	if lost {
 		targets, c.strangers = append(targets, c.strangers...), nil

@@ -133,7 +133,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	if err == nil {
 		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
 		s.courier = courier.New(courier.Options{
-			Unsent: func(to ids.Device) int { return d.Network.Unsent(to, link.Steady) },
+			Unsent: d.Network.Unsent,
 			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
 			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
 		})
