@@ -63,9 +63,11 @@ func (up *uplink) shape() {
 	defer sp.shaping.Store(false)
 	defer sp.shaper.Store(nil)
 	var liveAt time.Time
+	var delays evidence
 	for bulkAt := time.Now(); time.Since(bulkAt) < shapingMemory && ctx.Err() == nil; {
 		began, sent := time.Now(), sp.sent.Load()
-		o := observation{queued: up.watchQueue(ctx)}
+		up.watchQueue(ctx, &delays)
+		o := observation{queued: delays.verdict()}
 		now := time.Now()
 		o.sent, o.held = float64(sp.sent.Load()-sent)/now.Sub(began).Seconds(), limit.Held()
 		if sp.bulk.Swap(false) {
@@ -86,9 +88,31 @@ func (up *uplink) shape() {
 
 const unknown = time.Duration(math.MaxInt64)
 
-// watchQueue returns the least delay that any connection shows during a step. A burst doesn't count then, nor does
-// a queue elsewhere: what all show all the time stands at the uplink.
-func (up *uplink) watchQueue(ctx context.Context) time.Duration {
+// evidence is the least of the delays that connections have shown. A burst doesn't count then, nor does a queue
+// elsewhere: what all show all the time stands at the uplink.
+type evidence struct {
+	least   time.Duration
+	samples int
+}
+
+func (e *evidence) add(delay time.Duration) {
+	if e.samples++; e.samples == 1 || delay < e.least {
+		e.least = delay
+	}
+}
+
+// verdict returns the queue, and starts afresh. One prompt answer shows that there is none, but a few late ones may
+// only be a busy peer's. Cutting on those would lower the rate until there were fewer samples still.
+func (e *evidence) verdict() time.Duration {
+	if e.samples == 0 || e.least > queueTarget && e.samples < looksPerStep {
+		return unknown
+	}
+	e.samples = 0
+	return e.least
+}
+
+// watchQueue gathers evidence for one step.
+func (up *uplink) watchQueue(ctx context.Context, e *evidence) {
 	up.mu.Lock()
 	conns := up.connections()
 	up.mu.Unlock()
@@ -96,15 +120,13 @@ func (up *uplink) watchQueue(ctx context.Context) time.Duration {
 	for _, c := range conns[max(len(conns)-maxWatched, 0):] { // relays come last
 		received[c] = c.Received()
 	}
-	queued := unknown
 	for look := 0; look < looksPerStep && task.Sleep(ctx, step/looksPerStep); look++ {
 		for c, before := range received {
 			if received[c] = c.Received(); received[c] > before+1 { // or else its delay may be old news
-				queued = min(queued, c.Queueing())
+				e.add(c.Queueing())
 			}
 		}
 	}
-	return queued
 }
 
 const (
