@@ -22,7 +22,7 @@ The price: a strand whose only writer is not an admin stops at 4 GiB. And whoeve
 | It said | Now |
 |---|---|
 | A later member can fetch deleted rows from the voters' logs | The roster has the log index at which each device joined, and nothing earlier is served to it |
-| After a sole voter's clock has run ahead, new invitations last until real time catches up | They expire by the voters' clocks. The strand's time, which can't go back, closes them too once it has moved |
+| After a sole voter's clock has run ahead, new invitations last until real time catches up | While the strand's time stands still, they also expire by the voters' clocks. The first version used only those, and the simulation found that correcting a slow clock then killed fresh links |
 | Change the token if the port was found taken | The node does, unless its port is fixed |
 | Own commits are remembered only until the node restarts | They are saved when it stops or is suspended. Covering a crash too would put a sync in every payment |
 

@@ -32,7 +32,7 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
 		return nil, err
 	}
-	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?)`, v.ID, v.Secret[:], c.Position); err != nil {
+	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, v.Secret[:], c.Position, v.byClocks.Unix()); err != nil {
 		return nil, err
 	}
 	return proto.Marshal(&rosterpb.Issued{
@@ -48,9 +48,12 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	if m.LifetimeMs <= 0 || m.LifetimeMs > maxLifetime.Milliseconds() {
 		return v, failure.New(failure.Invalid, "an invitation must expire in the future, and within a year")
 	}
+	after := func(t time.Time) time.Time {
+		return t.Add(time.Duration(m.LifetimeMs)*time.Millisecond + time.Second - 1).Truncate(time.Second)
+	}
 	v = Invitation{
 		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
-		Expires: c.realTime().Add(time.Duration(m.LifetimeMs)*time.Millisecond + time.Second - 1).Truncate(time.Second),
+		Expires: after(c.Now), byClocks: after(c.Latest),
 	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
@@ -213,17 +216,11 @@ func (c *change) redeemAgain(id string) (member string, err error) {
 	}
 }
 
-// realTime is the strand's time, unless that is standing still until the clocks catch up with it.
-func (c *change) realTime() time.Time {
-	if c.Latest.Before(c.Now) {
-		return c.Latest
-	}
-	return c.Now
-}
-
-// expired goes by the strand's time, which never returns, unless that has stood still since v was issued.
+// expired goes by the strand's time, and also by the voters' clocks for as long as that has stood still ahead of them.
+// Nobody can tell whether it was they that ran ahead earlier, or that are slow now.
 func (c *change) expired(v Invitation) bool {
-	return !c.realTime().Before(v.Expires) || c.Now.Unix() > v.issuedAt && !c.Now.Before(v.Expires)
+	standingStill := c.Now.Unix() <= v.issuedAt && c.Latest.Before(c.Now)
+	return !c.Now.Before(v.Expires) || standingStill && !c.Latest.Before(v.byClocks)
 }
 
 func (r *Roster) open(id string) (Invitation, bool) {

@@ -85,8 +85,9 @@ type Invitation struct {
 	// Secret is for rendezvous with the link's holder.
 	Secret [32]byte
 
-	position uint64 // at which it was issued
-	issuedAt int64  // in Unix seconds of the strand's time
+	position uint64    // at which it was issued
+	issuedAt int64     // in Unix seconds of the strand's time
+	byClocks time.Time // Expires, as the voters' clocks had it
 }
 
 // Authority returns the member that d acts for and what d may do, storage included.

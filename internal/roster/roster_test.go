@@ -73,6 +73,14 @@ func TestInvitationsExpireWhileTheStrandsTimeStandsStill(t *testing.T) {
 	w.is(w.redeem("bob", late), failure.InviteExpired)
 }
 
+func TestAnInvitationOutlivesTheCorrectionOfASlowClock(t *testing.T) {
+	w := newWorld(t)
+	w.ahead = 36 * time.Hour
+	l := w.link("root", member(""))
+	w.ahead = 0
+	w.ok(w.redeem("ada", l))
+}
+
 func TestNobodyGrantsMoreThanTheyHold(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "insert:pay,invite")

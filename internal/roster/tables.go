@@ -30,7 +30,8 @@ var schema = []string{
   state TEXT NOT NULL, device TEXT) STRICT, WITHOUT ROWID`,
 	`CREATE TABLE strand_private_devices(id TEXT PRIMARY KEY, seat INT NOT NULL, consent BLOB,
   since INT NOT NULL, era INT NOT NULL, log_from INT NOT NULL) STRICT, WITHOUT ROWID`,
-	`CREATE TABLE strand_private_invitations(id TEXT PRIMARY KEY, secret BLOB NOT NULL, position INT NOT NULL) STRICT, WITHOUT ROWID`,
+	`CREATE TABLE strand_private_invitations(id TEXT PRIMARY KEY, secret BLOB NOT NULL, position INT NOT NULL,
+  by_clocks INT NOT NULL) STRICT, WITHOUT ROWID`,
 	`CREATE TABLE strand_private_settings(id INTEGER PRIMARY KEY, settings BLOB NOT NULL) STRICT`,
 }
 
@@ -53,7 +54,7 @@ var (
 	membersTable  = table{`SELECT id, name, can, removed_at IS NOT NULL FROM strand_members`, (*Roster).addMember}
 	devicesTable  = table{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era, log_from
 		FROM strand_devices JOIN strand_private_devices USING (id)`, (*Roster).addDevice}
-	invitationsTable = table{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position, issued_at
+	invitationsTable = table{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position, issued_at, by_clocks
 		FROM strand_private_invitations CROSS JOIN strand_invitations USING (id)`, (*Roster).addInvitation}
 )
 
@@ -143,6 +144,7 @@ func (r *Roster) addInvitation(w *row) {
 		ID: next[string](w), Kind: Kind(next[string](w)), Caps: w.caps(), Name: next[string](w), Member: next[string](w),
 		Issuer: next[string](w), IssuerDevice: w.device(), Expires: time.Unix(next[int64](w), 0).UTC(),
 		Secret: w.key(next[[]byte](w)), position: uint64(next[int64](w)), issuedAt: next[int64](w),
+		byClocks: time.Unix(next[int64](w), 0).UTC(),
 	})
 }
 
