@@ -131,10 +131,10 @@ func (up *uplink) watchQueue(ctx context.Context, e *evidence) {
 
 const (
 	// queueTarget is a small part of what a busy strand may lose, since a payment crosses three such links.
-	queueTarget = 2 * time.Millisecond
+	queueTarget = 3 * time.Millisecond
 	// The rate creeps up, and climbs once it has met no queue for climbAfter steps.
 	creep, climb, climbAfter = 1.01, 1.05, 25
-	minCut, maxCut           = 0.06, 0.3
+	minCut, maxCut           = 0.03, 0.3
 	// The rate stays above this share of the most that the link has carried lately, since a delay that is no queue
 	// here, such as a radio's or a starved processor's, doesn't go away however far it falls.
 	leastShare = 0.6
@@ -154,7 +154,8 @@ type observation struct {
 // linkRate is the highest rate known to leave no queue standing.
 type linkRate struct {
 	rate, mean, peak float64
-	calm             int // steps since the last cut
+	cutAt            time.Duration // the queue that the last step cut for
+	calm             int           // steps since the last cut
 }
 
 func newLinkRate() linkRate { return linkRate{rate: unlimited} }
@@ -164,9 +165,12 @@ func (l *linkRate) steer(o observation) float64 {
 	l.peak = max(l.peak*peakDecay, l.mean)
 	switch {
 	case o.queued == unknown:
+	case o.queued > queueTarget && o.queued < l.cutAt*3/2 && l.calm == 0:
+		l.cutAt = 0 // the last cut has had no time to show yet
 	case o.queued > queueTarget:
 		cut := min(minCut+float64(o.queued)/float64(4*step), maxCut)
 		l.rate, l.calm = min(l.rate, max(o.sent, l.mean))*(1-cut), 0
+		l.cutAt = o.queued
 	case !o.held:
 	case l.calm < climbAfter:
 		l.rate, l.calm = l.rate*creep, l.calm+1
