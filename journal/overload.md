@@ -68,7 +68,7 @@ A feed waits 250 ms at most, so that a wrong estimate can't push live members in
 In the second row devices still dialled 400 times a second, half a minute after the last payment. Half of the dials ran out of their fixed 5 s, after both ends had done the work, and each slow one started TCP as well.
 A process that had waited 8 s for a core also concluded that it had slept, and gave every connection 600 ms.
 
-Now one number, the allowance, is added to every wait. Late timers, late answers and a crowded door raise it, up to 20 s, and it halves every 8 s. Silence doesn't raise it, so a dead relay
+Now one number, the allowance, is added to every wait. Late timers, late answers and a crowded door raise it, up to 20 s, and it halves in twice its length, or 8 s at most. Silence doesn't raise it, so a dead relay
 is left as quickly as before. Keeping to two relays took the connections made during the load from 3,300–3,900 to 2,100, of which the scenario itself needs about 1,400, and traffic stops when the load does.
 
 Goodput is not flat: with a relay's death on top of twice the load, most payments still miss their 5 s. What is sent then is mostly probes, heartbeats and feeds, which nothing sheds.

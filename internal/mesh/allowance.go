@@ -11,8 +11,9 @@ import (
 // away, and looking for another adds handshakes to the load. So it grows with each sign of slowness, as opposed to
 // silence: a timer that fired late, an answer that did come in the end, or a relay's word that it is crowded.
 const (
-	maxAllowance      = 20 * time.Second
-	allowanceHalfLife = 8 * time.Second
+	maxAllowance = 20 * time.Second
+	// It halves in twice its own length, so that a hiccup is soon forgotten, or in maxHalfLife.
+	maxHalfLife = 8 * time.Second
 	// lagFactor is about how many goroutines an answer passes through, each of which may be as late as a timer.
 	lagFactor = 4
 	// An answer within slowAnswer may just have lost a packet or two.
@@ -33,7 +34,8 @@ func (f *fading) get() time.Duration {
 	if last == nil {
 		return 0
 	}
-	return time.Duration(float64(last.value) * math.Exp2(-float64(time.Since(last.at))/float64(allowanceHalfLife)))
+	halfLife := min(2*last.value, maxHalfLife)
+	return time.Duration(float64(last.value) * math.Exp2(-float64(time.Since(last.at))/float64(halfLife)))
 }
 
 // raise makes it at least d. Of two calls at once one may be lost, but signs of slowness come in numbers.

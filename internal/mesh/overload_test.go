@@ -211,3 +211,15 @@ func TestSlowNetworkDoesNotSendADeviceToEveryRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestHiccupIsSoonForgottenAndStarvationIsNot(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var hiccup, starved uplink
+		hiccup.noteLag(100 * time.Millisecond)
+		starved.noteLag(2 * time.Second)
+		time.Sleep(3 * time.Second)
+		if hiccup.allowance() > 50*time.Millisecond || starved.allowance() < 5*time.Second {
+			t.Errorf("allowances of %v and %v", hiccup.allowance(), starved.allowance())
+		}
+	})
+}
