@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"runtime"
@@ -57,7 +56,13 @@ func (d *door) admit(name string) bool {
 	if subtle.ConstantTimeCompare([]byte(name), d.knock) == 1 {
 		pace = d.members
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), doorWait)
-	defer cancel()
-	return pace.Wait(ctx) == nil // fails at once if the turn is further off
+	// Wait would also turn down a caller whose goroutine was merely late.
+	now := time.Now()
+	turn := pace.ReserveN(now, 1)
+	if turn.DelayFrom(now) > doorWait {
+		turn.CancelAt(now)
+		return false
+	}
+	time.Sleep(turn.DelayFrom(now))
+	return true
 }
