@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -148,4 +149,26 @@ func TestManySmallTransfersPassALongQueue(t *testing.T) {
 			t.Errorf("only %d finished", len(took))
 		}
 	})
+}
+
+// Delays that come and go by themselves, as on a radio or a starved processor, are no queue of the transfer's making.
+func TestJitterDoesNotStarveATransfer(t *testing.T) {
+	for _, worst := range []time.Duration{200 * time.Millisecond, 1600 * time.Millisecond} {
+		simulate(t, func(t *testing.T, w *world) {
+			const count, base = 1500, 110 * time.Millisecond
+			a, b := w.add().commit(count, 0), w.add().commit(count, 0)
+			a.uplink.rate, b.uplink.rate, w.roundTrip = 200_000, 200_000, base
+			defer every(300*time.Millisecond, func() {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				w.roundTrip = base + time.Duration(math.Pow(w.rng.Float64(), 2)*float64(worst))
+			})()
+			began, ideal := time.Now(), count*wirePage*time.Second/200_000
+			w.add().mustReach(a, time.Hour, Options{Trusted: list(a, b)})
+			sent := float64(a.bytes.Load()+b.bytes.Load()) / (count * wirePage)
+			if t.Log(time.Since(began), sent); time.Since(began) > 3*ideal || sent > 1.2 {
+				t.Errorf("with up to %v of jitter; the link needs %v", worst, ideal)
+			}
+		})
+	}
 }

@@ -223,7 +223,7 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 		if asked < len(donors) {
 			donor := donors[asked]
 			asked++
-			next = time.After(askNextAfter)
+			next = time.After(askNextAfter + leeway(f.recordOf(donor).jitter))
 			calls.Go(func() {
 				began := time.Now()
 				reply, err := f.call(ctx, donor, request, patience)

@@ -27,12 +27,15 @@ type source struct {
 func (f *fetch) sourceFor(anchor ids.Device) *source {
 	r := f.recordOf(anchor)
 	s := &source{device: anchor, window: newWindow()}
-	s.size, s.opening = min(s.size, cmp.Or(r.window, s.size)), r.opening
+	s.size, s.opening, s.jitter = min(s.size, cmp.Or(r.window, s.size)), r.opening, r.jitter
 	return s
 }
 
 // giveUp remembers a window that had shrunk, so that the next attempt doesn't swamp the same slow link.
-func (f *fetch) giveUp(s *source) { f.recordOf(s.device).window = s.size }
+func (f *fetch) giveUp(s *source) {
+	r := f.recordOf(s.device)
+	r.window, r.jitter = s.size, s.jitter
+}
 
 // fill calls send for as long as a request is due and it sends one. It returns wake, or when the next is due if sooner.
 func (s *source) fill(now, wake time.Time, send func() bool) time.Time {
@@ -54,7 +57,7 @@ func (s *source) onlyLost(failure *donorError, sent time.Time) bool {
 		s.halved = time.Now()
 		s.next = s.halved.Add(firstPause)
 	}
-	return failure.lost() && time.Since(s.heard) < silence
+	return failure.lost() && time.Since(s.heard) < silence+leeway(s.jitter)
 }
 
 // pipeline runs exchanges with results of type T on their own goroutines, within their sources' windows.
@@ -115,15 +118,18 @@ func (f *fetch) asker(ctx context.Context, donor ids.Device, patience time.Durat
 	}
 }
 
+// leeway is the time to add for jitter, beyond what any wait allows.
+func leeway(jitter time.Duration) time.Duration { return max(8*jitter-silence, 0) }
+
 // patienceWith gives a peer no more time for being slow, since it could then hold up the last pages.
 func (f *fetch) patienceWith(s *source) time.Duration {
 	switch {
 	case s.peer:
 		return firstPatience
 	case s.roundTrip() == 0:
-		return f.patience
+		return f.patience + leeway(s.jitter)
 	}
-	return f.patience/2 + 4*s.roundTrip()
+	return f.patience/2 + 4*s.roundTrip() + leeway(s.jitter)
 }
 
 // landed lets the source's window learn from an outcome.

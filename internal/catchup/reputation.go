@@ -19,7 +19,8 @@ type record struct {
 	notBefore time.Time
 	queueing  bool // it is only a seat that must be waited for
 	pause     time.Duration
-	// window is where the last transfer from it ended, if that was given up.
+	// These are as the last transfer from it ended, if that was given up.
+	jitter  time.Duration
 	window  float64
 	opening time.Duration // the round trip of its last offer
 }

@@ -37,7 +37,9 @@ type window struct {
 
 	// Jitter only ever adds to a round trip, so the least of the recent ones shows the queue that stands.
 	recent [2]least
-	bases  [basePeriods]time.Duration
+	// jitter follows the difference between one round trip and the next.
+	latest, jitter time.Duration
+	bases          [basePeriods]time.Duration
 	// opening is the round trip of the offer, if any. It precedes the first windows of rivals that start together.
 	opening time.Duration
 	period  time.Time // when bases[0] began
@@ -73,21 +75,25 @@ func (w *window) sent(pages int, now time.Time) {
 	w.next = w.next.Add(time.Duration(float64(w.roundTrip()) * float64(pages) / w.size / (1 + maxGrowth)))
 }
 
+// target is the queue to aim for. A queue of the transfer's own making is steady. Delays that vary by more than that
+// would not go away however far it yielded, and live traffic suffers them anyway.
+func (w *window) target() time.Duration { return max(targetDelay, 4*w.jitter-targetDelay) }
+
 // answered notes a reply, and moves the window halfway to the target in each round trip.
 func (w *window) answered(pages int, roundTrip time.Duration, now time.Time) {
 	used := float64(w.inFlight) >= w.size/2
 	w.inFlight -= pages
 	w.sample(max(roundTrip, 1), now)
 
-	delay := w.roundTrip() - slices.Min(w.bases[:])
-	if delay > targetDelay {
+	delay, target := w.roundTrip()-slices.Min(w.bases[:]), w.target()
+	if delay > target {
 		w.resize(w.size / (1 + w.surge)) // it has grown by that since the queue formed
 		w.surge = 0
 	} else if used {
 		w.surge = min(maxGrowth, w.surge+boldness*float64(pages)/w.size)
 	}
 	// The half page added in each round trip is what makes rival transfers converge on equal shares.
-	growth := min(maxGrowth, w.surge+0.5*float64(targetDelay-delay)/float64(w.roundTrip())+0.5/w.size)
+	growth := min(maxGrowth, w.surge+0.5*float64(target-delay)/float64(w.roundTrip())+0.5/w.size)
 	if growth < 0 || used {
 		w.resize(w.size + growth*float64(pages))
 	}
@@ -96,10 +102,13 @@ func (w *window) answered(pages int, roundTrip time.Duration, now time.Time) {
 func (w *window) sample(roundTrip time.Duration, now time.Time) {
 	if w.period.IsZero() {
 		w.period, w.recent[0].roundTrip, w.recent[1].roundTrip = now.Truncate(basePeriod), roundTrip, roundTrip
+		w.latest = roundTrip
 		for i := range w.bases {
 			w.bases[i] = min(roundTrip, cmp.Or(w.opening, roundTrip))
 		}
 	}
+	w.jitter += ((roundTrip - w.latest).Abs() - w.jitter) / 16
+	w.latest = roundTrip
 	if run := w.recent[0]; run.samples >= 2 && now.Sub(run.since) >= min(run.roundTrip/2, filterTime) {
 		w.recent = [2]least{{roundTrip: roundTrip, since: now}, run}
 	}
