@@ -298,14 +298,14 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 	if r.repeated && !f.asked.IsZero() {
 		f.asked = now
 	}
-	if (r.advanced || r.repeated) && f.wanted > r.began {
+	if r.advanced && f.wanted > r.began { // a repeat may be a stray from long ago
 		f.slack = min(max(f.slack, slackFactor*now.Sub(f.wantedAt)), maxSlack)
 	}
 	if r.advanced || r.repeated || f.wanted <= applied {
 		f.wantedAt = now
 	}
-	// Once a source has no more to send, a wait is no longer the link's doing.
-	if f.wanted = max(f.wanted, r.sourceApplied); f.wanted <= applied || r.sourceApplied > 0 && r.sourceApplied <= applied {
+	// Once a source has no more to send, or later entries have come, a wait is no longer the link's doing.
+	if f.wanted = max(f.wanted, r.sourceApplied); f.wanted <= applied || r.gap || r.sourceApplied > 0 && r.sourceApplied <= applied {
 		f.slack = 0
 	}
 }
