@@ -39,7 +39,7 @@ These ran on a virtual clock, over a simulated link with a bottomless queue:
 | 10 Mbit/s, 200 ms | 92% | 8 ms | 25 ms |
 | 100 Mbit/s, 60 ms | 88% | 13 ms | 22 ms |
 
-One transfer was easy. Twelve phones on a link that needs 38 s for them all showed three faults:
+One transfer was easy. Twelve phones, with four seats then, on a link that needs 38 s for them all showed three faults:
 
 - **The fourth phone finished after 29 s, hardly better than equal shares.** The first guess was LEDBAT's known flaw, that a latecomer takes the standing queue for part of the path.
   So donors now signal each new seat, and everyone drains at once. That evened out the windows, but gave only 27 s. The real cause was that a phone with under 4 MiB to go counted as a small
@@ -47,6 +47,23 @@ One transfer was easy. Twelve phones on a link that needs 38 s for them all show
 - **The queue stood at 61 ms (p90) against a target of 15.** Phones that started together measured each other's first windows as the path. The round trip of the offer comes before
   any of those, and seeding with it gave 33 ms, and the fourth phone at 16 s.
 - A peer that trickled could hold the last pages for as long as it liked, because patience grew with its round trip. Peers now get a fixed 2 s.
+
+## Jitter
+
+The window read any delay as its own queue. On a lossy or starved path it sank to two pages and stayed there, and a fault run left a device 4 MB behind for 200 s.
+A floor would flood a link that really is slow. But a queue of one's own making is steady, so the target and the timeouts now grow with the jitter. With round trips of 0.1 to 1.7 s,
+a transfer that the link could carry in 16 s took 243 s, and now takes 22. The first form measured the distance from the mean. It took a slow link's own opening burst for jitter,
+so it now measures the difference between one reply and the next.
+
+## A donor that falls silent
+
+Three rounds of doubling timeouts cost 19 s, which failed one simulated seed in about a hundred of its runs. Leaving after a second is easy, but the receiver's own link may be at fault, and on a busy strand
+a new state undoes much of the work: a phone whose link came and went every 3 s would never finish. So the old donor is asked first, for the state in hand, and the others 400 ms later. A dead donor costs under 2 s.
+
+## Speed on a fast link
+
+On six cores a donor has one worker, and zstd was 70% of its work. More workers would take cores from commits, so a request that has waited 5 ms for one is answered uncompressed.
+Where the link is the limit, none waits that long. A join of 600 MB went from 108 MB/s to 216, and from 87 to 180 beside 400 payments a second. The receiver's memory rose from 94 MB to 108.
 
 ## The log went through the feed at first
 
@@ -58,6 +75,7 @@ and the feed sends long gaps and large entries there. What remains of the feed s
 Sending every subscriber that lagged 5 s to catch-up was a mistake: at 4,000 payments a second on an overloaded machine, a live device's fresh read was then refused because it was catching up.
 Only new subscribers are sent now.
 
-Three storms of 100 phones 10 MB behind, beside one busy strand, ran on a shared machine with load averages of 68 to 115. The busy strand kept its rate. Its p99 rose 1.6, 2.0 and 2.6 times against a target of 1.25,
-and catch-up used 66, 30 and 39% of the spare bandwidth against 80%. Even the calm p99 was 190 ms on a floor of 100, and a window that steers by delay also yields to a starved CPU, so these runs don't show how much of the miss
-is the design's. One part may be: a payment crosses up to three storage uplinks, and 15 ms of queue at each is more than the target allows.
+Sending every entry over 256 KiB to catch-up was a mistake too: one photograph made all of a strand's devices drop their feeds, queue for seats and subscribe again. Entries of up to 4 MiB now go in parts,
+which the feed's window already knew how to count.
+
+Seats, peers and the donor's own uplink are in [storm.md](storm.md).

@@ -48,7 +48,15 @@ Two fixes for the first were rejected. Holding the commit back until it is synce
 Treating the survivor's whole log as committed is unsafe if an earlier, third voter can still win an election. The survivor now applies the entry
 once it is shown the signed council that the entry made.
 
-Found and left: when a donor dies in the middle of a copy, the receiver waits about 19 s before it asks another. The same patience serves very slow links.
+Three more were waits that outlasted the simulation's patience:
+
+| Bug | Found by | Test |
+|---|---|---|
+| A donor that died in the middle of a copy cost 19 s. It was known and left, until it failed CI | Seed 14 under `go test`, 5 runs in 500; none in 700 since | `TestADonorThatFallsSilentCostsUnderTwoSeconds` |
+| A follower took lost messages for a slow link, and then stayed 12 s with a voter that had no more | Simulation, 1 in 1,200 | `TestASourceThatHasNoMoreGetsNoAllowance` |
+| One stray repeat did the same | Simulation, 1 in 3,000 | `TestStraysAndLossesGetNoAllowance` |
+
+2,500 exact seeds had passed with the first in place. Repeating the seed that failed, whose shape suits the bug, found it in seconds.
 
 ## Wrong guesses
 
@@ -57,7 +65,7 @@ Found and left: when a donor dies in the middle of a copy, the receiver waits ab
 - **That the simulation's demands were right.** Four were changed after it first ran. An idle hour may hold a source's passive probes, as above.
   An outage is judged only once nothing is on its way to the node, and half a second after a full disk, which the store reports for that long.
   The fourth let a device end a copy before it had to give a fresh read, and the long runs had that allowance and a burstier workload. An independent review called it
-  a looser test, so both are undone. A rare seed may therefore fail on the 19 s that a dead donor costs, which is the product's to fix.
+  a looser test, so both are undone.
 - **That a crashed copy of a disk with everything kept equals the disk.** It also brings back deleted files, so "restored" disks kept their seal.
 
 ## The long runs

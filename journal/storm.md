@@ -1,0 +1,98 @@
+# The storm
+
+**The problem.** 5,000 phones return at once, far behind and with 50 queued writes each. Busy strands must hardly notice, and catch-up must still get 80% of what they leave.
+
+**The decision.** A returning phone pays first, sends its outbox when the leader says, and then waits for pages at almost no cost. A donor seats as few long transfers as fill its link,
+and short ones never wait for those. The sender shapes its own uplink, and the receiver's window looks after every other bottleneck. [overload.md](overload.md) has the herd's handshakes.
+
+## Where it began
+
+5,000 phones in ten strands, 50 queued payments each, all back in the same instant. Three relays and three servers were capped at 100 Mbit/s each way. The busy strands had 20 members each, not 40, and 733 payments a second in all.
+
+| Version | Behind, window | Busy payments answered (99%) | Outboxes settled (60 s) | Phones whose first payment failed | Spare used (80%) |
+|---|---|---|---|---|---|
+| At first | 1 GB, 180 s | 56% | 119 s | 4,989 | 37% |
+| Probes and resends slow down with the path (617c261) | 50 MB, 60 s | 76% | 45 s | 4,776 | 24% |
+| And queued writes compressed (806a22d, since removed) | 50 MB, 60 s | 77% | 31 s | 4,681 | 23% |
+| And the mesh more patient with slow peers | 50 MB, 60 s | 81% | 50 s | 4,576 | 25% |
+
+The first row's window is longer, so its 56% means about 80 s of lost service, against 11 s in the last. There the busy p99 went from 108 ms to 5 s for twenty seconds, and then stayed between 0.4 and 1.3 s.
+No phone finished. A phone's first payment is tried once, and mostly ended in `no_quorum`; the queued ones all settled. 
+
+We guessed that resent outboxes filled the relays, since the devices sent 50 times the size of their queued writes. Damping them shortened the outage, but the devices still sent over 200 Mbit/s, and compressing the writes
+hardly changed that, so the guess was at best half right. In the last run's profile about half of a server's CPU is handshakes, as caller and as callee. The likelier cause is that a full queue looks like a dead path,
+so both ends call again. Phones also answer calls, perhaps from their member's other phones, which are as far behind.
+
+A tenth of the storm collapses in the same way on one machine, in 90 s and with about four cores:
+
+```sh
+strandlab storm --relays 3 --phones 500 --phone-strands 4 --cap-mbit 10 --members 10 --busy-strands 2 --rate 20 --calm 5s --window 30s --behind-mb 5
+```
+
+We tried three remedies on it, at a load average of 215 to 310 on 32 cores. These are the shares of busy payments answered, and only runs that were side by side can be compared.
+
+| Change | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| None | 72% | 34% | 34% |
+| A server leaves a stalled session for the device to replace | 81% | 45% | 33% |
+| That, and a capped relay paces its new connections (both in 9fd119c) | 90%, run later | | 51% |
+| The first, and no pages from a member's own devices | 90%, run later | | |
+
+None ended the collapse, and the noise is as large as the gains, so none was kept. Pacing is the most promising, but as built it would let strangers use up the allowance.
+
+## What a waiting phone cost
+
+The runs from here on are **scaled down** to six cores of a shared machine, with caps of 20 or 40 Mbit/s and a feed that takes a quarter of them. The same work took up to half as much
+processor time again from one run to the next, so only large differences count. Each figure is one run.
+
+With 500 phones, the devices sent 43 Mbit/s and the relays were full, while storage's uplinks were not. Reading the code gave three causes:
+
+- Listing its donors made a phone probe every voter, twice a second for as long as it waited.
+- It opened a bulk circuit to each voter and compared digests before it was refused. The donor now estimates the transfer, and refuses on the live circuit.
+- It called its member's other phones, which were as far behind. Storage now refers it to a subscriber, which is known to be up to date and online.
+
+The devices then sent 7.6 Mbit/s (37db780). Peers are used only over direct paths: through a relay, every phone with a laptop escapes the queue, and all of them share the relay equally.
+With `--direct-devices` and 100 phones, peers gave 93% of the pages, relays carried under 0.1%, and catch-up ran at eight times storage's spare bandwidth. That flatters peers,
+since devices in one process have no cap between them. The busy p99 rose 1.8 times in that run, on cores that the copying all but filled.
+
+## Who keeps the uplink's queue short
+
+A commit crosses three storage uplinks and may lose 27 ms, so the window's 15 ms at each is too much. We built both remedies.
+
+| 80 phones, 40 Mbit/s, 30 s | Spare used | Busy p99 in the last 20 s (114 ms when calm) |
+|---|---|---|
+| Receivers aim for 2 ms when the donor is committing (37db780, removed in 36e9469) | 55% | 143–149 ms |
+| The sender shapes its port by the delay to its relays, and receivers keep 15 ms (1059ffe) | 75% | 139–147 ms |
+
+On a virtual clock the first used 80–93% with a p99 queue of 9–14 ms, and looked good. On real cores a receiver's round trip includes three schedulers, and 2 ms is below their noise.
+It also starved transfers on lossy links. The shaper measures one hop, sees all transfers together, and keeps the queue where live traffic can pass it.
+
+The shaper had a noise problem of its own. With direct paths it held a 20 Mbit/s link to 5, because one busy phone's late acknowledgement counted as a queue, and each cut left fewer samples.
+Asking for six samples took the phones that finished from 9 to 29. Cutting once for each queue, by less, and at 3 ms took the spare used from 72% to 80% at the same p99 ratio of 1.3.
+
+One rise in the p99 was not bulk's at all. Subscribers shared their feed's 250 ms slots, which made bursts of 60 ms. Staggering them took the calm p99 from 144 ms to 113 (b24373c).
+
+## Seats
+
+Four seats were too many for a full link and too few for an idle one. Twelve uncapped servers gave 25 Mbit/s each.
+
+| Guess or change | Result |
+|---|---|
+| Receivers that trickle don't count towards the limit | Wrong under load: everyone trickles, so more are seated. Removed |
+| Seat more while receivers report no delay | Not built. Each steers to the same delay, whether the bottleneck is its own or the donor's |
+| Try more seats, and keep them if the total rises | Kept. 16 phones of 100 kB/s are all seated within 16 s, and a full link averages 2.1 seats |
+| Free a seat with its last request | A finished receiver had often kept it until it timed out. 200 small joins fell from 52 s to 5.5 |
+| Short transfers get their own seats and queue | 1.8 s. Before, a device 1 MB behind that was refused once was told to return after the phones, and 1,036 such devices failed an audit |
+
+One seat would finish the first phone sooner, but leaves the link idle between phones and whenever that phone's own link is the limit.
+
+## What is left
+
+A full-size run on 12 machines, 300 MB behind for 120 s with three relays, came before the shaper's two fixes. Busy strands kept 99.07% of their rate, and after the first 20 s their p99 was 87–99 ms against 81.
+Outboxes settled in 46 s. It missed the rest:
+
+- **The herd's first seconds.** The busy p99 was 5 s for the first ten, which decides the whole window's, and 2,794 first payments failed. On six cores those seconds are processor time, mostly handshakes.
+- **45% of the spare bandwidth.** We estimate that the 250,000 queued commits themselves took 625 MB, a fifth of it, in replication and in the busy strand's feed. The lab therefore also reports the share after the first minute.
+- **No phone finished.** Six seats shared 1,356 MB. Three such servers can't finish a whole gigabyte in the default window, even for one phone each.
+
+[performance.md](../docs/performance.md) has the latest figures.
