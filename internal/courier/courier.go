@@ -50,6 +50,8 @@ type Options struct {
 	Heard func(from ids.Device, s *wire.Standing)
 	// LookUp asks the relays for the strand's storage members, and passes them to Introduce. It must not block.
 	LookUp func()
+	// Crowded, if set, reports whether a relay has just made this device wait its turn.
+	Crowded func() bool
 }
 
 // Courier serves one device in one strand. It is safe for concurrent use, and has no timer while nobody waits on it.

@@ -89,3 +89,18 @@ func TestProbesDoNotPileUpBehindAPathThatIsNotOpen(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchWaitsItsTurnAtACrowdedRelayButNotForEver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for crowded, want := range map[bool]time.Duration{false: GiveUpAfter, true: 9 * time.Second} {
+			c := New(Options{
+				Council: council.New(0, 0, ids.Device{1}), Send: func(ids.Device, link.Lane, *wire.Envelope) {},
+				LookUp: func() {}, Unsent: func(ids.Device, link.Lane) int { return 0 }, Crowded: func() bool { return crowded },
+			})
+			began := time.Now()
+			if err := c.Find(t.Context()); err == nil || time.Since(began).Round(time.Second) != want {
+				t.Errorf("crowded %v: %v after %v", crowded, err, time.Since(began))
+			}
+		}
+	})
+}

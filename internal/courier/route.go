@@ -119,7 +119,7 @@ func (c *Courier) findRoute(ctx context.Context, d time.Duration, deadline time.
 		if r, ok := c.usableRoute(d); ok {
 			return r, nil
 		}
-		if time.Now().After(deadline) && !c.expects() {
+		if time.Now().After(deadline) && !c.expects() && !c.waitsItsTurn(deadline) {
 			return route{}, c.noQuorum()
 		}
 		select {
@@ -129,6 +129,12 @@ func (c *Courier) findRoute(ctx context.Context, d time.Duration, deadline time.
 			return route{}, context.Cause(ctx)
 		}
 	}
+}
+
+// waitsItsTurn reports whether a search goes on past its deadline, because the voters can't have been asked yet.
+func (c *Courier) waitsItsTurn(deadline time.Time) bool {
+	const crowdPatience = 5 * time.Second
+	return c.Crowded != nil && time.Since(deadline) < crowdPatience && c.Crowded()
 }
 
 // ExpectVoters keeps searches from giving up for a while, because a recovery is about to be believed or disproved.

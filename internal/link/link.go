@@ -63,8 +63,10 @@ type Path struct {
 // RelayState describes this device's standing with one relay.
 type RelayState struct {
 	// Address has no pass.
-	Address   string        `json:"address"`
-	Reserved  bool          `json:"reserved"`
+	Address  string `json:"address"`
+	Reserved bool   `json:"reserved"`
+	// Crowded says that the relay works, but has just made this device wait its turn.
+	Crowded   bool          `json:"crowded,omitempty"`
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`

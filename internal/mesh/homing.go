@@ -140,7 +140,9 @@ func (st *station) mayAskAt() time.Time {
 	// Waiting as long as the outage has lasted doubles the wait each time.
 	outage := st.failedAt.Sub(st.failingSince)
 	wait := min(max(outage, 5*time.Second), maxHomeBackoff)
-	if st.home.homeless {
+	if st.isLikelyDown() {
+		wait = max(wait, 2*loneGap) // the stretch may halve it
+	} else if st.home.homeless {
 		wait = max(min(outage, 2*time.Second), 100*time.Millisecond, min(outage/60, 30*time.Second))
 	}
 	if retry := st.failedAt.Add(time.Duration(float64(wait) * st.stretch)); retry.After(at) {

@@ -223,3 +223,19 @@ func TestHiccupIsSoonForgottenAndStarvationIsNot(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayThatAloneIsSilentIsLeftInPeace(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 2)
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "asleep").awaitHomes(t, 1)
+		wires[place("phone", addresses, 0)].silence(true)
+		eventually(t, heartbeat+5*time.Second, "it has a new home", func() bool { return phone.isAt(addresses[place("phone", addresses, 1)]) })
+		for range 12 {
+			phone.Send(idOf("asleep"), link.Early, nil)
+			time.Sleep(time.Second)
+		}
+		if dials := phone.metrics.relayDials.Load(); dials != 2 {
+			t.Errorf("%d dials", dials)
+		}
+	})
+}

@@ -39,7 +39,11 @@ const (
 	// maxRedials bounds dials in progress to relays that have failed. When every relay fails, the device's own link is likely congested.
 	maxRedials = 2
 	// A crowded relay is dialled again at these intervals, for so long.
-	firstRequeue, lastRequeue, maxQueueing = 300 * time.Millisecond, 600 * time.Millisecond, 15 * time.Second
+	firstRequeue, lastRequeue, maxQueueing = 600 * time.Millisecond, 750 * time.Millisecond, 15 * time.Second
+	// crowdMemory covers the longest of those, and the first call after it.
+	crowdMemory = 3 * time.Second
+	// loneGap is the least wait before dialling a relay that is likely down. Each dial is 15 KB, from all of its devices.
+	loneGap = 20 * time.Second
 )
 
 var (
@@ -63,14 +67,17 @@ type station struct {
 	failure      error
 	failingSince time.Time
 	failedAt     time.Time
-	stretch      float64 // the random factor on this failure's backoff
+	// lone says that it failed by silence while another relay answered, so it is likely down, and not this device's link.
+	lone    bool
+	stretch float64 // the random factor on this failure's backoff
 
 	// The ping that is waiting for its answer, if awaited is beyond standing.Answered.
-	awaited  uint64
-	pingedAt time.Time
-	received uint64
-	probe    probe
-	silent   bool
+	awaited               uint64
+	pingedAt              time.Time
+	received              uint64
+	probe                 probe
+	silent                bool
+	answeredAt, crowdedAt time.Time
 
 	leaveAt time.Time
 	leaving atomic.Bool
@@ -95,12 +102,28 @@ func (st *station) isTroubled() bool {
 	return st.failure != nil || st.silent || st.leaving.Load() || errors.Is(st.home.refusal, errNotForwarding)
 }
 
+// isLikelyDown holds only while some other relay works, since without one there is nothing to lose by dialling.
+func (st *station) isLikelyDown() bool { return st.lone && st.othersAnswered(time.Time{}) }
+
+// othersAnswered reports whether another relay is in working order, and has answered since the given time.
+func (st *station) othersAnswered(since time.Time) bool {
+	for _, other := range st.up.stations {
+		if other != st && other.client != nil && !other.isTroubled() && other.answeredAt.After(since) {
+			return true
+		}
+	}
+	return false
+}
+
 // acquire returns a connection, dialling if need be. Unless it fails, the caller must release the station.
 func (st *station) acquire(ctx context.Context) (*relay.Client, error) {
 	st.up.mu.Lock()
 	defer st.up.mu.Unlock()
 	st.used = time.Now()
 	gap := min(max(st.failedAt.Sub(st.failingSince)/2, minRedialGap), maxRedialGap)
+	if st.isLikelyDown() {
+		gap = loneGap
+	}
 	if st.client == nil && time.Since(st.failedAt) > gap {
 		st.dial(false)
 	}
@@ -164,6 +187,9 @@ func (st *station) queueUp(reserve bool) (*relay.Client, error) {
 			return client, err
 		}
 		up.slowness.raise(crowdAllowance)
+		up.mu.Lock()
+		st.crowdedAt = time.Now()
+		up.mu.Unlock()
 		if !task.Sleep(up.ctx, jitter(task.Backoff(try, firstRequeue, lastRequeue))) {
 			return nil, err
 		}
@@ -280,7 +306,9 @@ func (st *station) watch(next *earliest) {
 	if dead || next.reached(due.Add(stalledRelay)) {
 		st.hangUp()
 		st.fail(errSilent)
-		st.failedAt = time.Time{} // a new connection may well work at once
+		if st.lone = st.othersAnswered(st.pingedAt); !st.lone {
+			st.failedAt = time.Time{} // a new connection may well work at once
+		}
 	}
 }
 
@@ -315,7 +343,7 @@ func (e stationEvents) Standing(s relay.Standing) {
 	if st.standing.Answered < st.awaited && st.awaited <= s.Answered {
 		st.up.noteAnswer(now.Sub(st.pingedAt))
 	}
-	st.standing, st.failure, st.silent = s, nil, false
+	st.standing, st.failure, st.silent, st.lone, st.answeredAt = s, nil, false, false, now
 	if s.RetryAfter > 0 {
 		st.refused(errFull, now.Add(min(max(s.RetryAfter, time.Second), maxHomeBackoff)))
 	}
@@ -339,7 +367,7 @@ func (up *uplink) relayState(a relay.Address) link.RelayState {
 	if st == nil {
 		return state
 	}
-	state.Reserved = st.standing.Reserved && !st.silent
+	state.Reserved, state.Crowded = st.standing.Reserved && !st.silent, time.Since(st.crowdedAt) < crowdMemory
 	if st.client != nil {
 		state.RoundTrip = st.client.RoundTrip()
 	}

@@ -14,9 +14,12 @@ import (
 const (
 	// arrivalsPerCore leaves most of a core for the devices that are already connected.
 	arrivalsPerCore = 500
-	// arrivalBytes is how much of a cap is set aside for each arrival: twice what its handshake and first calls take.
-	arrivalBytes = 12 << 10
-	minArrivals  = 10
+	// arrivalBytes is how much of a cap is set aside for each arrival: three times what its handshake and first calls take,
+	// in either direction, since those still outside are knocking on the same link.
+	arrivalBytes = 18 << 10
+	// While goroutines wait longQueue to run, the relay isn't keeping up, and takes strainedCost times fewer.
+	longQueue, strainedCost, leastStrained = 10 * time.Millisecond, 16, 200
+	minArrivals                            = 10
 	// doorBurst is how many arrivals may come at once, in time's worth.
 	doorBurst = 50 * time.Millisecond
 	// doorWait is how long a handshake may be held. After 200 ms its caller would send it again.
@@ -36,6 +39,7 @@ func (p Pass) knock() string {
 type door struct {
 	knock              []byte
 	members, strangers *rate.Limiter
+	strained           *rate.Limiter
 }
 
 func newDoor(pass Pass, bandwidth int64) *door {
@@ -47,14 +51,25 @@ func newDoor(pass Pass, bandwidth int64) *door {
 	return &door{
 		knock:     []byte(pass.knock()),
 		members:   rate.NewLimiter(rate.Limit(perSecond), burst),
+		strained:  rate.NewLimiter(rate.Limit(max(arrivalsPerCore*runtime.NumCPU()/strainedCost, leastStrained)), leastStrained/4),
 		strangers: rate.NewLimiter(rate.Limit(perSecond*strangersShare), burst),
 	}
+}
+
+// runQueue measures how long a goroutine now waits to run.
+func runQueue() time.Duration {
+	began := time.Now()
+	runtime.Gosched()
+	return time.Since(began)
 }
 
 func (d *door) admit(name string) bool {
 	pace := d.strangers
 	if subtle.ConstantTimeCompare([]byte(name), d.knock) == 1 {
 		pace = d.members
+	}
+	if runQueue() > longQueue && !d.strained.Allow() {
+		return false
 	}
 	// Wait would also turn down a caller whose goroutine was merely late.
 	now := time.Now()

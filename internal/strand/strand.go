@@ -135,7 +135,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.courier = courier.New(courier.Options{
 			Unsent: d.Network.Unsent,
 			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
-			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp,
+			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp, Crowded: s.isCrowded,
 		})
 		s.outbox, err = outbox.Open(outbox.Options{
 			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Joined: s.Joined, Settled: s.settled,
