@@ -65,7 +65,7 @@ A commit crosses three storage uplinks and may lose 27 ms, so the window's 15 ms
 | The sender shapes its port by the delay to its relays, and receivers keep 15 ms (1059ffe) | 75% | 139–147 ms |
 
 On a virtual clock the first used 80–93% with a p99 queue of 9–14 ms, and looked good. On real cores a receiver's round trip includes three schedulers, and 2 ms is below their noise.
-It also starved transfers on lossy links. The shaper measures one hop, sees all transfers together, and keeps the queue where live traffic can pass it.
+It also starved transfers on busy cores. The shaper measures one hop, sees all transfers together, and keeps the queue where live traffic can pass it.
 
 The shaper had a noise problem of its own. With direct paths it held a 20 Mbit/s link to 5, because one busy phone's late acknowledgement counted as a queue, and each cut left fewer samples.
 Asking for six samples took the phones that finished from 9 to 29. Cutting once for each queue, by less, and at 3 ms took the spare used from 72% to 80% at the same p99 ratio of 1.3.
@@ -82,7 +82,7 @@ Four seats were too many for a full link and too few for an idle one. Twelve unc
 | Seat more while receivers report no delay | Not built. Each steers to the same delay, whether the bottleneck is its own or the donor's |
 | Try more seats, and keep them if the total rises | Kept. 16 phones of 100 kB/s are all seated within 16 s, and a full link averages 2.1 seats |
 | Free a seat with its last request | A finished receiver had often kept it until it timed out. 200 small joins fell from 52 s to 5.5 |
-| Short transfers get their own seats and queue | 1.8 s. Before, a device 1 MB behind that was refused once was told to return after the phones, and 1,036 such devices failed an audit |
+| Short transfers get their own seats and queue | 1.8 s. Before, a device 1 MB behind that was refused once was told to return after the phones, which is probably why 1,036 devices failed one audit |
 
 One seat would finish the first phone sooner, but leaves the link idle between phones and whenever that phone's own link is the limit.
 
