@@ -78,8 +78,8 @@ What held:
 | Finding | How it showed | Now |
 |---|---|---|
 | A fresh read or a retry waited without end for a replica that kept advancing, though a node promises an answer in 30 s | `TestKillsDuringCatchUp` | `catching_up` after 12 s |
-| **A follower whose link took over 300 ms for one message asked for it again each time,** and the repeats crowded out the rest. A minute's backlog had not arrived after 22 simulated minutes, at any of 10, 30, 100 and 300 kB/s | The first test of the fix above never converged | It allows three times the longest wait that it has seen, until it has caught up: 128, 68, 64 and 66 s. Letting the source wait longer too gave 119 s at 10 kB/s, and was left out |
-| Catch-up yields whenever round trips rise, and a starved processor looks like a queue. With 20 runnable threads a core, a reader 8 MB behind got 100 to 400 kB/s | `TestOpenSnapshotsCostBoundedDisk` took the resulting `catching_up` as fatal. Once, under a 2 ms target since removed, a new voter missed 90 s for 40 MB | Yielding is the design. The test now waits for its reader as for every other step |
+| **A follower whose link took over 300 ms for one message asked for it again each time,** and the repeats crowded out the rest. A minute's backlog had not arrived after 22 simulated minutes, at any of 10, 30, 100 and 300 kB/s | The first test of the fix above never converged | It allows three times the longest wait that it has seen, until it has caught up: 128, 68, 64 and 66 s. Simulation later showed that this kept a follower 12 to 14 s with a lagging or lost source, which 87896b3 and 8788470 mend. Letting the source wait longer too gave 119 s at 10 kB/s, and was left out |
+| Catch-up yielded whenever round trips rose, and a starved processor looked like a queue. With 20 runnable threads a core, a reader 8 MB behind got 100 to 400 kB/s | `TestOpenSnapshotsCostBoundedDisk` got `catching_up`. Once a new voter missed 90 s for 40 MB | The first answer was wrong: it called yielding the design, and let the test wait (e84f949). A check of that change found the same starvation in fault runs, and restored the test. The window's target now grows with the jitter (c19c863), and the test passed 3 times of 3 beside the suite under the race detector |
 | A write cancelled offline still committed if the network returned within 4 s. The sender held its own copy | Writing the first test of `mobile`'s `Cancel` | Cancelling recalls the delivery |
 
 The same thin link, which loses nothing and queues without limit, was then put under the other transfers, each with a minute's worth of data. A join and a lagging
