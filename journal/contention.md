@@ -67,10 +67,36 @@ the round and can't overlap the one before, which is why `both` is slower over H
   With chains the order changes the waits more than the rate: in the model even a random order committed all 400 `payer` payments a second.
 - **Withholding a loser's verdict until its turn** needs no new message. It was not built, because callers that gave up meanwhile would get unknown outcomes.
 
-## What is left
+## Overlap within a chain
 
-Guarded payments conflict about 3% of the time in `hammer`, with or without any of this, because a few accounts live at their limit and their guards really flip.
-Each flip costs a round trip, so their p99 is about 220 ms on broadband while p95 is 110. Speculating on a device's own pending payments would remove
-some flips, but not those caused by incoming credit. `require()` in a batch removes them all.
+A chain ran one transaction for each request cycle of its client, about 400 µs over HTTP, while six of eight cores idled. `peak --shape payer` with 40 clients committed
+2,270 a second against PostgreSQL's 1,350. The host's speed varied by half between runs, so each step was run next to the one before.
 
-A chain runs its transactions one at a time, so one contended node commits at most one for each of its client's request cycles: about 0.6 ms over HTTP on the loaded machine.
+| Step | Commits a second, before and after | Aborts a commit |
+|---|---|---|
+| Several places open at once. Each is replayed on the chain's end as it joins, and the overlap grows until a quarter conflict (`ceeb922`) | 2,270 → 3,050–3,300 | 0.33 |
+| The same, until a third or a half conflict. Rejected | 3,300 → 3,090 and 2,320 | 0.5 and 0.9 |
+| A reader goes before the link that spoiled it. No gain alone | 2,830 → 2,600 | 0.33 |
+| Transactions with the same first query take turns. Little gain alone | 2,770 → 2,970–3,010 | 0.25 |
+| Both of those | 2,770 → 3,110–3,350 | 0.055 |
+| And places join as they end, and newcomers needn't wait for that (`5dbbfc0`), against the first step | 2,370–2,640 → 2,580–4,030 | 0.055 |
+
+More overlap made things worse at first because the clients that lose come straight back: the line fills with payments from the busiest account, which conflict with each other.
+Taking turns removes those conflicts and reordering removes the ones with credits, so neither shows until the other is there.
+
+A link that conflicts in its own chain still goes to the leader. Failing it at once would save a cycle, but its predecessor may fail, and then nothing that it saw has changed.
+
+Such links must not make a chain count as having lost its round. `ceeb922` called a chain lost only if half of it conflicted. That sent devices to the back with their payments uncommitted, and a test
+with eight devices began to time out in 3 runs of 192, its p99 up from 1.7 to 2.4 s. Now the device marks the links that it knows are doomed, and overlaps less after each lost round (`1bcfe47`).
+
+Building the next chain while one is in flight was not built. It must be replayed on the new state when that one lands, and by our estimate 40 clients in two halves would gain under a tenth.
+
+## What a chain may show
+
+Two holes were open at first. A rollback was free, so an application could say "insufficient funds" because of a payment that then failed. And a chain's base could be older than
+a position that the device had shown while the chain was being built. Now every ending of a provisional transaction is validated, and a place waits for a chain that is new enough.
+
+Go programs usually discard the error of a rollback, so there only `Update` and an explicit `Chained()` join chains. `BEGIN IMMEDIATE` still does: without that an ORM falls back
+to the baseline's 170 payments a second, under half of what is offered. A Hrana client that discards the error of `ROLLBACK` or `close` has only the header to go by.
+
+Guards that flip are [another matter](guards.md).
