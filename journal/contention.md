@@ -100,3 +100,8 @@ Go programs usually discard the error of a rollback, so there only `Update` and 
 to the baseline's 170 payments a second, under half of what is offered. A Hrana client that discards the error of `ROLLBACK` or `close` has only the header to go by.
 
 Guards that flip are [another matter](guards.md).
+
+## What is left
+
+`both` over HTTP commits 178 to 244 a second, with the host's speed. A round is the winner's chain plus its round trip, and each link waits for two request cycles, 1.5 to 2.3 ms through
+the lab's forwarder. So about 45 links take 220 ms. Letting a chain build for 200 ms instead of 100 gave 162 and 187 against 195.

@@ -48,7 +48,11 @@ A batch with `require()` has neither wait.
 ## At 4,000 a second
 
 Only 96% were answered. Flips come in bursts, 11 in 16 made a device contended, and in a chain its declines were judged at the head, where some credit had nearly always arrived.
-Counting the declines that followed as successes didn't stop that (97 to 98%). Now a changed 0 or 1 doesn't count as contention at all (99.5 to 99.95%).
+Counting the declines that followed as successes didn't stop that (97 to 98%). Now a changed 0 or 1 doesn't count as contention at all (99.5 and 99.95%).
+
+Four later runs, on a busier host and a later commit, answered 97.3 to 98.8%. A trace of one showed no chain. Every miss belonged to an account at its limit, whose payments took
+about 500 ms longer than others, which is the longest wait for a device's own commits. So the feed from the leader was behind. The likely cause is the fourth remedy above: each subscriber takes 1 MB/s,
+and the lab's 8 cores are nearly full. A device should leave the leader's feed when that lags. That is not built.
 
 ## Weighed and not built
 
@@ -60,4 +64,4 @@ Counting the declines that followed as successes didn't stop that (97 to 98%). N
 - **The device collects the read index from a majority itself**, in 60 ms. It would not have the leader's record of its peers' disks, so one that was rolled back could vouch for a deposed leader.
 - **Sending a commit by two paths.** On mobile, batches have a p99 of about 270 ms, under their 340, and what guarded payments miss by is flips.
 
-Skipping the device's sync before `Update` runs was tried. The host's stalls hid any gain in three pairs of runs, and it was dropped.
+Skipping the device's sync before `Update` runs was tried. The host's stalls hid any gain in two pairs of runs, and it was dropped.
