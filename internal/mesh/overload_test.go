@@ -239,3 +239,20 @@ func TestRelayThatAloneIsSilentIsLeftInPeace(t *testing.T) {
 		}
 	})
 }
+
+func TestStarvedDeviceIsSlowToHangUp(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 1)
+		a, b := pair(t, addresses, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		wires[0].silence(true)
+		for range 8 {
+			a.awake.Load().noteLag(500 * time.Millisecond)
+			a.Send(b.id, link.Urgent, nil)
+			time.Sleep(time.Second)
+		}
+		if dials := a.metrics.relayDials.Load(); dials != 1 {
+			t.Errorf("%d dials", dials)
+		}
+	})
+}

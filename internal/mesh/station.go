@@ -34,6 +34,8 @@ var (
 const (
 	// stalledRelay is when a relay that acknowledges packets but answers nothing is given up.
 	stalledRelay = 12 * time.Second
+	// hangUpAllowances is how many more times the allowance is waited before a connection is given up.
+	hangUpAllowances = 4
 	// A relay that has failed is dialled for a call's sake no sooner than half its outage, within these limits.
 	minRedialGap, maxRedialGap = 500 * time.Millisecond, 5 * time.Second
 	// maxRedials bounds dials in progress to relays that have failed. When every relay fails, the device's own link is likely congested.
@@ -302,8 +304,9 @@ func (st *station) watch(next *earliest) {
 			}
 		})
 	}
-	dead := next.reached(due.Add(st.probe.dead)) && quiet
-	if dead || next.reached(due.Add(stalledRelay)) {
+	// Others are in use by then, so hanging up gains little, and on a relay that was only slow it costs every session.
+	due = due.Add(hangUpAllowances * st.up.allowance())
+	if (next.reached(due.Add(st.probe.dead)) && quiet) || next.reached(due.Add(stalledRelay)) {
 		st.hangUp()
 		st.fail(errSilent)
 		if st.lone = st.othersAnswered(st.pingedAt); !st.lone {
