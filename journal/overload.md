@@ -64,6 +64,9 @@ A feed waits 250 ms at most, so that a wrong estimate can't push live members in
 | The allowance | 300 | 99% | 12% | 58 s | None of 713 |
 | And calls keep to two relays | 300 | 96% | 23% | 56 s | None of 699 |
 | The same | 600 | 63% | 15% | 47 s | None of 694 |
+| And the changes [for full size](#at-full-size), on a busier machine | 300 | 85% | 11% | | 11 of 694 |
+| And five allowances before hanging up (kept) | 300 | 96% | 22% | 49 s | None of 691 |
+| That, with an allowance that fades more slowly | 300 | 99% | 12% | | 1 of 745 |
 
 In the second row devices still dialled 400 times a second, half a minute after the last payment. Half of the dials ran out of their fixed 5 s, after both ends had done the work, and each slow one started TCP as well.
 A process that had waited 8 s for a core also concluded that it had slept, and gave every connection 600 ms.
@@ -71,7 +74,21 @@ A process that had waited 8 s for a core also concluded that it had slept, and g
 Now one number, the allowance, is added to every wait. Late timers, late answers and a crowded door raise it, up to 20 s, and it halves in twice its length, or 8 s at most. Silence doesn't raise it, so a dead relay
 is left as quickly as before. Keeping to two relays took the connections made during the load from 3,300–3,900 to 2,100, of which the scenario itself needs about 1,400, and traffic stops when the load does.
 
+Shunning a relay makes a wrong hang-up dear, and waiting longer for one cut the circuits dropped from 246 to 74. The margin to the minute is thin, and within the noise of these runs.
+
 Goodput is not flat: with a relay's death on top of twice the load, most payments still miss their 5 s. What is sent then is mostly probes, heartbeats and feeds, which nothing sheds.
+
+## At full size
+
+With all of the above but this section, one run of each on real machines still collapsed. In `storm`, 2,794 of 5,000 first payments failed and the busy p99 was 5 s for ten seconds.
+In `rehome` at 6,000 payments a second, 12% were answered after the fault, devices sent 664 Mbit/s, and relay machines dropped packets at their sockets. The small runs had hidden three things, we think:
+
+- They cap only what relays send. On links capped both ways, 5,000 hellos of 1,280 bytes, repeated every 450 ms, take a third of the way in. The door now sets aside half as much again for each arrival, and retries are sparser.
+  A payment that waits its turn there goes on for 9 s rather than 4.
+- A dial to a silent relay is about twelve full packets. Scaled from the small run, 15,000 devices send it 200 Mbit/s. One that was silent while another answered is now left for 20 s.
+- The door went by the number of cores, whoever else was using them. It narrows while goroutines wait over 10 ms to run.
+
+These are inferences from totals, and were not measured one by one.
 
 ## Processor time
 
@@ -94,6 +111,9 @@ Two relays ran side by side under equal loads of 60-byte messages. These are mic
 
 Reading in ticks was not kept. It adds half a millisecond to each of a commit's four crossings, gains least when a relay is busy, and would overflow a default socket buffer at 1 Gbit/s.
 Threads are fitted by how long goroutines wait, not by processor use, which would give a starved relay fewer still. Nodes are left alone, since one long statement would hold up Raft.
+
+The first form guessed that a thread for each 384 MB of heap would do for the collector. The benchmark's heap was too small to show otherwise: on real machines each collection of 350 MB
+held traffic up for 100 to 300 ms. A relay now starts its collections itself, on all threads (135acd7).
 
 **Not tried.** A relay that forwarded sealed datagrams, with reliability end to end, would need a fraction of this. It would not be circuit v2.
 
