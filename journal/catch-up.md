@@ -54,6 +54,7 @@ The window read any delay as its own queue. On a lossy or starved path it sank t
 A floor would flood a link that really is slow. But a queue of one's own making is steady, so the target and the timeouts now grow with the jitter. With round trips of 0.1 to 1.7 s,
 a transfer that the link could carry in 16 s took 243 s, and now takes 22. The first form measured the distance from the mean. It took a slow link's own opening burst for jitter,
 so it now measures the difference between one reply and the next.
+That was not the whole cure. On heavily crowded cores two fault runs still left a small copy unfinished after 90 s, at about 32 kB/s, which was the floor of the donor's shaper.
 
 ## A donor that falls silent
 

@@ -69,6 +69,7 @@ It also starved transfers on busy cores. The shaper measures one hop, sees all t
 
 The shaper had a noise problem of its own. With direct paths it held a 20 Mbit/s link to 5, because one busy phone's late acknowledgement counted as a queue, and each cut left fewer samples.
 Asking for six samples took the phones that finished from 9 to 29. Cutting once for each queue, by less, and at 3 ms took the spare used from 72% to 80% at the same p99 ratio of 1.3.
+That was one pair of runs. A later one, with floors added under bulk, gave 70%, so the gain may be noise. On a virtual clock it is real: 82% of a link became 86%.
 
 One rise in the p99 was not bulk's at all. Subscribers shared their feed's 250 ms slots, which made bursts of 60 ms. Staggering them took the calm p99 from 144 ms to 113 (b24373c).
 
