@@ -13,6 +13,8 @@ const (
 
 	// Windows are in pages. The largest bounds the receiver's memory, and allows 100 MB/s at 150 ms.
 	minWindow, firstWindow, maxWindow = 2, 32, 4096
+	// leastRate is in pages a second.
+	leastRate = 24
 	// A window starts by growing maxGrowth in each round trip. After a queue has stopped that, each round trip
 	// without one brings it nearer that rate again, by boldness.
 	maxGrowth, boldness = 0.5, 0.02
@@ -137,4 +139,9 @@ func (w *window) halve() {
 	w.resize(w.size / 2)
 }
 
-func (w *window) resize(size float64) { w.size = min(maxWindow, max(minWindow, size)) }
+func (w *window) resize(size float64) { w.size = min(maxWindow, max(w.floor(), size)) }
+
+// floor keeps a transfer going under delays that it can't cure.
+func (w *window) floor() float64 {
+	return min(max(minWindow, leastRate*w.roundTrip().Seconds()), firstWindow/2)
+}

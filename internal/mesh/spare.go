@@ -27,7 +27,7 @@ const (
 
 // spare is what an uplink knows of its link.
 type spare struct {
-	sent atomic.Int64
+	sent, bulkSent atomic.Int64
 	// These are set as such traffic passes, and cleared as it is noticed.
 	live, bulk atomic.Bool
 	shaping    atomic.Bool
@@ -41,6 +41,9 @@ func (s *session) write(record []byte) error {
 		if up.spare.bulk.Store(true); !up.spare.shaping.Swap(true) {
 			go up.shape()
 		}
+	}
+	if flow.Class == shaper.Bulk {
+		defer up.spare.bulkSent.Add(int64(len(record)))
 	}
 	limit := up.spare.shaper.Load()
 	var hurry <-chan struct{}
@@ -70,6 +73,7 @@ func (up *uplink) shape() {
 		o := observation{queued: delays.verdict()}
 		now := time.Now()
 		o.sent, o.held = float64(sp.sent.Load()-sent)/now.Sub(began).Seconds(), limit.Held()
+		o.bulk = float64(sp.bulkSent.Swap(0)) / now.Sub(began).Seconds()
 		if sp.bulk.Swap(false) {
 			bulkAt = now
 		}
@@ -140,20 +144,21 @@ const (
 	leastShare = 0.6
 	// peakDecay halves that most in about ten seconds.
 	peakDecay = 0.996
-	// These are in bytes a second.
-	unlimited, leastSpare = 1e12, 32 << 10
+	// These are in bytes a second. Bulk always has leastSpare, and on a link that lacks it the receiver's window yields.
+	unlimited, leastSpare = 1e12, 128 << 10
 )
 
 // observation is what happened in one step.
 type observation struct {
-	queued time.Duration
-	sent   float64 // bytes a second
-	held   bool    // by the shaper
+	queued     time.Duration
+	sent, bulk float64 // bytes a second, in all and of bulk
+	held       bool    // by the shaper
 }
 
 // linkRate is the highest rate known to leave no queue standing.
 type linkRate struct {
 	rate, mean, peak float64
+	others           float64       // the mean of all but bulk
 	cutAt            time.Duration // the queue that the last step cut for
 	calm             int           // steps since the last cut
 }
@@ -162,6 +167,7 @@ func newLinkRate() linkRate { return linkRate{rate: unlimited} }
 
 func (l *linkRate) steer(o observation) float64 {
 	l.mean += (o.sent - l.mean) / 4
+	l.others += (o.sent - o.bulk - l.others) / 16
 	l.peak = max(l.peak*peakDecay, l.mean)
 	switch {
 	case o.queued == unknown:
@@ -177,6 +183,6 @@ func (l *linkRate) steer(o observation) float64 {
 	default:
 		l.rate *= climb
 	}
-	l.rate = max(l.rate, l.peak*leastShare, leastSpare)
+	l.rate = max(l.rate, l.peak*leastShare, max(l.others, 0)+leastSpare)
 	return l.rate
 }

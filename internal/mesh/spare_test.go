@@ -21,3 +21,14 @@ func TestAFewLateAnswersAreNoQueue(t *testing.T) {
 		t.Error("one prompt answer shows that no queue stands")
 	}
 }
+
+func TestADelayThatNoCutCuresLeavesBulkSomething(t *testing.T) {
+	const live = 500_000
+	l, bulk := newLinkRate(), 1e6
+	for range 2000 {
+		bulk = max(l.steer(observation{queued: 50 * time.Millisecond, sent: live + bulk, bulk: bulk, held: true})-live, 0)
+	}
+	if bulk < leastSpare*0.9 {
+		t.Errorf("bulk is left %.0f bytes a second", bulk)
+	}
+}
