@@ -47,7 +47,7 @@ func (p *pool) get(ctx context.Context) (*conn, error) {
 	}
 	for c := p.pop(); c != nil; c = p.pop() {
 		// A request sent down a dead connection would have an unknown outcome, where a failed dial has none.
-		if idle := time.Since(c.idleSince); idle < time.Millisecond || idle < idleTimeout && isOpen(c.Conn) {
+		if time.Since(c.idleSince) < idleTimeout && isOpen(c.Conn) {
 			return c, nil
 		}
 		_ = c.Close()
