@@ -68,7 +68,8 @@ nothing, with 40 clients on 4 cores and the runs alternating:
 | The caller's goroutine writes the request and reads the reply | 55 to 61 µs | 45 |
 
 `http.Transport` has a reader for each connection, which notices when the node closes it. Without one, the first request after a
-node's restart would have an unknown outcome, so a connection idle for over a millisecond is checked with one non-blocking read.
+node's restart would have an unknown outcome, so a pooled connection is first checked with one non-blocking read. Those returned in the last millisecond were once spared that,
+until a test of rapid restarts failed under the race detector: the likely cause was a caller that returned its connection only after the restart.
 
 In `strandlab peak` with 256 clients (load average 140), serving HTTP and Hrana then took 30% of the leader's CPU. Writing replies
 to the socket was 8 points of that, parsing Hrana 4, and `net/http`'s request parsing and background read 5. A faster HTTP server
