@@ -89,6 +89,8 @@ These were planted with seed 7 at 600 requests a second, for 12 to 50 s:
 | A deadline that passes in flight is reported as a refusal | `flap` | `refusal_final` 10 |
 | `Update` doesn't validate a decline | `flap` | `serializable` 21 |
 | `Suspend` does nothing | `suspend` | `no_quorum` 620 |
+| A follower never changes its source | `outlast` | `converges` 3. A first form, which still moved to the leader after a conflict, got through |
+| A demotion changes nothing | `guest`, seed 11010 for 2 minutes | `removed_writes` 42. With seed 7, 70 s showed nothing |
 
 The audit also runs `PRAGMA integrity_check` on every replica. No planted bug has shown that one failing.
 
@@ -109,6 +111,7 @@ The audit also runs `PRAGMA integrity_check` on every replica. No planted bug ha
 | **Positions went back.** A contended transaction was given the snapshot on which its chain had begun, older than what the device had shown since, and without the label for missing own commits | The first run with looks: 218 and 283 times in two minutes |
 | A live query that was woken during a slow sync showed the old state, and then waited for another change | `live_query`, once, in a run that was aimed at a planted bug. A hung disk repeats it every time |
 | A request waited over 30 s for a replica that kept advancing behind a slow link | `bloat` on the mobile profile |
+| **A copy could starve.** Catch-up yields when round trips rise, and took crowded cores for a queue: 8 kB in 23 s, while requests were answered. A first fix, for jitter, was not enough. It now has a floor | `guest` on the mobile profile, four times. A scripted test had failed for the same reason and been given more patience, which was undone |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
 | Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
@@ -131,10 +134,39 @@ All shared a 32-core machine with other work, at load averages from 15 to 250. O
 | 1acb6b8 | 9001 | 30 | 1,786,002 | 851 | Nothing |
 | b4e8a37 | 9003, `--relayed` | 10 | 712,116 | 296 | Nothing |
 | e3cad52 | 9107 | 6 | 587,270 | 164 | Three violations, all from a fault in the rig: see below |
+| fea9ff0 | 9107 | 6 | 362,336 | 182 | Nothing |
+
+The rest have the further checks, and four cores, often shared with a second run. *Crowded* is two runs and three copies of `TestOpenSnapshotsCostBoundedDisk` on those four.
+
+| Commit | Seed and flags | Minutes | Operations | Faults | Found |
+|---|---|--:|--:|--:|---|
+| a3ac3d9 | 11001 | 2 | 120,737 | 57 | Positions going back; and four chores that the rig gave to a voter without `schema` |
+| a3ac3d9 | 11002, `--rate 1500 --profile broadband --relayed` | 5 | 126,117 | 154 | Positions going back |
+| 350f552 | 11003, `--rate 15 --profile broadband` | 5 | 6,485 | 155 | Nothing |
+| 178c6f0 | 11004, `--rate 800 --profile mobile --relayed` | 8 | 100,228 | 175 | 18 requests that waited over 30 s |
+| 95935c4 | 11004, the same | 8, cut short | 95,055 | 107 | A guest with no copy after 90 s |
+| 95935c4 | 11006, `--rate 60 --storage 5` | 8 | 31,898 | 266 | Nothing |
+| e212170 | 11007, `--rate 1500 --relayed` | 8 | 269,769 | 247 | Nothing |
+| 8e245fa | 11004, without six faults, to watch the copies | 6 | 65,372 | 196 | Nothing |
+| 4bc7c03 | 11004, crowded | 8, cut short | 28,526 | 76 | Two starved copies |
+| 4bc7c03 | 11009, `--rate 300 --profile broadband --relays 3`, crowded | 8 | 81,374 | 186 | Nothing |
+| 619a215 | 11012, `--rate 2000` | 8 | 360,630 | 265 | Nothing |
+| acfc9dd | 11004, crowded | 8, cut short | 37,367 | 37 | A starved copy, on a voter |
+| acfc9dd | 11013, as 11009, crowded | 8, cut short | 34,338 | 52 | A starved copy |
+| 06c2de3 | 12001 | 6 of 30 | | | Stopped for the next fix, and not judged |
+| 06c2de3 with the floor | 11004, crowded | 8 | 83,489 | 143 | **One dropped connection, not fixed**: see below |
+| 06c2de3 with the floor | 11013, crowded | 8 | 65,690 | 209 | Nothing |
+| 16590f6 | 11004, crowded | 8 | 86,386 | 163 | Nothing |
+| 16590f6 | 11013, crowded | 8 | 70,998 | 225 | Nothing |
+
+At 16590f6, ten failovers on broadband (`--seed 12002 --duration 0`) took 943 ms at the median and 1,672 ms at worst.
+
+The dropped connection was a stale read that reached a voter as it was paused for 12 s, and got no reply when it woke. The API allows 10 s for a request's headers,
+which probably ran out meanwhile. It was seen once, and the cause is not confirmed. The clean run of that seed at 16590f6 is of the same code, and so clears nothing.
 
 In seed 9107 a device's disk stayed full to the end, so after a restore it never caught up. The first diagnosis blamed a backup taken during `full-disk`, and left the rig's filler
 out of backups. That can't happen: both faults claim the node. The record shows the disk full for a minute before the backup. The rig had deleted its filler without a sync,
 and a blackout that began a millisecond later brought the file back. The deletion is now synced, the other change is undone, and `TestFreedSpaceOutlastsAPowerCut` holds the rig to it.
 
-Of seed 9001's faults, 46 were lulls and stampedes, which only change the load. Each bug from the failed runs has a scripted test that failed before its fix,
+Of seed 9001's faults, 46 were lulls and stampedes, which only change the load. Each bug from the first table's runs has a scripted test that failed before its fix,
 except the late `no_quorum`, which only the random runs cover. Four minutes with the product built with the race detector, on earlier code, found no race.

@@ -1,18 +1,32 @@
 # Power cuts on real machines
 
 On one machine a power cut is a file system that drops unsynced writes, and a wrong assumption about `fsync` could hide in that model.
-So `strandlab faults --network` was run once, at commit `e3cad52` with seed 7701, against three voters, one device and one relay,
-each on its own one-core virtual machine. It offered 500 requests a second for 170 s.
+So `strandlab faults --network` was run against nodes that each had a virtual machine of their own, with no added delay.
+
+| Commit | Seed | Nodes | Seconds | Operations | Violations |
+|---|---|---|--:|--:|--:|
+| e3cad52 | 7701 | Three voters, a device and a relay | 170 | 70,868 | 0 |
+| 16590f6 | 7801 | Three voters, three devices and a relay, with four quiet strands beside the busy one | 300 | 143,774 | 0 |
+
+The first had four power cuts and three partitions. The second had these, and its nodes converged with no help but being started again:
 
 | At | Fault |
 |--:|---|
-| 6 s | The founding voter loses power, for 6 s |
-| 28 s | All three voters lose power, for 6 s |
-| 52 s | The reading device loses power, for 5 s |
-| 70, 88 and 104 s | Each voter in turn is cut off for 8 s, the second in one direction only |
-| 124 s | All three voters lose power again |
+| 8 s | The founding voter loses power, for 6 s |
+| 28 s | All three voters lose power, for 9 s |
+| 55 s | A device loses power, for 5 s |
+| 70, 90 and 110 s | Each voter in turn is cut off for 12 s, the second in one direction only |
+| 130 s | A voter and a device are cut off together, for 14 s |
+| 155 s | Every voter is alone, for 16 s |
+| 180 s | A voter is cut off, loses power, and starts with no network |
+| 205 s | The relay loses power, for 8 s |
+| 225 s | All six nodes lose power, for 11 s |
+| 257 s | A voter loses power while its disk is held to 20 operations a second |
+| 277 s | All three voters lose power again |
 
-There were 70,868 operations and 25,487 commits, and **no violation**. The nodes converged with no help but being started again.
+`--network` doesn't know when faults happen, so it leaves out `no_quorum` and `own_writes`. The second run's records were therefore judged again with the faults' times
+written in. Those two held, in 412 and 51,283 cases. Six requests then counted as unanswered: each was reset at once by a node that had lost power and come back, within 10 s
+of its return. A power cut closes no connections, so the client still held ones from before it.
 
-It is one short run. Membership didn't change, and the checks that need to know when faults happen (`no_quorum` and `own_writes`) don't apply.
+Both runs are short. Membership didn't change, and there were no phones.
 The machines' disks lose whole unsynced blocks but never tear one, so torn writes rest on the store's own tests.
