@@ -111,7 +111,7 @@ The audit also runs `PRAGMA integrity_check` on every replica. No planted bug ha
 | **Positions went back.** A contended transaction was given the snapshot on which its chain had begun, older than what the device had shown since, and without the label for missing own commits | The first run with looks: 218 and 283 times in two minutes |
 | A live query that was woken during a slow sync showed the old state, and then waited for another change | `live_query`, once, in a run that was aimed at a planted bug. A hung disk repeats it every time |
 | A request waited over 30 s for a replica that kept advancing behind a slow link | `bloat` on the mobile profile |
-| **A copy could starve.** Catch-up yields when round trips rise, and took crowded cores for a queue: 8 kB in 23 s, while requests were answered. A first fix, for jitter, was not enough. It now has a floor | `guest` on the mobile profile, four times. A scripted test had failed for the same reason and been given more patience, which was undone |
+| **A copy could starve.** Catch-up yields when round trips rise, and took crowded cores for a queue: 8 kB in 23 s, while requests were answered. A first fix, for jitter, was not enough. It now has a floor | Four runs, three of them on the mobile profile. A scripted test had failed for the same reason and been given more patience, which was undone |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
 | Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
