@@ -88,7 +88,12 @@ In `rehome` at 6,000 payments a second, 12% were answered after the fault, devic
 - A dial to a silent relay is about twelve full packets. Scaled from the small run, 15,000 devices send it 200 Mbit/s. One that was silent while another answered is now left for 20 s.
 - The door went by the number of cores, whoever else was using them. It narrows while goroutines wait over 10 ms to run.
 
-These are inferences from totals, and were not measured one by one.
+These are inferences from totals, and were not measured one by one. Together they ended both collapses, in one run each at 16590f6, though `storm` also had a fourth relay and `rehome` a third more machines:
+
+| `rehome` at 6,000 payments a second | Answered after the fault | Slowest device | Median | Busy strand resumes | Circuits dropped | Devices sent |
+|---|---|---|---|---|---|---|
+| Before, on 24 machines (1fe4d98) | 12% | 48 s | 42 s | 24 s | 13,998 | 664 Mbit/s |
+| After, on 32 | 79% | 39 s | 10 s | 4.5 s | 19 | 294 Mbit/s |
 
 ## Processor time
 

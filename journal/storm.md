@@ -96,4 +96,6 @@ Outboxes settled in 46 s. It missed the rest:
 - **45% of the spare bandwidth.** We estimate that the 250,000 queued commits themselves took 625 MB, a fifth of it, in replication and in the busy strand's feed. The lab therefore also reports the share after the first minute.
 - **No phone finished.** Six seats shared 1,356 MB. Three such servers can't finish a whole gigabyte in the default window, even for one phone each.
 
-[performance.md](../docs/performance.md) has the latest figures.
+With the shaper's fixes, [a slower door](overload.md#at-full-size) and a fourth relay, the herd no longer showed (16590f6): no payment was missed, and every phone had paid within 3.5 s.
+The fourth relay came in the same run, so the gain can't all be put down to the code. What still misses is the steady queue that bulk adds, about 20 ms at the p99, and the last tenth of the spare bandwidth.
+They pull against each other. [performance.md](../docs/performance.md) has the figures.
