@@ -1,45 +1,54 @@
 # Tallyfield's size: what was measured, and what breaks
 
 All runs here used 8-core AMD EPYC virtual machines with 32 GB, with 40 ms from devices to relays and 20 ms from relays to servers. Their traffic went through tunnels
-that use the same cores, and forbidding direct paths stood in for NAT. Each figure is from one run. At most 32 machines were to be had, and the whole of Tallyfield needs about 130,
-so **`tallyfield` has run at 0.15 of its size and no more.** `storm` and `rehome` ran with their full numbers of devices. No run of any of them found a wrong ledger.
+that use the same cores, and forbidding direct paths stood in for NAT. Each figure is from one run. No run found a wrong ledger.
 
-## tallyfield at 0.15
+## tallyfield
 
-`tallyfield --scale 0.15 --phase 30s --relays 4 --servers 12 --behind-mb 20 --phone-strands 4` on 20 machines: 16,500 devices, 3,750 strands, 900 payments a second, 225 on the busiest strand.
-66,861 replicas were audited.
+| Scale | Commit | Machines | Busy p99: steady, double, relay's death, storm | Cold p99, steady | Relays' and servers' CPU a payment | Replicas unreadable at the audit |
+|---|---|---|---|---|---|---|
+| 0.15 | before fea9ff0 | 20 | 159, 346, 883, 902 ms | 328 ms | 12 and 19 ms | None, with a looser audit |
+| 0.2 | 1bcfe47 | 13 | 432, 329, 867, 262 ms | 464 ms | 3 and 10 ms | 1,036 |
+| 0.1 | e212170 and 135acd7 | 13 | 109 ms; steady only | 222 ms | 3 and 10 ms | None |
+| 0.15 | 16590f6 | 11 | 123, 182, 777, 189 ms | 244 ms | 3 and 9 ms | 26 |
+| 0.35 | 16590f6 | 31 | 120, 138, 163, 188 ms | 243 ms | 4 and 10 ms | 1 |
 
-| Phase | Answered a second | Missed | Busy p99 (target 125 ms) | Cold p99 (target 600 ms) |
-|---|---|---|---|---|
-| Steady | 895 | none | 159 ms | 328 ms |
-| Double | 1,802 | none | 346 ms | 532 ms |
-| One relay of four goes silent | 908 | none | 883 ms | 558 ms |
-| 750 phones return, uncapped | 896 | none | 902 ms | 726 ms |
+No payment went unanswered in any of them. A relay's death shows most where it is one of three or four. The fall in processor time is [fewer messages](waking.md) and [one connection for a waking device](overload.md).
 
-| Role, when steady | Cores | Memory | Sent | Extrapolated to the full size |
-|---|---|---|---|---|
-| A relay (about 225 payments/s) | 2.8 | 0.8 GB | 80 Mbit/s | 6 cores and 180 Mbit/s for each of 12 |
-| A server (940 strands) | 1.4 | 0.6 GB | 22 Mbit/s | 3.8 cores and 58 Mbit/s for each of 30 |
-| A device (in 3.7 strands) | 0.0018 | 2.3 MB | 3.5 kbit/s | 200 cores and 260 GB to run them all |
+**The second row got worse as it got cheaper.** Its median was at the floor, so something stalled. We suspected the machines' disks. A temporary build logged late timers and slow syncs in every process,
+beside each slow payment. No sync was slow, and the bursts of slow payments came with the relays' garbage collections, on the one or two threads to which a relay had just learned to keep.
+Collecting on all threads took the same run from 235 ms to 109.
 
-So a payment costs the servers 19 ms of CPU and 36 kB, though SQLite takes 30 µs and a payment's delta is 350 bytes. The profiles are flat, and mostly QUIC, handshakes and the scheduler.
-The work is in feeding every online member, and in waking: a device that wakes probes all three voters of every one of its strands.
+### The full size does not get as far as its payments
 
-What the runs changed:
+Before the load, the lab brings every replica up to date: each process has 48 devices at a time wake and make a fresh read, as fast as they are answered. One read that fails three times ends the run.
+
+| Scale | Commit | Machines | Servers, relays | Joining took | At once | Then, within about 20 s |
+|---|---|---|---|---|---|---|
+| 1 | e378f97 | 32 | 18, 12 | 671 s | 11,000 | Failed: no voter could lead |
+| 1 | 16590f6 | 39 | 30, 12 | 492 s | 11,000 | Failed: on one device machine 1,119 tries found no leader, 187 no majority, and 20 a copy unfinished |
+| 0.6 | 16590f6 | 39 | 30, 12 | 269 s | 6,900 | Failed: on one device machine 208 tries found a copy unfinished, and 29 no leader |
+| 0.35 | 16590f6 | 31 | 12, 6 | 150 s | 4,400 | Passed |
+| 0.1, on one 32-core machine | 619a215 | 1 | 4, 3 | 123–156 s | 1,100 | Failed three times in three: a copy unfinished |
+
+At full size that asks for some 30,000 wakings a second, by arithmetic, where the peak load has 2,000. Slowing the step would have given figures, but a crowd that waits its turn should be served, so the step stands and the product is at fault.
+The causes are not established. The errors suggest two:
+
+- **Elections.** Raft's timeouts are fixed, so when queues between servers pass 400 ms, groups lose their leaders and add votes and heartbeats to the queue. Stretching each node's clock by the slowness that it sees
+  was considered and not built: a slow leader's heartbeats would then outlast a quick follower's timeout. The leader would have to announce its period.
+- **Short catch-ups.** A member that joined early must fetch every later join, and a fresh read gives up after 4 s without progress, even while it waits for a seat.
+
+### What the first runs changed
 
 - **Calls to sleeping devices.** A feed went on to a device that had suspended, and each message began a search of the relays. Ending the subscription on suspending (1a7e98d) took the servers
   from 3.2 cores to 1.3 at a scale of 0.01 on one busy machine.
 - **A probe in a busy strand.** Members who paid less than once a second always probed first. Letting a new commit in the feed count as a sign of the quorum (41968e5) took the busy p99 from 221 to 159 ms.
   The first version took a survivor's backlog for a new commit, which `faults` caught as a breach of `no_quorum`. Sources now mark what is news.
-- **Joining in a herd.** 1,800 joins at once overran the servers' allowance for strangers, and nearly all failed with `no_quorum`. The allowance was raised, and the lab paces its joins. See [large rosters](large-rosters.md) for the cure.
+- **Joining in a herd.** 1,800 joins at once overran the servers' allowance for strangers, and nearly all failed with `no_quorum`. The lab paced its joins for a while, which a review called a looser test. See [large rosters](large-rosters.md) for the cure.
 - **The audit's patience.** In the first run, 30 replicas were still waiting for a donor after the audit's 50 s of retries, and counted as violations. Donors may send a receiver away for a minute, so the audit
-  was made to wait up to four minutes while a replica says `catching_up`. In the second run the slowest took 44 s. An independent review called that a looser test, so the first limit is back, and a large run may fail it until donors serve faster.
+  was made to wait up to four minutes while a replica says `catching_up`. In the second run the slowest took 44 s. An independent review called that a looser test, so the first limit is back.
 
-## storm
-
-Its history is in [storm.md](storm.md).
-
-## rehome
+## The first rehome
 
 30,407 devices on 12 relays, 15,307 of them on the one that goes silent, on 20 machines.
 
@@ -49,14 +58,16 @@ Its history is in [storm.md](storm.md).
 | 6,000 payments/s | | | | | 201 |
 
 At 6,000 a second, with every member of every strand online, these machines were too few. Only 4% were answered even before the fault, and the devices' redials then rose to 2.2 Gbit/s. That is the same
-collapse as the storm's: overload causes work. The mesh and the courier have been damped since, but this run has not been repeated. On one machine at a load average of 250, 3,156 devices still fell to 18% answered after the fault.
+collapse as the storm's: overload causes work. [overload.md](overload.md) goes on from here, and [storm.md](storm.md) has the storm.
 
 ## At ten times the size
 
-1. **Overload feeds itself**, as above. It is the first thing to break at any size at which a relay's link or cores fill up.
-2. **Relays.** At 12 ms of CPU a payment, 60,000 a second need 740 cores and 21 Gbit/s: some 180 relays, not 12. Strands would have to list different relays, since a server publishes at all of a strand's.
-3. **Waking.** Its cost grows with a device's strands, not with its payments. One call to each server, and none for strands that nobody is looking at, would remove much of it.
-4. **Catch-up's queue.** Seats go to whoever comes when one is free, so in a crowd no phone's wait is bounded. Relayed phones share storage's uplinks, however many peers are up to date.
+These are extrapolated from the run at 0.35.
+
+1. **A crowd that wakes at once**, as above. It already breaks between 0.35 and 0.6.
+2. **Relays' bandwidth.** Every device needs every entry, so a payment is 30 kB at the relays. 60,000 a second need 15 Gbit/s and 240 cores: over 100 volunteers' relays, not 12. Direct paths, which these runs forbid, would take part of it.
+3. **Servers at every relay.** A server keeps a reservation and its records at all of a strand's relays, so strands would have to list different ones.
+4. **Catch-up's queue** has no order, so one phone's wait in a crowd has no bound.
 5. **Large rosters.** Every member that is online applies every join: see [large rosters](large-rosters.md).
 
 One strand's ceiling is not on this list: it is many times the busiest strand's 400 a second.
