@@ -11,7 +11,7 @@ They came from a temporary build that tallied QUIC's trace events, calls by outc
 
 ## What crossed the network
 
-The small storm of [scale.md](scale.md): 500 phones, and three relays and three servers capped at 10 Mbit/s. In the herd's first ten seconds:
+The small storm of [storm.md](storm.md): 500 phones, and three relays and three servers capped at 10 Mbit/s. In the herd's first ten seconds:
 
 | Counted | How many | Needed |
 |---|---|---|
