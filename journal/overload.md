@@ -88,12 +88,15 @@ In `rehome` at 6,000 payments a second, 12% were answered after the fault, devic
 - A dial to a silent relay is about twelve full packets. Scaled from the small run, 15,000 devices send it 200 Mbit/s. One that was silent while another answered is now left for 20 s.
 - The door went by the number of cores, whoever else was using them. It narrows while goroutines wait over 10 ms to run.
 
-These are inferences from totals, and were not measured one by one. Together they ended both collapses, in one run each at 16590f6, though `storm` also had a fourth relay and `rehome` a third more machines:
+These are inferences from totals, and were not measured one by one. With them neither collapsed, in one run each at 16590f6, though `storm` also had a fourth relay and `rehome` a third more machines:
 
 | `rehome` at 6,000 payments a second | Answered after the fault | Slowest device | Median | Busy strand resumes | Circuits dropped | Devices sent |
 |---|---|---|---|---|---|---|
 | Before, on 24 machines (1fe4d98) | 12% | 48 s | 42 s | 24 s | 13,998 | 664 Mbit/s |
 | After, on 32 | 79% | 39 s | 10 s | 4.5 s | 19 | 294 Mbit/s |
+| After, on 30, with the relay killed | 31% | Over 60 s for 1,451 | 33 s | 10 s | 5 | 431 Mbit/s |
+
+The last run answered only 82% before its fault, and we don't know why. So there is little margin at this load: the devices find new homes, but a network that is already behind does not regain its goodput within the minute.
 
 ## Processor time
 
