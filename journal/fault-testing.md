@@ -158,7 +158,10 @@ The rest have the further checks, and four cores, often shared with a second run
 | 06c2de3 with the floor | 11013, crowded | 8 | 65,690 | 209 | Nothing |
 | 16590f6 | 11004, crowded | 8 | 86,386 | 163 | Nothing |
 | 16590f6 | 11013, crowded | 8 | 70,998 | 225 | Nothing |
+| 16590f6 | 12002 | 30 | 1,638,646 | 974 | Nothing |
+| ab8abf7 | 12003, `--rate 2000 --relayed` | 16 | 778,165 | 533 | Nothing |
 
+Between those last two commits only the HTTP client's pool changed. Faults are counted with those that only change the load.
 At 16590f6, ten failovers on broadband (`--seed 12002 --duration 0`) took 943 ms at the median and 1,672 ms at worst.
 
 The dropped connection was a stale read that reached a voter as it was paused for 12 s, and got no reply when it woke. The API allows 10 s for a request's headers,
