@@ -216,14 +216,17 @@ func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 
 func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64, now time.Time) {
 	var m *wire.Feed
-	if inParts(c.entries) {
-		m = sub.sending(sub.takePart(c.entries[0], c.sum), now)
-	} else {
-		m = sub.take(c.entries, now)
+	// Parts go until the window is full. One at each turn of the pump would never fill it, and so never let it grow.
+	for more := true; more; more = m.GetPart() != nil && sub.place.offset > 0 && sub.inFlight < sub.window {
+		if inParts(c.entries) {
+			m = sub.sending(sub.takePart(c.entries[0], c.sum), now)
+		} else {
+			m = sub.take(c.entries, now)
+		}
+		m.Applied = applied
+		m.News = len(m.GetEntries()) > 0 && sub.sent == applied && now.Sub(s.horizon.advanced) < newsFor
+		s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	}
-	m.Applied = applied
-	m.News = len(m.GetEntries()) > 0 && sub.sent == applied && now.Sub(s.horizon.advanced) < newsFor
-	s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	if sub.sent < applied {
 		s.pump.Kick()
 	} else if sub.pace > readerPace {

@@ -104,3 +104,22 @@ func TestALargeTransactionCrossesASlowUplinkOnce(t *testing.T) {
 		}
 	})
 }
+
+// Acknowledgements that come at once must not keep the window from ever filling, and so from growing.
+func TestLargeEntriesAreFedQuicklyOnAShortPath(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		const megabytes = 20
+		phone := c.devices[1]
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return 100 * time.Microsecond, false
+		})
+		phone.wantCount(strand.Fresh, 0)
+		began := time.Now()
+		for range megabytes {
+			c.devices[0].mustExec("UPDATE t SET n = n + 1, pad = randomblob(1000000)")
+		}
+		if c.converge(megabytes, phone); time.Since(began) > 2*time.Second {
+			c.Errorf("%d MB took %v", megabytes, time.Since(began))
+		}
+	})
+}
