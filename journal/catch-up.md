@@ -80,3 +80,9 @@ Sending every entry over 256 KiB to catch-up was a mistake too: one photograph m
 which the feed's window already knew how to count.
 
 Seats, peers and the donor's own uplink are in [storm.md](storm.md).
+
+## A window that never filled
+
+A test that leaves a device 184 MB behind on loopback once took 100 s instead of a few. It looked like the starvation of busy cores, but the machine was quiet, and the rate came to about 1.7 MB/s.
+That is one 16 kB part of a large entry at each 10 ms turn of the feed's pump. The window grows only when it is nearly full, and on a short path each part was acknowledged before the next left.
+Load hides it, by delaying the acknowledgements. On a virtual clock 20 MB took 12.4 s. Parts now go until the window is full, and it takes under 2.
