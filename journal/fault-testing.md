@@ -160,6 +160,7 @@ The rest have the further checks, and four cores, often shared with a second run
 | 16590f6 | 11013, crowded | 8 | 70,998 | 225 | Nothing |
 | 16590f6 | 12002 | 30 | 1,638,646 | 974 | Nothing |
 | ab8abf7 | 12003, `--rate 2000 --relayed` | 16 | 778,165 | 533 | Nothing |
+| 88c493c | 13001 | 9 | 574,724 | 310 | Nothing |
 
 Between those last two commits only the HTTP client's pool changed. Faults are counted with those that only change the load.
 At 16590f6, ten failovers on broadband (`--seed 12002 --duration 0`) took 943 ms at the median and 1,672 ms at worst.
