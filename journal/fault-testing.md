@@ -167,6 +167,8 @@ At 16590f6, ten failovers on broadband (`--seed 12002 --duration 0`) took 943 ms
 
 The dropped connection was a stale read that reached a voter as it was paused for 12 s, and got no reply when it woke. The API allows 10 s for a request's headers,
 which probably ran out meanwhile. It was seen once, and the cause is not confirmed. The clean run of that seed at 16590f6 is of the same code, and so clears nothing.
+A scripted test later had a read reset 10.04 s after its node started, with no fault near, which fits a spare connection meeting the same limit. A new connection now gets the five minutes that an idle one does.
+Neither failure was reproduced, so this is the likely cure and no more.
 
 In seed 9107 a device's disk stayed full to the end, so after a restore it never caught up. The first diagnosis blamed a backup taken during `full-disk`, and left the rig's filler
 out of backups. That can't happen: both faults claim the node. The record shows the disk full for a minute before the backup. The rig had deleted its filler without a sync,

@@ -31,9 +31,9 @@ const (
 	maxConnections = 16_384
 	maxHeaderBytes = 64 << 10
 	// maxBodyBytes leaves room for the largest transaction with its blobs in base64.
-	maxBodyBytes  = 64 << 20
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 5 * time.Minute
+	maxBodyBytes = 64 << 20
+	// idleTimeout covers a new connection too, since clients open spare ones and use them much later.
+	idleTimeout = 5 * time.Minute
 )
 
 // Config says where to serve.
@@ -125,7 +125,7 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
+		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
