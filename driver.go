@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"errors"
 	"io"
 	"net/url"
 	"os"
@@ -205,9 +206,14 @@ func (r connResult) RowsAffected() (int64, error) {
 }
 
 func (r connResult) LastInsertId() (int64, error) {
-	id, _ := r.result.LastInsertID()
+	id, ok := r.result.LastInsertID()
+	if !ok {
+		return 0, errNoRowID
+	}
 	return id, nil
 }
+
+var errNoRowID = errors.New("the statement gave no row id: it inserted no row or, inside a transaction, the table has no INTEGER PRIMARY KEY")
 
 type connRows struct {
 	result *Result

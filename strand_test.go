@@ -219,6 +219,14 @@ func TestDatabaseSQL(t *testing.T) {
 	db := must(sql.Open("strandline", n.root.config.Dir+"?strand=market"))
 	defer db.Close()
 	now := time.Now()
+	must(db.ExecContext(n.ctx, "CREATE TABLE keyless(x)"))
+	hiding := must(db.BeginTx(n.ctx, nil))
+	if id, err := must(hiding.ExecContext(n.ctx, "INSERT INTO keyless VALUES (1)")).LastInsertId(); err == nil {
+		t.Errorf("a hidden row id was given as %d", id)
+	}
+	if err := hiding.Rollback(); err != nil {
+		t.Fatal(err)
+	}
 	if id := must(must(db.ExecContext(n.ctx, "INSERT INTO notes(at) VALUES (?)", now)).LastInsertId()); id != 1 {
 		t.Errorf("the row id is %d", id)
 	}
