@@ -23,6 +23,10 @@ Three things followed from running it elsewhere:
 - A failed `COMMIT` must do the opposite and end the transaction, since `database/sql` returns that connection to its pool.
   Other clients then send `ROLLBACK`, so that succeeds with nothing open.
 
+`BEGIN` itself can fail here, and a pipeline of plain `execute` requests doesn't stop for that. On a device that was still copying,
+`BEGIN; credit; overdraft; ROLLBACK` committed the credit. Now the rest of that transaction fails as its `BEGIN` did. The refusal ends with the
+request: by the next one the client has seen the error, and `database/sql` sends no `ROLLBACK` after a failed `BEGIN`.
+
 An `Idempotency-Key` can't protect a transaction that runs step by step. Ignoring the key would pay twice on a retry, and
 refusing every keyed `COMMIT` would break a `fetch` wrapper that keys everything. A baton works once, so only a transaction that
 begins and commits in the same request can be repeated. Only that one is refused.

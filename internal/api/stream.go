@@ -47,6 +47,9 @@ type turn struct {
 	replyBytes int
 	last       strandline.Stamp
 	stamped    bool
+	// unbegun is why BEGIN failed, which it all but never does in SQLite. The client may have sent the rest of its
+	// transaction behind it, and that must not commit statement by statement.
+	unbegun error
 }
 
 func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
@@ -158,6 +161,8 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	switch {
 	case s.aborted:
 		err = errAborted
+	case s.unbegun != nil:
+		err = s.unbegun
 	case s.replyBytes > maxReplyBytes:
 		err = errReplyTooLarge
 	case s.tx != nil:

@@ -50,7 +50,7 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 		opts = withLevel(s.writeOptions(), s.level)
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
-	if err == nil {
+	if s.unbegun = err; err == nil {
 		s.tx, s.optimistic, s.began, s.wrote = tx, kind == engine.BeginImmediate, true, false
 	}
 	return err
@@ -61,6 +61,8 @@ func (s *stream) commit(ctx context.Context) error {
 	switch {
 	case s.aborted:
 		return failure.New(failure.SQL, "cannot commit - an earlier statement failed, which undid the transaction")
+	case s.unbegun != nil:
+		return s.unbegun
 	case s.tx == nil:
 		return failure.New(failure.SQL, "cannot commit - no transaction is active")
 	case s.key != "" && s.began && s.wrote:
@@ -91,5 +93,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted = nil, false
+	s.tx, s.aborted, s.unbegun = nil, false, nil
 }
