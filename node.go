@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -238,53 +236,9 @@ func (n *Node) Forget(name string) error {
 		return err
 	}
 	if !s.Removed() {
-		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", name)
+		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", s.Name())
 	}
 	return inner.Forget(s)
-}
-
-// Suspend closes every socket and stops every timer until Resume. Stale reads and Queue keep working.
-func (n *Node) Suspend() {
-	n.adjustSleep(func() { n.suspended = true })
-}
-
-// Resume undoes Suspend.
-func (n *Node) Resume() {
-	n.adjustSleep(func() { n.suspended = false })
-}
-
-func (n *Node) adjustSleep(change func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	change()
-	switch asleep := n.suspended && n.syncing == 0; {
-	case asleep == n.node().Suspended():
-	case asleep:
-		n.node().Suspend()
-	default:
-		n.node().Resume()
-	}
-}
-
-// SyncOnce settles every outbox and brings every replica up to date, or does what it can before ctx ends.
-// A suspended node wakes for the call.
-func (n *Node) SyncOnce(ctx context.Context) error {
-	n.adjustSleep(func() { n.syncing++ })
-	defer n.adjustSleep(func() { n.syncing-- })
-	return errors.Join(eachStrand(n, func(s *Strand) error {
-		if err := s.sync(ctx); err != nil && !errors.Is(err, ErrRemoved) {
-			return fmt.Errorf("sync %s: %w", s.Name(), err)
-		}
-		return nil
-	})...)
-}
-
-// NetworkChanged tells the node that the device moved to another network. A metered one holds back bulk catch-up.
-func (n *Node) NetworkChanged(metered bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.metered = metered
-	n.node().NetworkChanged(metered)
 }
 
 // eachStrand visits the strands concurrently, since a visit may wait seconds for one that can't be reached.

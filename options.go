@@ -64,13 +64,17 @@ func gather(opts []Option) (o options) {
 	return o
 }
 
+// level is that of a transaction's snapshot. Only one that will be validated may be optimistic.
 func (o options) level() strand.Level {
-	switch {
-	case o.optimism != strand.Fresh && !o.readOnly:
+	if o.optimism != strand.Fresh && !o.readOnly && !o.remote {
 		return o.optimism
-	case o.stale:
-		return strand.Stale
-	default:
-		return strand.Fresh
 	}
+	return o.readLevel()
+}
+
+func (o options) readLevel() strand.Level {
+	if o.stale {
+		return strand.Stale
+	}
+	return strand.Fresh
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
 )
 
 // Strand is one shared database, as this device sees it.
@@ -51,28 +50,9 @@ func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 	}
 }
 
-// sync settles the outbox and then catches up. It gives up early on a strand that can't be reached.
-func (s *Strand) sync(ctx context.Context) error {
-	if err := s.strand().Reach(ctx); err != nil && !s.strand().Removed() {
-		return err
-	}
-	if err := s.strand().Outbox().Drain(ctx); err != nil {
-		return err
-	}
-	for {
-		err := s.confirm(ctx, options{})
-		if !errors.Is(err, ErrCatchingUp) {
-			return err
-		}
-		if !task.Sleep(ctx, progressEvery) {
-			return context.Cause(ctx)
-		}
-	}
-}
-
 // confirm returns once the local replica is as current as o asks.
 func (s *Strand) confirm(ctx context.Context, o options) error {
-	reading, err := s.strand().Read(ctx, o.level())
+	reading, err := s.strand().Read(ctx, o.readLevel())
 	if err == nil {
 		reading.Release()
 	}
@@ -193,7 +173,7 @@ func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 
 // Export writes a snapshot to an ordinary SQLite file, replacing any database at path. It is fresh unless given [Stale].
 func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp, error) {
-	reading, err := s.strand().Read(ctx, gather(opts).level())
+	reading, err := s.strand().Read(ctx, gather(opts).readLevel())
 	if err != nil {
 		return Stamp{}, err
 	}

@@ -129,3 +129,19 @@ func TestATransactionFindsTheTableThatItsDeviceJustMade(t *testing.T) {
 		must(tx.Commit(n.ctx))
 	}
 }
+
+func TestARemoteTransactionIgnoresOptimism(t *testing.T) {
+	n := newNetwork(t)
+	tx := must(n.root.Begin(n.ctx, strandline.Remote(), strandline.Chained()))
+	read := must(tx.Query("SELECT count(*) FROM accounts"))
+	if position := must(tx.Commit(n.ctx)); position != read.Position {
+		t.Fatalf("it read at %d and committed at %d", read.Position, position)
+	}
+}
+
+func TestAnExportIgnoresOptimism(t *testing.T) {
+	n := newNetwork(t)
+	if stamp := must(n.root.Export(n.ctx, filepath.Join(t.TempDir(), "market.db"), strandline.Chained())); stamp.Stale {
+		t.Fatal("the export is stale")
+	}
+}
