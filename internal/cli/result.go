@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -64,20 +65,31 @@ func describeStamp(s strandline.Stamp) string {
 	return fmt.Sprint("position ", s.Position) + when(s.Stale, ", stale") + when(s.LacksOwnWrites, ", without your latest writes")
 }
 
-// locate says on which line of a script the statement that failed begins.
-func locate(err error, script string, statements []string) error {
+// explainScript adds to an error what the script shows of the statement that failed.
+func explainScript(err error, script string, statements []string) error {
 	number := failure.From(err).Statement
-	if len(statements) < 2 || number < 1 || number > len(statements) {
+	if number < 1 || number > len(statements) {
 		return err
 	}
+	if kind := engine.Classify(statements[number-1]); kind.IsBegin() || kind == engine.Commit || kind == engine.Rollback {
+		err = withHint(err, "The whole text is one transaction. It may start with BEGIN and end with COMMIT, or have neither.")
+	}
+	if line, ok := lineOf(script, statements[:number]); ok && len(statements) > 1 {
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// lineOf returns the line on which the last of a script's first statements begins.
+func lineOf(script string, first []string) (line int, ok bool) {
 	start, end := 0, 0
-	for _, statement := range statements[:number] {
+	for _, statement := range first {
 		statement = strings.TrimSpace(statement)
 		offset := strings.Index(script[end:], statement)
 		if offset < 0 {
-			return err
+			return 0, false
 		}
 		start, end = end+offset, end+offset+len(statement)
 	}
-	return fmt.Errorf("line %d: %w", 1+strings.Count(script[:start], "\n"), err)
+	return 1 + strings.Count(script[:start], "\n"), true
 }

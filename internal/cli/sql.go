@@ -47,9 +47,12 @@ A read is fresh unless you say otherwise: it reflects every commit acknowledged 
   strandline sql club < migration.sql
   strandline sql club --queue "INSERT INTO notes(body) VALUES ('written on a train')"`,
 		Args: arguments(1, 2), ValidArgsFunction: a.completing(strandNames),
-		PreRunE: func(*cobra.Command, []string) error {
+		PreRunE: func(cmd *cobra.Command, _ []string) error {
 			if o.expires != 0 && !o.queue {
 				return usagef("--expires needs --queue")
+			}
+			if cmd.Flags().Changed("key") && o.key == "" { // as from an unset variable; a repeat would then write twice
+				return usagef("--key can't be empty")
 			}
 			return nil
 		},
@@ -103,11 +106,11 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 	result, err := s.Run(ctx, t)
 	statements, _ := engine.Split(script) // the node has reported whatever is wrong with it
 	wrote := slices.ContainsFunc(statements, engine.Writes)
-	switch {
-	case err != nil && wrote:
-		return locate(uncertain(err), script, statements)
-	case err != nil:
-		return locate(err, script, statements)
+	if wrote {
+		err = uncertain(err)
+	}
+	if err != nil {
+		return explainScript(err, script, statements)
 	}
 	if len(statements) == 0 {
 		a.note("There was no statement to run, only comments or nothing.")
@@ -146,6 +149,12 @@ func (a *app) exportCommand() *cobra.Command {
 		Use: "export NAME FILE", Short: "Write a snapshot as an ordinary SQLite file",
 		Long: "Has the node write a snapshot of the strand to a file, which any SQLite program can open.",
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
+		PreRunE: func(_ *cobra.Command, args []string) error {
+			if args[1] == "-" {
+				return usagef("the node writes the file, so FILE can't be standard output")
+			}
+			return nil
+		},
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			_, absent := os.Stat(args[1])
 			if err := a.confirm(ctx, agreed || absent != nil, "That file exists, and will be replaced."); err != nil {
