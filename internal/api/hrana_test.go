@@ -84,6 +84,7 @@ func TestBatches(t *testing.T) {
 		{"OR ROLLBACK leaves no half to commit", loose("BEGIN", debit, "UPDATE OR ROLLBACK accounts SET balance = -1", credit, "COMMIT"),
 			"ok ok rejected rejected rejected", 100, 100},
 		{"READONLY refuses writes", chain("BEGIN TRANSACTION READONLY", debit, "COMMIT"), "ok sql skipped", 100, 100},
+		{"a savepoint begins nothing", loose("SAVEPOINT a", debit, "ROLLBACK TO a"), "sql sql sql", 100, 100},
 		{"misplaced control", loose("COMMIT", "SAVEPOINT a", "ROLLBACK", "BEGIN", "BEGIN"), "sql sql ok ok sql", 100, 100},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -26,7 +26,11 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 		// a ROLLBACK, which must not replace the error that matters with one of its own.
 		return s.rollback()
 	case kind == engine.Savepoint:
-		return failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
+		refusal := failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
+		if s.autocommit() { // SQLite would have begun one
+			s.unbegun = refusal
+		}
+		return refusal
 	case kind.SetsForeignKeys() && s.autocommit():
 		s.foreignKeysOff = kind == engine.ForeignKeysOff
 	}
