@@ -55,7 +55,15 @@ func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true
 func Key(key string) Option { return func(o *options) { o.key = key } }
 
 // Expires rejects a queued write that has not committed by t.
-func Expires(t time.Time) Option { return func(o *options) { o.expires = t } }
+func Expires(t time.Time) Option {
+	if t.After(never) {
+		t = time.Time{}
+	}
+	return func(o *options) { o.expires = t }
+}
+
+// never is about the last time that JSON can show in every zone.
+var never = time.Date(9999, time.December, 30, 0, 0, 0, 0, time.UTC)
 
 func gather(opts []Option) (o options) {
 	for _, set := range opts {

@@ -2,6 +2,7 @@ package mobile_test
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -289,4 +290,8 @@ func TestValuesAndMistakes(t *testing.T) {
 	failures := make(listener, 1)
 	must(s.Watch(sql("SELECT nonsense"), failures))
 	failures.await(t, "sql")
+}
+
+func TestTheLargestTimeoutMeansNone(t *testing.T) {
+	check(startPair(t).phoneNode.SyncOnce(math.MaxInt64))
 }

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"strings"
 	"time"
 
@@ -72,7 +73,10 @@ func Open(c *Config) (*Node, error) {
 	return n, nil
 }
 
-func millis(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+// millis doesn't overflow, since Long.MAX_VALUE is a usual way to say "no limit".
+func millis(n int64) time.Duration {
+	return time.Duration(min(n, math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
+}
 
 // within calls fn with a context that ends after timeout, or when the node closes.
 func within[T any](n *Node, timeout time.Duration, fn func(context.Context) (T, error)) (T, error) {

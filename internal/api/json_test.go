@@ -163,3 +163,11 @@ func TestWithoutAMajority(t *testing.T) {
 	equal(t, must(ben.Strand("bank").Await(ctx, id)).State, strandline.Committed)
 	ben.wantBalances(t, 100, 110)
 }
+
+func TestAFarExpiryLeavesTheOutboxReadable(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	const outbox = "/v1/strands/bank/outbox"
+	d.raw(t, "POST", outbox, `{"sql": "DELETE FROM ledger", "expires": "9999-12-31T23:59:59-23:00"}`).want(t, 200)
+	d.raw(t, "GET", outbox, "").want(t, 200, "DELETE FROM ledger")
+}

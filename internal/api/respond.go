@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -62,11 +63,16 @@ func setStamp(h http.Header, stamp strandline.Stamp) {
 }
 
 func writeJSON(w http.ResponseWriter, status int, v any) {
+	var body bytes.Buffer
+	e := json.NewEncoder(&body)
+	e.SetEscapeHTML(false)
+	if err := e.Encode(v); err != nil {
+		writeFailure(w, err)
+		return
+	}
 	w.Header()["Content-Type"] = jsonType
 	w.WriteHeader(status)
-	e := json.NewEncoder(w)
-	e.SetEscapeHTML(false)
-	_ = e.Encode(v) // it fails only if the client has gone
+	_, _ = w.Write(body.Bytes()) // it fails only if the client has gone
 }
 
 // withLevel appends to opts whatever selects a read level.
