@@ -172,3 +172,49 @@ func TestJitterDoesNotStarveATransfer(t *testing.T) {
 		})
 	}
 }
+
+func TestPhonesAreServedInTheOrderInWhichTheyCame(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const phones, count = 14, 2 * smallTransfer
+		donor := w.add().commit(count, 0)
+		donor.uplink.rate = 1e6
+		var crowd []*device
+		for range phones {
+			crowd = append(crowd, w.addOn(vfs.NewMem(), "data"))
+		}
+		var finished atomic.Int32
+		var fetches sync.WaitGroup
+		for came, phone := range crowd {
+			fetches.Go(func() {
+				_, err := phone.fetch(time.Hour, Options{Trusted: list(donor)})
+				// Those that are seated together may finish in any order.
+				if rank := int(finished.Add(1)) - 1; err != nil || rank > came+leastSeats {
+					t.Errorf("phone %d finished after %d others, with error %v", came, rank, err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		fetches.Wait()
+	})
+}
+
+func TestNoSeatIsKeptForAPhoneThatHasLeft(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add().commit(2*smallTransfer, 0)
+		for phone := range byte(250) {
+			donor.ask(phone, openRequest(1e5))
+		}
+		time.Sleep(maxReturnIn + 2*holdFor)
+		w.add().mustReach(donor, 2*time.Second, Options{Trusted: list(donor)})
+	})
+}
+
+func TestTinyTransfersNeedNoSeat(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const phones = 4 * allSeats
+		took := w.fetchAll(phones, w.add().commit(tinyTransfer, 0), 15*w.roundTrip, func(*device) {})
+		if len(took) < phones {
+			t.Errorf("only %d finished", len(took))
+		}
+	})
+}

@@ -58,8 +58,8 @@ type visit struct {
 
 // pin is a state held still for the visits that refer to it.
 type pin struct {
-	snapshot *store.Snapshot
-	since    time.Time
+	snapshot    *store.Snapshot
+	since, used time.Time
 }
 
 func (v *visit) holds(state *catchuppb.State) bool {
@@ -165,7 +165,7 @@ func (d *Donor) forget(chosen func(visitor, *visit) bool) {
 	for who, v := range d.visits {
 		switch {
 		case chosen(who, v):
-			v.leave()
+			v.finish()
 			delete(d.visits, who)
 		case v.pin != nil && time.Since(v.pin.since) < maxPinAge && !v.pin.snapshot.Expired():
 			used[v.pin] = true
@@ -202,10 +202,21 @@ func (d *Donor) pinFor(strand ids.Strand, head *store.Snapshot, atLeast uint64, 
 			return newest
 		}
 	}
-	if len(pins) >= maxPins {
+	if len(pins) >= maxPins && !d.unpinIdlest(pins, now) {
 		return nil
 	}
-	p := &pin{head.Retain(), now}
-	d.pins[strand] = append(pins, p)
+	p := &pin{head.Retain(), now, now}
+	d.pins[strand] = append(d.pins[strand], p)
 	return p
+}
+
+// unpinIdlest makes room among a strand's pins. Most belong to receivers that have finished, which they don't announce.
+func (d *Donor) unpinIdlest(pins []*pin, now time.Time) bool {
+	idlest := slices.MinFunc(pins, func(a, b *pin) int { return a.used.Compare(b.used) })
+	if now.Sub(idlest.used) < seatTimeout {
+		return false
+	}
+	idlest.since = time.Time{}
+	d.forget(func(visitor, *visit) bool { return false })
+	return true
 }

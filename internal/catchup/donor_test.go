@@ -168,3 +168,18 @@ func TestPagesGoUncompressedOnlyWhenWorkersAreScarce(t *testing.T) {
 		})
 	}
 }
+
+// Each joiner needs a state that holds its own redemption, so they can't share one.
+func TestFinishedJoinersDontKeepOthersFromAPin(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor := w.add()
+		for phone := range byte(3 * maxPins) {
+			open := openRequest(0)
+			open.GetOpen().AtLeast = donor.commit(10, 1).mark().Index
+			if reply := donor.ask(phone, open); reply.GetOffer() == nil || len(donor.donor.pins[strand]) > maxPins {
+				t.Fatalf("phone %d got %v, with %d pins", phone, reply, len(donor.donor.pins[strand]))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}

@@ -239,6 +239,9 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 				f.recordOf(a.from).opening = a.took
 				return a.from, a.offer, nil
 			}
+			if ctx.Err() != nil {
+				return ids.Device{}, nil, ctx.Err() // no donor is to blame
+			}
 			answered, err = answered+1, a.err
 			f.blame(a.err, false)
 		case <-next:

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -20,11 +18,8 @@ const (
 	muchShorter = 4
 	// One stays short for standingPages, or for twice what it first said that it needed.
 	standingPages = 4 * smallTransfer
-
-	// Those turned away are given times to return, so that a crowd comes back as a trickle. The times are as far apart
-	// as a fast donor needs for the transfer, within limits.
-	returnGapPerPage, minReturnGap, maxReturnGap = 50 * time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond
-	minReturnIn, maxReturnIn                     = 250 * time.Millisecond, 50 * time.Second
+	// A transfer of up to tinyTransfer pages needs no seat, until it has taken twice that.
+	tinyTransfer = 256
 )
 
 // seats decides who may take pages now, and when the others should return. The zero value is ready.
@@ -36,8 +31,8 @@ type seats struct {
 
 // room holds the seats for one kind of transfer, and the queue for them.
 type room struct {
-	taken   []*ticket
-	returns task.Appointments
+	taken []*ticket
+	queue queue
 }
 
 // ticket is one receiver's standing with seats.
@@ -48,7 +43,7 @@ type ticket struct {
 	remaining uint32
 	// It has taken so many pages as a short transfer, of an allowance.
 	standing, allowance int
-	returnAt            time.Time
+	place
 }
 
 // claim is what a request asks of seats.
@@ -65,11 +60,16 @@ func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, ad
 	if c.pages == 0 && c.remaining <= smallTransfer {
 		return 0, true
 	}
+	if t.seatedIn == nil && c.remaining <= tinyTransfer && t.standing+c.pages <= 2*tinyTransfer {
+		t.standing += c.pages
+		return 0, true
+	}
 	r, limit := s.roomFor(t, c, now)
 	if t.seatedIn != r {
-		if t.leave(); len(r.taken) >= limit {
+		t.leave()
+		if wait, admitted := r.queue.ask(&t.place, limit-len(r.taken), c.remaining, r == &s.long && t.goesAhead(c, now), now); !admitted {
 			s.capacity.wanted = s.capacity.wanted || r == &s.long
-			return r.returnIn(t, c.remaining, now), false
+			return wait, false
 		}
 		if t.seatedIn, r.taken = r, append(r.taken, t); r == &s.long {
 			s.seatings++
@@ -81,7 +81,7 @@ func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, ad
 		t.standing, t.allowance = t.standing+c.pages, t.allowanceFor(c)
 	}
 	if c.remaining == 0 {
-		t.leave()
+		t.finish()
 	}
 	return 0, true
 }
@@ -92,10 +92,14 @@ func (s *seats) roomFor(t *ticket, c claim, now time.Time) (_ *room, limit int) 
 	if short && t.seatedIn != &s.long && t.standing+c.pages <= t.allowanceFor(c) {
 		return &s.short, allSeats
 	}
-	if limit = s.capacity.limit(); c.pressing || t.wasLong && now.Sub(t.last) < rejoinWithin {
+	if limit = s.capacity.limit(); t.goesAhead(c, now) {
 		limit = 2*limit + leastSeats
 	}
 	return &s.long, min(limit, allSeats)
+}
+
+func (t *ticket) goesAhead(c claim, now time.Time) bool {
+	return c.pressing || t.wasLong && now.Sub(t.last) < rejoinWithin
 }
 
 func (t *ticket) allowanceFor(c claim) int {
@@ -144,12 +148,9 @@ func (t *ticket) leave() {
 	}
 }
 
-// returnIn says how long a receiver that was turned away should wait. Asking again early gets the same time.
-func (r *room) returnIn(t *ticket, remaining uint32, now time.Time) time.Duration {
-	if !t.returnAt.After(now) {
-		r.returns.Gap = min(max(time.Duration(remaining)*returnGapPerPage, minReturnGap), maxReturnGap)
-		r.returns.Horizon = maxReturnIn - minReturnIn
-		t.returnAt = r.returns.Next(now.Add(minReturnIn))
-	}
-	return t.returnAt.Sub(now)
+// finish gives up the seat, and the rank that earned it.
+func (t *ticket) finish() {
+	t.leave()
+	t.stepOut()
+	t.place = place{}
 }

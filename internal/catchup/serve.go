@@ -125,7 +125,7 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 		return nil, err
 	}
 	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
-		j.visit.leave()
+		j.visit.finish()
 	}
 	reply.Seatings = d.seats.seatings
 	return reply, nil
@@ -212,7 +212,7 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 		return busy
 	}
 	if j.visit, j.tail, j.snapshot = v, v.tail, head; r.GetOpen() != nil || r.GetState() != nil {
-		j.snapshot = v.pin.snapshot
+		j.snapshot, v.pin.used = v.pin.snapshot, now
 	}
 	j.snapshot.Retain()
 	d.queued++
