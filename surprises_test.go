@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -143,5 +144,39 @@ func TestAnExportIgnoresOptimism(t *testing.T) {
 	n := newNetwork(t)
 	if stamp := must(n.root.Export(n.ctx, filepath.Join(t.TempDir(), "market.db"), strandline.Chained())); stamp.Stale {
 		t.Fatal("the export is stale")
+	}
+}
+
+// Close may come between a write's entry into the outbox and its sync.
+func TestAWriteThatQueueRefusedIsNotInTheOutbox(t *testing.T) {
+	n := newNetwork(t)
+	var refused sync.Map
+	for round := range 3 {
+		var started, writers sync.WaitGroup
+		for writer := range 16 {
+			started.Add(1)
+			writers.Go(func() {
+				for i := range 1000 {
+					key := fmt.Sprint(round, writer, i)
+					_, err := n.root.Queue(n.ctx, statements("SELECT 1"), strandline.Key(key))
+					if i == 0 {
+						started.Done()
+					}
+					if err != nil {
+						refused.Store(key, err)
+						return
+					}
+				}
+			})
+		}
+		started.Wait()
+		_ = n.root.node.Close()
+		writers.Wait()
+		n.root.restart()
+	}
+	for _, w := range must(n.root.Outbox()) {
+		if err, ok := refused.Load(w.Key); ok && !errors.Is(err.(error), strandline.ErrUnknownOutcome) {
+			t.Errorf("write %s is %s, though Queue said: %v", w.ID, w.State, err)
+		}
 	}
 }

@@ -203,7 +203,12 @@ func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, err
 	if err != nil {
 		return "", err
 	}
-	return id.String(), o.announce()
+	if err := o.announce(); err != nil { // the entry is written, and may yet reach the disk
+		doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the node is open again", err, id)
+		doubt.ID = id.String()
+		return "", doubt
+	}
+	return id.String(), nil
 }
 
 func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {
