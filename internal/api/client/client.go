@@ -54,9 +54,11 @@ const (
 // Client is a connection to one node. It is safe for concurrent use.
 type Client struct {
 	url, token string
-	http       *http.Client // for the JSON API
-	pool       pool         // for Hrana
+	pool       pool
 }
+
+// streaming carries the replies that are read as they come, each on a connection of its own.
+var streaming = &http.Transport{DialContext: dial, DisableKeepAlives: true, DisableCompression: true}
 
 // Open finds the node that uses a data folder.
 func Open(dir string) (*Client, error) {
@@ -76,8 +78,7 @@ func Open(dir string) (*Client, error) {
 // New returns a client for the node at address. Any path is ignored, so a strand's URL will do.
 func New(address, token string) *Client {
 	host, _, _ := strings.Cut(strings.TrimPrefix(address, "http://"), "/") // a bad address fails in the first request
-	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: maxIdleConns, IdleConnTimeout: idleTimeout, DisableCompression: true}
-	return &Client{url: "http://" + host, token: token, http: &http.Client{Transport: transport}, pool: pool{address: host}}
+	return &Client{url: "http://" + host, token: token, pool: pool{address: host}}
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -95,10 +96,7 @@ func (c *Client) URL() string { return c.url }
 func (c *Client) Token() string { return c.token }
 
 // Close closes idle connections.
-func (c *Client) Close() {
-	c.http.CloseIdleConnections()
-	c.pool.close()
-}
+func (c *Client) Close() { c.pool.close() }
 
 // Status reports on the node and all its strands.
 func (c *Client) Status(ctx context.Context) (strandline.NodeStatus, error) {
@@ -154,7 +152,7 @@ func (c *Client) Profile(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (c *Client) download(ctx context.Context, path string) ([]byte, error) {
-	body, err := c.send(ctx, http.MethodGet, path, "*/*", nil)
+	body, err := c.send(ctx, streaming, http.MethodGet, path, "*/*", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +161,7 @@ func (c *Client) download(ctx context.Context, path string) ([]byte, error) {
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, request any) (reply T, err error) {
-	body, err := c.send(ctx, method, path, "application/json", request)
+	body, err := c.send(ctx, &c.pool, method, path, "application/json", request)
 	if err != nil {
 		return reply, err
 	}
@@ -177,7 +175,7 @@ func call[T any](ctx context.Context, c *Client, method, path string, request an
 }
 
 // send makes a request of the JSON API, and returns the body of a successful answer.
-func (c *Client) send(ctx context.Context, method, path, accept string, request any) (io.ReadCloser, error) {
+func (c *Client) send(ctx context.Context, via http.RoundTripper, method, path, accept string, request any) (io.ReadCloser, error) {
 	var body bytes.Buffer
 	if request != nil {
 		if err := json.NewEncoder(&body).Encode(request); err != nil {
@@ -191,7 +189,7 @@ func (c *Client) send(ctx context.Context, method, path, accept string, request 
 	r.Header.Set("Authorization", "Bearer "+c.token)
 	r.Header.Set("Content-Type", "application/json")
 	r.Header.Set("Accept", accept)
-	response, err := c.http.Do(r)
+	response, err := (&http.Client{Transport: via}).Do(r)
 	if err != nil {
 		return nil, errors.Unwrap(err) // *url.Error adds only the route, which means nothing to a user
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -39,6 +40,25 @@ type pool struct {
 
 	mu   sync.Mutex
 	idle []*conn // the most recently used is last
+}
+
+// RoundTrip implements [http.RoundTripper] for replies that are read whole.
+func (p *pool) RoundTrip(r *http.Request) (response *http.Response, err error) {
+	c, err := p.get(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { p.put(c, err == nil && !response.Close && r.Context().Err() == nil) }()
+	c.buffer.Reset()
+	if err := r.Write(&c.buffer); err != nil {
+		return nil, err
+	}
+	response, body, err := c.exchange(r.Context(), c.buffer.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
+	return response, nil
 }
 
 func (p *pool) get(ctx context.Context) (*conn, error) {

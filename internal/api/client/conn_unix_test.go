@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 )
 
@@ -35,4 +37,20 @@ func TestAConnectionThatDiedBeforeItWasReturnedIsNotUsed(t *testing.T) {
 		t.Fatal("got the dead connection, or", err)
 	}
 	_ = next.Close()
+}
+
+func TestTheJSONAPIChecksAConnectionBeforeUsingIt(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
+	defer server.Close()
+	c := New(server.URL, "")
+	defer c.Close()
+	for range 2 {
+		if _, err := c.Strand("s").Run(t.Context(), Transaction{SQL: "SELECT 1"}); err != nil || len(c.pool.idle) != 1 {
+			t.Fatal(len(c.pool.idle), "idle connections, and", err)
+		}
+		server.CloseClientConnections()
+		if _, err := c.pool.idle[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatal(err)
+		}
+	}
 }

@@ -19,7 +19,7 @@ type event struct {
 // events yields the server-sent events that answer a request. Unless the caller stops first, it ends with an error.
 func (c *Client) events(ctx context.Context, method, path string, request any) iter.Seq2[event, error] {
 	return func(yield func(event, error) bool) {
-		body, err := c.send(ctx, method, path, "text/event-stream", request)
+		body, err := c.send(ctx, streaming, method, path, "text/event-stream", request)
 		if err != nil {
 			yield(event{}, err)
 			return
