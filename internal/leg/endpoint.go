@@ -162,8 +162,12 @@ func (e *Endpoint) bind(p Port) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen on %q: %w", p.Address, err)
 	}
-	if e.socket, err = net.ListenUDP("udp", local); err != nil || !p.TCP {
+	udp, err := net.ListenUDP("udp", local)
+	if err != nil {
 		return err
+	}
+	if e.socket = prepare(udp, e.gate.Crowds); !p.TCP {
+		return nil
 	}
 	local.Port = int(e.Local().Port())
 	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: idleTimeout, Interval: 5 * time.Second, Count: 3}}

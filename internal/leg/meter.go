@@ -22,7 +22,7 @@ func meter(socket net.PacketConn, sent *atomic.Int64) net.PacketConn {
 		return socket
 	}
 	plain := meteredSocket{socket, sent}
-	if udp, ok := socket.(*net.UDPConn); ok {
+	if udp, ok := socket.(udpSocket); ok {
 		return meteredUDP{udp, plain}
 	}
 	return plain
@@ -38,9 +38,8 @@ func (s meteredSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	return s.PacketConn.WriteTo(b, to)
 }
 
-// meteredUDP keeps the methods through which quic-go sizes buffers and moves packets in batches.
 type meteredUDP struct {
-	*net.UDPConn
+	udpSocket
 	plain meteredSocket
 }
 
@@ -48,5 +47,5 @@ func (s meteredUDP) WriteTo(b []byte, to net.Addr) (int, error) { return s.plain
 
 func (s meteredUDP) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
 	s.plain.sent.Add(onWire(len(b), udpHeaders))
-	return s.UDPConn.WriteMsgUDP(b, oob, to)
+	return s.udpSocket.WriteMsgUDP(b, oob, to)
 }
