@@ -58,7 +58,7 @@ Found and left:
 | What | Why |
 |---|---|
 | quic-go makes every stream below the highest that it sees (`streams_map_incoming.go:142`). One byte on stream 32,768 cost an endpoint 51 MB, before any pass | The limit can't be raised after the handshake, and a server needs thousands of circuits. Closing sooner wouldn't bound connections that strike together. It is in the security model |
-| An `UPDATE` runs only the checks that name a changed column. A trigger's own `INSERT … SELECT *` still takes the shortcut | The first is SQLite's meaning of `CHECK`, and the manual now says so. The second is the schema's own doing |
+| An `UPDATE` runs only the checks that name a changed column. A trigger's own `INSERT … SELECT *` still takes the shortcut | We called the first SQLite's meaning of `CHECK`, and the second the schema's own doing. That was wrong, and [both are now closed](checks.md) |
 | A subquery's sixth column of one name is renamed at random, so reading it always conflicts | It is loud, and the generator isn't reachable |
 | Hrana calls an unexpected named argument an error, and here it is ignored | A batch's statements may share their arguments |
 

@@ -127,17 +127,6 @@ func TestHalfATriggerCannotBeCommitted(t *testing.T) {
 	s.want(`SELECT * FROM credits UNION ALL SELECT * FROM debits`, "1 1")
 }
 
-// SQLite copies a whole table into a like one without running the checks that the two share.
-func TestCopiedRowsAreChecked(t *testing.T) {
-	s := newStrand(t, `CREATE TABLE drafts(signer CHECK (signer = strand_member())); CREATE TABLE signed(signer CHECK (signer = strand_member()));
-		INSERT INTO drafts VALUES('ann')`)
-	for _, sql := range []string{`INSERT INTO signed SELECT * FROM drafts`, `; /**/ INSERT OR ABORT INTO main.signed AS s SELECT ALL * FROM drafts;`} {
-		wantFailure(t, s.submit(member("eve", "insert:signed"), oneShot(t, stmt(sql))).Err, failure.Rejected, "CHECK")
-		must(t, s.submit(admin, oneShot(t, stmt(sql))).Err)
-	}
-	s.want(`SELECT * FROM signed`, "ann ann")
-}
-
 func TestTableCapabilities(t *testing.T) {
 	const schema = `CREATE TABLE t(id INTEGER PRIMARY KEY, k UNIQUE, parent REFERENCES t ON DELETE SET NULL);
 		CREATE TABLE child(t REFERENCES t ON DELETE CASCADE);

@@ -62,6 +62,8 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	switch {
 	case c.trusted:
 		return sqlite3.AUTH_OK
+	case action == sqlite3.AUTH_SELECT && asksToCopyRecords():
+		return sqlite3.AUTH_IGNORE // the statement is then compiled in the ordinary way
 	case action == sqlite3.AUTH_ANALYZE && isSystem(name):
 		return sqlite3.AUTH_IGNORE
 	case action == sqlite3.AUTH_PRAGMA && name == "data_version":

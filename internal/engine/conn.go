@@ -108,7 +108,7 @@ func (c *conn) configure(settings string) error {
 	// Defensive mode shields the schema table and FTS5's own tables. No function is unsafe in a view or trigger.
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	_, trustedSchema := c.db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
-	return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module),
+	return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(),
 		c.db.Exec(commonSettings+settings), c.db.SetAuthorizer(c.authorize))
 }
 

@@ -138,7 +138,7 @@ func (f *plainFile) becomeStrand() error {
 	if err := f.dropAll(systemPrefix); err != nil {
 		return err
 	}
-	// A check that asks who writes, or when, held only as its row was written.
+	// A check that asks who writes held only as its row was written, and would pass for damage. The others follow below.
 	if err := f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (f *plainFile) becomeStrand() error {
 	if verdict := text(problems[0][0]); verdict != "ok" {
 		return fmt.Errorf("the database is damaged: %s", verdict)
 	}
-	return checkSystemReferences(f.query)
+	return errors.Join(f.verifyChecks(), checkSystemReferences(f.query))
 }
 
 // pageFile is a [pages.Source] in an ordinary file.

@@ -42,6 +42,26 @@ var slots struct {
 	byName map[string]int
 }
 
+// nameInC returns "" for a Go symbol that isn't one of SQLite's inner functions.
+func nameInC(symbol string) string {
+	_, method, _ := strings.Cut(symbol, "(*Module)._")
+	return strings.TrimSuffix(method, "-fm")
+}
+
+// callerOf names the SQLite function that called the given one, from which the running callback was reached.
+func callerOf(name string) string {
+	var stack [10]uintptr
+	frames := runtime.CallersFrames(stack[:runtime.Callers(3, stack[:])])
+	for callee, more := "", true; more; {
+		var frame runtime.Frame
+		if frame, more = frames.Next(); callee == name {
+			return nameInC(frame.Function)
+		}
+		callee = nameInC(frame.Function)
+	}
+	return ""
+}
+
 // intercept replaces every use of a pointer to the named C function.
 func intercept[F any](m module, name string, wrap func(original F) F) error {
 	table := *m.X__indirect_function_table()
@@ -49,9 +69,7 @@ func intercept[F any](m module, name string, wrap func(original F) F) error {
 		slots.byName = map[string]int{}
 		for i, f := range table {
 			if f != nil {
-				symbol := runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name()
-				_, method, _ := strings.Cut(symbol, "(*Module)._")
-				slots.byName[strings.TrimSuffix(method, "-fm")] = i
+				slots.byName[nameInC(runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name())] = i
 			}
 		}
 	})
@@ -99,4 +117,26 @@ func (m module) screenDateModifiers(allow func(sqlite3.Context, []sqlite3.Value)
 		}
 	}
 	return nil
+}
+
+// SQLite takes a CHECK for a fact about its row, and skips it wherever that can't have changed. Here a check may ask
+// who writes, so the next two functions close both shortcuts.
+
+// asksToCopyRecords reports whether the authorizer's AUTH_SELECT comes from the transfer optimization, by which
+// INSERT INTO a SELECT * FROM b skips the checks that the tables share. Its arguments are those of any SELECT.
+func asksToCopyRecords() bool { return callerOf("sqlite3AuthCheck") == "sqlite3Insert" }
+
+// runEveryCheck has an UPDATE run all of a table's checks, and not only those that name a column which it sets.
+func (m module) runEveryCheck() error {
+	const walkerCode, namesSetColumn, stopWalking = 20, 1, 2 // offsetof(Walker, eCode), CKCNSTRNT_COLUMN, WRC_Abort
+	type visitor = func(walker, expr int32) int32
+	return intercept(m, "checkConstraintExprNode", func(original visitor) visitor {
+		return func(walker, expr int32) int32 {
+			if callerOf("sqlite3ExprReferencesUpdatedColumn") != "sqlite3GenerateConstraintChecks" {
+				return original(walker, expr) // about an index or a generated column
+			}
+			m.Buf[uint32(walker)+walkerCode] |= namesSetColumn
+			return stopWalking
+		}
+	})
 }

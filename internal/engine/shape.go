@@ -33,7 +33,6 @@ type shape struct {
 	override string   // the conflict clause, if it can keep part of the work or erase rows
 	upsert   bool     // ON CONFLICT DO ...
 	columns  []string // of an INSERT; nil means all
-	copies   bool     // INSERT INTO table SELECT, with no WITH and no columns
 }
 
 func shapeOf(sql string) shape {
@@ -41,14 +40,12 @@ func shapeOf(sql string) shape {
 	l.skipSemicolons()
 	s := shape{kind: Classify(sql), explain: l.acceptExplain()}
 	t := l.next()
-	with := t.is("with")
-	if with {
+	if t.is("with") {
 		t = l.skipCommonTables()
 	}
 	switch {
 	case t.is("insert"), t.is("replace"), t.is("update"), t.is("delete"):
 		s.readChange(&l, t)
-		s.copies = s.copies && !with
 	case t.is("create"), t.is("drop"), t.is("alter"), t.is("reindex"), t.is("analyze"):
 		s.class, s.analyze = classSchema, t.is("analyze")
 	case t.is("pragma"):
@@ -95,7 +92,6 @@ func (s *shape) readChange(l *lexer, verb token) {
 	if l.accept("as") {
 		l.next()
 	}
-	s.copies = l.accept("select")
 	for more := l.accept("("); more; more = l.accept(",") {
 		s.columns = append(s.columns, l.next().name())
 	}

@@ -91,14 +91,8 @@ func (p *prepared) release() {
 
 // compile prepares p.sql and reports the text that follows the first statement.
 func (c *conn) compile(p *prepared) (tail string, err error) {
-	sql := p.sql
-	if p.copies {
-		// SQLite would copy a like table's rows without running the checks that the two share, though a check may ask
-		// who writes. Any WITH clause stops that.
-		sql = "WITH strand_unused AS (SELECT 0) " + sql[cutStatement(sql).start:]
-	}
 	c.compiling = p
-	p.stmt, tail, err = c.db.PrepareFlags(sql, sqlite3.PREPARE_PERSISTENT)
+	p.stmt, tail, err = c.db.PrepareFlags(p.sql, sqlite3.PREPARE_PERSISTENT)
 	c.compiling = nil
 	if err != nil {
 		return "", c.world.explain(err)

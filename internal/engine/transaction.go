@@ -110,7 +110,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 			e, err = c.performAtomically(p, args)
 		} else {
 			e, err = c.perform(p, args)
-			c.ended = c.rows.violation != nil
+			c.ended = c.ended || c.rows.violation != nil
 		}
 		p.release()
 		c.forgetSchemaAfter(p)
@@ -159,6 +159,8 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	c.noteWrites(p)
 	if p.class == classSchema {
 		err = c.changeSchema(p, args)
+	} else if p.inspectsIntegrity() {
+		err = c.executeWithoutChecks(p, args)
 	} else if err = c.execute(p, args, &c.out); err == nil && p.kind == ForeignKeysOn {
 		err = c.setForeignKeys(true)
 	}
