@@ -95,15 +95,17 @@ func Open(c Config) (*Node, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var mending sync.WaitGroup
-	n := &Node{inner: inner, imports: filepath.Join(c.Dir, "imports.tmp"), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait() }}
+	n := &Node{inner: inner, imports: c.tempDir(), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait() }}
 	_ = os.RemoveAll(n.imports) // what a crash left there only takes up space
 	mending.Go(func() { n.mend(ctx, c.reopen) })
 	return n, nil
 }
 
+func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
+
 func (c Config) open() (*node.Node, error) {
 	config := node.Config{
-		Dir: c.Dir, Relays: c.Relays, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now,
+		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now,
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics})
 		},

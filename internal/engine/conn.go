@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"strings"
+	"syscall"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -57,8 +58,8 @@ type conn struct {
 	timedOut bool // which is why it is dead
 }
 
-func openConn(base pages.Source, settings string) (c *conn, err error) {
-	c = &conn{file: newFile(), members: newStatementCache(), system: newStatementCache(), tables: map[string]*table{}}
+func openConn(base pages.Source, settings, spareDir string) (c *conn, err error) {
+	c = &conn{file: newFile(spareDir), members: newStatementCache(), system: newStatementCache(), tables: map[string]*table{}}
 	if err := c.file.attach(base); err != nil {
 		return nil, err
 	}
@@ -158,7 +159,10 @@ func (c *conn) guardWithin(ctx context.Context, budget Budget, fn func() error) 
 
 func (c *conn) explainPanic(p any) error {
 	text := fmt.Sprint(p)
+	_, fromSystem := p.(syscall.Errno) // the library panics when it is refused memory
 	switch {
+	case fromSystem:
+		return failure.New(failure.Overloaded, "the device that ran the transaction has no memory left for it (%s)", text)
 	case c.module.stackOverflowed():
 		return failure.New(failure.TooLarge, "the statement is nested too deeply: simplify it")
 	case strings.HasSuffix(text, "out of memory"):

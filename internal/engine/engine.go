@@ -98,6 +98,7 @@ type Outcome struct {
 	// Results is what a one-shot program produced, for [DecodeResults].
 	Results []byte
 	// Err is a *failure.Error if the program is refused: conflict, rejected, sql, forbidden or too_large.
+	// If [IsShortage], it is no verdict, and running the program later or elsewhere may succeed.
 	// Any other error is a fault of this machine, such as an unreadable page, and no verdict.
 	Err error
 	// OutOfTime reports that Err is too_large only because the budget's Time or Elapsed ran out.

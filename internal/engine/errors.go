@@ -35,6 +35,11 @@ func errTooLarge(what string, limit int, advice string) *failure.Error {
 	return failure.New(failure.TooLarge, "%s is over the limit of %d MiB: %s", what, limit>>20, advice)
 }
 
+// IsShortage reports whether a program failed only because this machine lacks temporary space, memory or connections.
+func IsShortage(err error) bool {
+	return errors.Is(err, failure.DiskFull) || errors.Is(err, failure.Overloaded)
+}
+
 // limitMessages are how SQLite reports the limits that have no result code of their own.
 var limitMessages = []string{
 	"Expression tree is too large", "too many SQL variables", "too many terms in compound SELECT",

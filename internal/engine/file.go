@@ -28,6 +28,8 @@ type file struct {
 	maxCount     uint32 // 0 means no limit
 	maxWritten   int    // likewise
 	scratchBytes int64
+	// spareDir takes the temporary files for which TMPDIR has no room. Phones and containers often have none.
+	spareDir string
 
 	// err explains the last I/O error that SQLite was given: a limit that was passed, or a fault of the source.
 	err error
@@ -36,7 +38,9 @@ type file struct {
 // maxSpare bounds the page buffers kept for the next transaction.
 const maxSpare = 64
 
-func newFile() *file { return &file{written: map[uint32]*pages.Page{}} }
+func newFile(spareDir string) *file {
+	return &file{written: map[uint32]*pages.Page{}, spareDir: spareDir}
+}
 
 // attach puts the file on base, with nothing written.
 func (f *file) attach(base pages.Source) error {

@@ -78,9 +78,10 @@ func newStrand(t fataler, schema string) *testStrand {
 
 func openStrand(t fataler, head *memory) *testStrand {
 	t.Helper()
-	w, err := NewWriter(head)
+	pool := NewPool("")
+	w, err := pool.NewWriter(head)
 	must(t, err)
-	s := &testStrand{t: t, head: head, writer: w, pool: NewPool()}
+	s := &testStrand{t: t, head: head, writer: w, pool: pool}
 	t.Cleanup(func() { s.writer.Close(); s.pool.Close() })
 	return s
 }

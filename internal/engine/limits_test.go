@@ -159,7 +159,7 @@ func TestLargeJournalStillUndoes(t *testing.T) {
 	for _, name := range []string{"TMPDIR", "TMP"} {
 		t.Setenv(name, filepath.Join("no", "such", "folder"))
 	}
-	wantFailure(t, s.try(admin, change), failure.TooLarge, "temporary files")
+	wantFailure(t, s.try(admin, change), failure.DiskFull, "temporary files")
 	s.exec(`UPDATE t SET n = 0 WHERE rowid <= 1000`)
 	s.want(`SELECT sum(n) FROM t`, "10000")
 }
@@ -236,7 +236,7 @@ func (s *stalling) Read(n uint32, dst *pages.Page) error {
 func TestWaitingSpendsNoneOfTheBudget(t *testing.T) {
 	const budget = 500 * time.Millisecond
 	disk := &stalling{Source: newStrand(t, bank).head}
-	w, err := NewWriter(disk)
+	w, err := NewPool("").NewWriter(disk)
 	must(t, err)
 	defer w.Close()
 	disk.stall = 2 * budget

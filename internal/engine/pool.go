@@ -24,6 +24,8 @@ const (
 // Pool holds a node's connections to committed state, for all its strands. An unused Pool soon holds none,
 // and runs no timer. It is safe for concurrent use.
 type Pool struct {
+	spareDir string
+
 	mu     sync.Mutex
 	idle   []*pooled // oldest first
 	open   int       // in use
@@ -40,8 +42,8 @@ type pooled struct {
 	idleSince    time.Time
 }
 
-// NewPool returns an empty pool.
-func NewPool() *Pool { return &Pool{} }
+// NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
+func NewPool(spareDir string) *Pool { return &Pool{spareDir: spareDir} }
 
 // Close closes the idle connections, and the others as their transactions end.
 func (p *Pool) Close() {
@@ -116,7 +118,7 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 		c = nil
 	}
 	if c == nil {
-		conn, err := openConn(base.Pages, "")
+		conn, err := openConn(base.Pages, "", p.spareDir)
 		if err != nil {
 			p.release(nil)
 			return nil, err

@@ -195,7 +195,7 @@ func (m *model) restartWriter() {
 	m.cut()
 	m.writer.Close()
 	var err error
-	m.writer, err = NewWriter(m.head)
+	m.writer, err = NewPool("").NewWriter(m.head)
 	must(m.t, err)
 }
 

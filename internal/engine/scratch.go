@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -18,12 +20,17 @@ type scratchFile struct {
 	owner  *file
 	memory []byte
 	disk   *os.File // nil while memory holds the contents
+	dir    string   // where that is
 	size   int64
 }
 
 func (s *scratchFile) ReadAt(p []byte, off int64) (int, error) {
 	if s.disk != nil {
-		return s.disk.ReadAt(p, off)
+		n, err := s.disk.ReadAt(p, off)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return n, s.owner.refuse(errScratch(err))
+		}
+		return n, err
 	}
 	if n := copy(p, s.memory[min(off, s.size):]); n < len(p) {
 		return n, io.EOF
@@ -39,6 +46,9 @@ func (s *scratchFile) WriteAt(p []byte, off int64) (int, error) {
 		return copy(s.memory[off:], p), nil
 	}
 	n, err := s.disk.WriteAt(p, off)
+	if err != nil && s.moveTo(s.owner.spareDir, s.disk) == nil {
+		n, err = s.disk.WriteAt(p, off)
+	}
 	if err != nil {
 		return n, s.owner.refuse(errScratch(err))
 	}
@@ -65,21 +75,46 @@ func (s *scratchFile) grow(size int64) error {
 	return nil
 }
 
-func (s *scratchFile) moveToDisk() (err error) {
-	if s.disk, err = os.CreateTemp("", "strandline-"); err != nil {
+func (s *scratchFile) moveToDisk() error {
+	err := s.moveTo(os.TempDir(), bytes.NewReader(s.memory))
+	if err != nil && s.moveTo(s.owner.spareDir, bytes.NewReader(s.memory)) != nil {
 		return errScratch(err)
 	}
-	_ = os.Remove(s.disk.Name()) // so that a crash leaves nothing; Windows refuses until Close
-	_, err = s.disk.Write(s.memory)
-	if s.memory = nil; err != nil {
-		return errScratch(err)
-	}
+	s.memory = nil
 	return nil
 }
 
-// errScratch is a verdict rather than a fault, or any member could make a leader with no temporary space look broken.
+// moveTo replaces the file on disk by a new one in dir.
+func (s *scratchFile) moveTo(dir string, contents io.ReaderAt) error {
+	if dir == "" || dir == s.dir {
+		return errors.New("there is no other folder for temporary files")
+	}
+	if dir == s.owner.spareDir {
+		_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
+	}
+	next, err := os.CreateTemp(dir, "strandline-")
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(next.Name()) // so that a crash leaves nothing; Windows refuses until Close
+	if _, err := io.Copy(next, io.NewSectionReader(contents, 0, s.size)); err != nil {
+		discard(next)
+		return err
+	}
+	discard(s.disk)
+	s.disk, s.dir = next, dir
+	return nil
+}
+
+func discard(f *os.File) {
+	if f != nil {
+		_ = f.Close() // the contents are unwanted
+		_ = os.Remove(f.Name())
+	}
+}
+
 func errScratch(cause error) error {
-	return failure.New(failure.TooLarge, "the transaction needs temporary files, and can't have them (%v): work on fewer rows, or set TMPDIR", cause)
+	return failure.New(failure.DiskFull, "the device that ran the transaction has no room for its temporary files, in TMPDIR or its data folder (%v)", cause)
 }
 
 // Truncate only ever empties a scratch file, except for a sorter's hint at its coming size.
@@ -94,11 +129,8 @@ func (s *scratchFile) Size() (int64, error) { return s.size, nil }
 
 // Close leaves s empty and usable.
 func (s *scratchFile) Close() error {
-	if s.disk != nil {
-		_ = s.disk.Close() // the contents are unwanted
-		_ = os.Remove(s.disk.Name())
-	}
+	discard(s.disk)
 	s.owner.scratchBytes -= s.size
-	s.memory, s.disk, s.size = reuse(s.memory), nil, 0
+	s.memory, s.disk, s.dir, s.size = reuse(s.memory), nil, "", 0
 	return nil
 }

@@ -235,7 +235,7 @@ func TestUnreadablePageIsNoVerdict(t *testing.T) {
 	s := newStrand(t, bank)
 	damaged := errors.New("damaged")
 	src := &flaky{Source: s.head}
-	w, err := NewWriter(src)
+	w, err := NewPool("").NewWriter(src)
 	must(t, err)
 	defer w.Close()
 	tx, err := s.pool.Begin(Base{Pages: src}, admin, true)
@@ -256,7 +256,7 @@ func TestUnreadablePageIsNoVerdict(t *testing.T) {
 
 // SQLite never writes the page at 1 GiB, where its lock bytes are.
 func TestSkippedPagesAreHandedOver(t *testing.T) {
-	f := newFile()
+	f := newFile("")
 	must(t, f.attach(pages.Empty{}))
 	_, err := f.WriteAt(bytes.Repeat([]byte{1}, pages.Size), pages.Size)
 	must(t, err)

@@ -20,12 +20,14 @@ type Writer struct {
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
 	closed bool
+
+	spareDir string
 }
 
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
 // before the next call. Nothing else may change head.
-func NewWriter(head pages.Source) (*Writer, error) {
-	w := &Writer{tables: map[string]struct{}{}}
+func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
+	w := &Writer{tables: map[string]struct{}{}, spareDir: p.spareDir}
 	w.batch.Base = head
 	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
 	if err := w.connect(); err != nil {
@@ -39,7 +41,7 @@ func (w *Writer) connect() (err error) {
 		return errors.New("the writer is closed")
 	}
 	if w.conn == nil {
-		w.conn, err = openConn(&w.batch, writerSettings)
+		w.conn, err = openConn(&w.batch, writerSettings, w.spareDir)
 	}
 	return err
 }

@@ -51,6 +51,8 @@ type device struct {
 	quota *node.HostQuota
 	// size, if set, is what the disk says that it holds.
 	size uint64
+	// tempDir, if set, is a real folder.
+	tempDir string
 }
 
 func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, false }
@@ -59,6 +61,12 @@ func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { ret
 func run(t *testing.T, voters, others int, test func(c *cluster)) {
 	t.Helper()
 	t.Parallel()
+	runAlone(t, voters, others, test)
+}
+
+// runAlone is run for a test that changes the process's environment.
+func runAlone(t *testing.T, voters, others int, test func(c *cluster)) {
+	t.Helper()
 	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, net: simnet.New(healthy)}
 		defer c.stop()
@@ -154,7 +162,7 @@ func (d *device) start() {
 	if d.size != 0 {
 		fs = sizedDisk{fs, d.size}
 	}
-	d.node, err = node.Open(node.Config{Dir: "/data", FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
+	d.node, err = node.Open(node.Config{Dir: "/data", TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
 	d.must(err)
 	d.id = d.node.Device()
 }

@@ -40,6 +40,8 @@ const (
 // Config configures a Node.
 type Config struct {
 	Dir string
+	// TempDir, if set, takes the temporary files that don't fit in TMPDIR.
+	TempDir string
 	// FS is nil for the real disk.
 	FS vfs.FS
 	// Relays are given to the strands that this node creates.
@@ -103,7 +105,7 @@ func Open(c Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.device = &strand.Device{
-		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(), Donor: catchup.NewDonor(),
+		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
 		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
 	}
 	n.device.Donor.OnDamage = n.damaged

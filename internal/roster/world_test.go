@@ -43,7 +43,7 @@ func relayAt(n byte) string {
 }
 
 func newWorld(t testing.TB) *world {
-	writer, err := engine.NewWriter(pages.Empty{})
+	writer, err := engine.NewPool("").NewWriter(pages.Empty{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -65,7 +65,7 @@ func openHead(s *Sequencer) (*head, error) {
 		roster: committed.Roster, position: committed.Position, seeds: mathrand.NewChaCha8(seed),
 		cuts: make(chan *batch, 2), piped: make(chan struct{}),
 	}
-	if h.writer, err = engine.NewWriter(h.pages); err != nil {
+	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
 		committed.Release()
 		return nil, err
 	}
@@ -113,7 +113,8 @@ func (h *head) runNext() (bool, error) {
 	return true, err
 }
 
-var errOnTrial = errors.New("the program is on trial")
+// errNoVerdict says that a program is on trial, or has been refused.
+var errNoVerdict = errors.New("the program has no verdict yet")
 
 // judge finds a transaction's verdict: the one that it already has, or a new one.
 func (h *head) judge(j *job) error {
@@ -149,7 +150,7 @@ func (h *head) judge(j *job) error {
 			return nil
 		}
 		verdict, err = h.runOnce(j, engine.Env{Device: j.from, Member: member, Caps: allowed})
-		if errors.Is(err, errOnTrial) {
+		if errors.Is(err, errNoVerdict) {
 			return nil
 		}
 		if err == nil {
@@ -224,9 +225,20 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
 	if outcome.OutOfTime {
 		h.startTrial(j, env)
-		return nil, errOnTrial
+		return nil, errNoVerdict
 	}
-	return h.conclude(outcome)
+	return h.concludeProgram(j, outcome)
+}
+
+// concludeProgram refuses a program for which this machine lacks the means. A verdict would be final, and ending the
+// tenure would let any member that sorts much disturb all the others.
+func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) {
+	if !engine.IsShortage(o.Err) {
+		return h.conclude(o)
+	}
+	h.refuse(j, o.Err)
+	h.Short(o.Err)
+	return nil, errNoVerdict
 }
 
 func (h *head) runOp(j *job) (*wire.Verdict, error) {

@@ -45,6 +45,8 @@ type Options struct {
 	Propose func(data []byte) (index uint64, err error)
 	// Abandon is called if the sequencer can't go on.
 	Abandon func()
+	// Short is called when a transaction has been refused because this machine lacks the means to run it.
+	Short func(cause error)
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	Seated    func(ids.Device) bool

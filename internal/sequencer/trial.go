@@ -14,6 +14,8 @@ type trial struct {
 	// failure is the program's verdict. It changes nothing, so it may rest on any state since the program's turn came.
 	failure  error
 	position uint64 // of that state
+	// shortage is set instead if this machine lacked the means to run it.
+	shortage error
 }
 
 // startTrial runs a slow program on the committed state, while other members go on. Only its own member waits.
@@ -47,6 +49,8 @@ func (s *Sequencer) try(j *job, env engine.Env) *trial {
 	result := &trial{position: committed.Position}
 	if errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) {
 		result.failure = err
+	} else if engine.IsShortage(err) {
+		result.shortage = err
 	}
 	return result
 }
@@ -56,5 +60,8 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried.failure != nil {
 		return &wire.Verdict{Failure: wire.FailureOf(j.tried.failure), Position: j.tried.position}, nil
 	}
-	return h.conclude(h.writer.Run(env, j.tx.GetProgram(), j.budget()))
+	if j.tried.shortage != nil {
+		return h.concludeProgram(j, engine.Outcome{Err: j.tried.shortage})
+	}
+	return h.concludeProgram(j, h.writer.Run(env, j.tx.GetProgram(), j.budget()))
 }

@@ -119,7 +119,7 @@ func benchmarkReads(b *testing.B, path string, p *Pages, turn int, sql string) {
 	stmt, _, err := plain.Prepare(sql)
 	ok(b, err)
 	defer stmt.Close()
-	pool := engine.NewPool()
+	pool := engine.NewPool("")
 	defer pool.Close()
 	head := p.Head()
 	defer head.Release()
@@ -151,7 +151,7 @@ func benchmarkReads(b *testing.B, path string, p *Pages, turn int, sql string) {
 func benchmarkPayments(b *testing.B, p *Pages, rng *rand.Rand, batch int) {
 	base := &latest{p.Head()}
 	defer func() { base.Release() }()
-	w, err := engine.NewWriter(base)
+	w, err := engine.NewPool("").NewWriter(base)
 	ok(b, err)
 	defer w.Close()
 	var encoder pages.Encoder

@@ -32,7 +32,7 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source)
 	f.Device, f.Seat, f.Consent, f.Now = d.Self, ids.Nonce(), roster.SignConsent(d.Key, f.Strand), d.Now()
 	p, err := d.Disk.Pages(f.Strand)
 	if err == nil {
-		err = beginEpoch(ctx, p, from, f.Seat, []*wire.Council{first}, func(s engine.System) error {
+		err = d.beginEpoch(ctx, p, from, f.Seat, []*wire.Council{first}, func(s engine.System) error {
 			return errors.Join(roster.Genesis(s, f), sequencer.CreateTables(s))
 		})
 	}
@@ -44,8 +44,8 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source)
 }
 
 // beginEpoch installs from, with one change by the system, as the first state of the last council's epoch.
-func beginEpoch(ctx context.Context, p *store.Pages, from pages.Source, seat uint64, chain []*wire.Council, change func(engine.System) error) error {
-	writer, err := engine.NewWriter(from)
+func (d *Device) beginEpoch(ctx context.Context, p *store.Pages, from pages.Source, seat uint64, chain []*wire.Council, change func(engine.System) error) error {
+	writer, err := d.Pool.NewWriter(from)
 	if err != nil {
 		return err
 	}

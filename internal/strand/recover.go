@@ -126,7 +126,7 @@ func (s *Strand) refound(ctx context.Context) (Recovery, error) {
 		return Recovery{}, err
 	}
 	chain := append(append([]*wire.Council{}, head.Config.GetCouncils()...), next)
-	err = beginEpoch(ctx, s.replica.Pages(), head, seat, chain, func(sys engine.System) error { return roster.Recover(sys, s.device.Self, seat) })
+	err = s.device.beginEpoch(ctx, s.replica.Pages(), head, seat, chain, func(sys engine.System) error { return roster.Recover(sys, s.device.Self, seat) })
 	if err == nil {
 		err = s.replica.Reload()
 	}

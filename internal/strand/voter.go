@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
@@ -29,6 +30,8 @@ type voter struct {
 	measured atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
 	confirmed atomic.Int64
+	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
+	shortages rate.Sometimes
 }
 
 // meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
@@ -43,7 +46,7 @@ type halt struct {
 
 func (s *Strand) vote(seat uint64) {
 	state := s.replica.State()
-	v := &voter{Strand: s, seat: seat, disk: s.membership.Load().GetSeatDisk()}
+	v := &voter{Strand: s, seat: seat, disk: s.membership.Load().GetSeatDisk(), shortages: rate.Sometimes{Interval: time.Minute}}
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.id, Key: s.device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
@@ -109,10 +112,19 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Strand: v.id, Term: t.Term, Replica: v.replica, Pool: v.device.Pool,
 		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:   func() { v.group.Abandon(t) },
+		Short:     v.short,
 		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, Send: v.send, Logger: v.log,
 	}))
 	v.device.Metrics.tenures.Inc()
 	v.spawn(v.answerAskers)
+}
+
+// short lets another voter try a transaction that this one can't run.
+func (v *voter) short(cause error) {
+	v.shortages.Do(func() {
+		v.log.Warn("a transaction was refused for want of room or memory", "cause", cause)
+		v.spawn(func() { v.group.Resign() })
+	})
 }
 
 // Yield implements [consensus.Host].
