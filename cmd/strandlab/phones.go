@@ -171,7 +171,7 @@ func (ph *phones) grow(ctx context.Context, p *crowd.Part) error {
 				_, _ = noise.Read(body)
 				batch[i] = strandline.SQL("INSERT INTO message(body) VALUES (?)", body)
 			}
-			err := crowd.Step(ctx, "write messages", func(ctx context.Context) error {
+			err := p.Step(ctx, "write messages", func(ctx context.Context) error {
 				_, err := s.Strand.Batch(ctx, batch, strandline.Key(fmt.Sprint("messages-", written)))
 				return err
 			})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -51,13 +52,14 @@ type tallyfieldResult struct {
 	Devices int     `json:"devices"`
 	Strands int     `json:"strands"`
 	// These three are the first phase's.
-	AnsweredPerS float64       `json:"answered_per_s"`
-	BusyP99Ms    float64       `json:"busy_p99_ms"`
-	ColdP99Ms    float64       `json:"cold_p99_ms"`
-	Phases       []phaseResult `json:"phases"`
-	Storm        phonesResult  `json:"storm,omitzero"`
-	Replicas     int           `json:"audited_replicas"`
-	LoadAverage  float64       `json:"load_average"`
+	AnsweredPerS float64         `json:"answered_per_s"`
+	BusyP99Ms    float64         `json:"busy_p99_ms"`
+	ColdP99Ms    float64         `json:"cold_p99_ms"`
+	Levelling    crowd.Levelling `json:"levelling"`
+	Phases       []phaseResult   `json:"phases"`
+	Storm        phonesResult    `json:"storm,omitzero"`
+	Replicas     int             `json:"audited_replicas"`
+	LoadAverage  float64         `json:"load_average"`
 	rig.Verdict
 }
 
@@ -67,7 +69,7 @@ type phaseResult struct {
 	Busy load.Summary `json:"busy"`
 	// Cold is the payments by devices that had no socket open.
 	Cold  load.Summary                  `json:"cold"`
-	Costs map[crowd.Role]crowd.RoleCost `json:"costs"`
+	Costs map[crowd.Role]crowd.RoleCost `json:"costs,omitempty"`
 }
 
 func tallyfieldCommand() *cobra.Command {
@@ -149,11 +151,13 @@ func (t *tallyfield) conduct(ctx context.Context, c *crowd.Conductor) (tallyfiel
 		}
 		load.SleepUntil(ctx, t.window(start, i).From)
 		log.Print("phase: ", name)
+		go t.logPhase(ctx, c, name, t.window(start, i))
 		switch name {
 		case "relay-death":
 			err = c.FailRelay(ctx, c.Layout.Relays-1, crowd.Silence)
 		case "storm":
 			r.Storm, err = t.phones.sumUp(ctx, c, t.window(start, i))
+			logJSON("the phones", r.Storm)
 		}
 		r.LoadAverage = max(r.LoadAverage, rig.LoadAverage())
 	}
@@ -164,17 +168,32 @@ func (t *tallyfield) conduct(ctx context.Context, c *crowd.Conductor) (tallyfiel
 	if err != nil {
 		return r, err
 	}
-	all := outcome.Select(func(_ int, r load.Record) bool { return r.Class != crowd.Queued })
-	busy := outcome.Select(func(strand int, r load.Record) bool { return r.Class == crowd.Awake && t.isBusy(strand) })
-	cold := outcome.Select(func(_ int, r load.Record) bool { return r.Class == crowd.Woken })
 	for i, name := range t.phases {
-		w := t.window(start, i)
-		r.Phases = append(r.Phases, phaseResult{name, load.Summarize(all, w), load.Summarize(busy, w), load.Summarize(cold, w), outcome.Costs(w)})
+		r.Phases = append(r.Phases, t.sumUp(name, outcome, t.window(start, i)))
 	}
 	first := r.Phases[0]
 	r.AnsweredPerS, r.BusyP99Ms, r.ColdP99Ms = first.All.AnsweredPerS, first.Busy.P99Ms, first.Cold.P99Ms
-	r.Replicas, r.Verdict = outcome.Replicas, outcome.Verdict
+	r.Levelling, r.Replicas, r.Verdict = c.Levelling, outcome.Replicas, outcome.Verdict
 	return r, nil
+}
+
+func (t *tallyfield) sumUp(name string, outcome crowd.Outcome, w load.Window) phaseResult {
+	all := outcome.Select(func(_ int, r load.Record) bool { return r.Class != crowd.Queued })
+	busy := outcome.Select(func(strand int, r load.Record) bool { return r.Class == crowd.Awake && t.isBusy(strand) })
+	cold := outcome.Select(func(_ int, r load.Record) bool { return r.Class == crowd.Woken })
+	return phaseResult{name, load.Summarize(all, w), load.Summarize(busy, w), load.Summarize(cold, w), outcome.Costs(w)}
+}
+
+// logPhase prints a phase's figures as soon as it is over, in case the run never is.
+func (t *tallyfield) logPhase(ctx context.Context, c *crowd.Conductor, name string, w load.Window) {
+	if outcome, err := c.Interim(ctx, w); err == nil {
+		logJSON("not yet audited", t.sumUp(name, outcome, w))
+	}
+}
+
+func logJSON(what string, figures any) {
+	text, _ := json.Marshal(figures) // results are plain data
+	log.Printf("%s: %s", what, text)
 }
 
 func (t *tallyfield) play(ctx context.Context, p *crowd.Part) error {
@@ -188,6 +207,9 @@ func (t *tallyfield) play(ctx context.Context, p *crowd.Part) error {
 	sleepers, start, err := t.phones.prepareDevices(ctx, p, online)
 	if err != nil {
 		return err
+	}
+	for i := range t.phases {
+		go p.ReportInterim(ctx, t.window(start, i))
 	}
 	var paying sync.WaitGroup
 	defer paying.Wait()

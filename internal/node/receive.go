@@ -27,6 +27,7 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 	if lane == link.Early && !replayable(e) {
 		return
 	}
+	n.device.Metrics.Received(e)
 	id, _ := ids.StrandFrom(e.GetStrand()) // the zero id names no strand
 	var s *strand.Strand
 	slot := n.slotOf(id)
@@ -64,6 +65,7 @@ func replayable(e *wire.Envelope) bool {
 
 func (n *Node) send(to ids.Device, lane link.Lane, id ids.Strand, e *wire.Envelope) {
 	e.Strand = id[:]
+	n.device.Metrics.Sent(e)
 	n.device.Network.Send(to, lane, wire.Marshal(e))
 }
 

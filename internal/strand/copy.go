@@ -32,6 +32,7 @@ func (s *Strand) copyPages(ctx context.Context) error {
 		return nil
 	}
 	s.dropRole()
+	s.device.Metrics.copies.Inc()
 	if err := s.keepAbandoned(ctx); err != nil {
 		return err
 	}

@@ -6,12 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 )
@@ -104,40 +100,4 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"Raise --host-bytes, or have the strand use another host")
 	warn(m.GetAbandonedCopy() != "", "the strand was recovered without some commits that this device held. They are in %s", m.GetAbandonedCopy())
 	return warnings
-}
-
-// Metrics counts what all the strands of a node do.
-type Metrics struct {
-	transactions     *prometheus.CounterVec
-	wait             prometheus.Histogram
-	entries, tenures prometheus.Counter
-}
-
-// NewMetrics registers the metrics, unless r is nil.
-func NewMetrics(r prometheus.Registerer) *Metrics {
-	f := promauto.With(r)
-	return &Metrics{
-		transactions: f.NewCounterVec(prometheus.CounterOpts{
-			Name: "strandline_transactions_total", Help: "Transactions that this device sent, by outcome.",
-		}, []string{"outcome"}),
-		wait: f.NewHistogram(prometheus.HistogramOpts{
-			Name: "strandline_transaction_seconds", Help: "The wait for a transaction's outcome.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
-		}),
-		entries: f.NewCounter(prometheus.CounterOpts{
-			Name: "strandline_raft_entries_total", Help: "Log entries that this device applied as a storage member.",
-		}),
-		tenures: f.NewCounter(prometheus.CounterOpts{
-			Name: "strandline_leaderships_total", Help: "Times that this device began to lead a strand.",
-		}),
-	}
-}
-
-func (m *Metrics) observe(err error, wait time.Duration) {
-	outcome := "committed"
-	if err != nil {
-		outcome = string(failure.From(err).Code)
-	}
-	m.transactions.WithLabelValues(outcome).Inc()
-	m.wait.Observe(wait.Seconds())
 }

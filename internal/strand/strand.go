@@ -255,6 +255,7 @@ func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 		return
 	}
 	e.Strand = s.id[:]
+	s.device.Metrics.Sent(e)
 	s.device.Network.Send(to, lane, wire.Marshal(e))
 }
 

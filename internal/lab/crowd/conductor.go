@@ -5,6 +5,8 @@ import (
 	"log"
 	"slices"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/rig"
 )
 
 // meetingLead is the time that every part has to hear of a meeting's moment.
@@ -13,7 +15,11 @@ const meetingLead = time.Second
 // Conductor times a run and sums it up. It holds no node.
 type Conductor struct {
 	Crowd
-	failed map[int]bool // relays
+	// Levelling is set if the plan is Settled.
+	Levelling Levelling
+	// verdict holds the violations from before the script.
+	verdict rig.Verdict
+	failed  map[int]bool // relays
 	// meeting lists the roles that come to meetings. While the script runs, those are the ones that it has a function for.
 	meeting []Role
 }

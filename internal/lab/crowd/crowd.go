@@ -88,6 +88,7 @@ func conclude[R any](ctx context.Context, c Crowd, script Script[R]) (result R, 
 		return result, err
 	}
 	conductor := &Conductor{Crowd: c, failed: map[int]bool{}, meeting: []Role{Storage, Device}}
+	go conductor.logBulletins(ctx)
 	if err := conductor.form(ctx); err != nil {
 		return result, err
 	}

@@ -41,22 +41,16 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 		return o, err
 	}
 	log.Print("racing for the last credit, and auditing")
-	reports, err := Gather[map[int][]load.Record](ctx, &c.Crowd, "records", c.Layout.Parts(Device))
-	if err != nil {
+	if o.Records, err = c.gatherRecords(ctx, "records"); err != nil {
 		return o, err
-	}
-	o.Records = map[int][]load.Record{}
-	for _, report := range reports {
-		for strand, records := range report {
-			o.Records[strand] = append(o.Records[strand], records...)
-		}
 	}
 	races, err := Gather[[]load.Record](ctx, &c.Crowd, "race", c.Layout.Parts(Device))
 	if err != nil {
 		return o, err
 	}
 	race := slices.Concat(races...)
-	o.Verdict = load.JudgeRace(race)
+	o.Add(c.verdict)
+	o.Add(load.JudgeRace(race))
 
 	all := maps.Clone(o.Records)
 	all[0] = slices.Concat(all[0], race)
@@ -69,6 +63,17 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 		o.Add(a.Verdict)
 	}
 	return o, err
+}
+
+func (c *Conductor) gatherRecords(ctx context.Context, topic string) (map[int][]load.Record, error) {
+	reports, err := Gather[map[int][]load.Record](ctx, &c.Crowd, topic, c.Layout.Parts(Device))
+	all := map[int][]load.Record{}
+	for _, report := range reports {
+		for strand, records := range report {
+			all[strand] = append(all[strand], records...)
+		}
+	}
+	return all, err
 }
 
 // dealRecords gives each storage part the records of the strands that it founded.
@@ -175,7 +180,7 @@ func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, 
 		release, _ := s.Node.Hold()
 		defer release()
 		var ledger load.Ledger
-		err := Step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
+		err := p.Step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
 			ledger, err = load.ReadLedger(ctx, s.DB())
 			return err
 		})

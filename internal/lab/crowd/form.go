@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
@@ -117,18 +119,6 @@ func (p *Part) form(ctx context.Context) error {
 	return p.level(ctx)
 }
 
-// level brings every replica up to date.
-func (p *Part) level(ctx context.Context) error {
-	return Each(ctx, byNode(p.Seats), func(ctx context.Context, s *Seat) error {
-		release, _ := s.Node.Hold()
-		defer release()
-		return Step(ctx, "read "+strandName(s.Index), func(ctx context.Context) error {
-			_, err := s.Strand.Query(ctx, strandline.SQL("SELECT 1"))
-			return err
-		})
-	})
-}
-
 // byNode orders seats so that each device wakes only once when they are visited.
 func byNode(seats []*Seat) []*Seat {
 	return slices.SortedStableFunc(slices.Values(seats), func(a, b *Seat) int { return a.Node.Number - b.Node.Number })
@@ -149,6 +139,11 @@ func (c *Conductor) form(ctx context.Context) (err error) {
 		formed += len(strands)
 		log.Printf("%d strands formed after %.0f s", formed, time.Since(start).Seconds())
 	}
+	if c.Plan.Settled {
+		if err := c.awaitLevel(ctx); err != nil {
+			return err
+		}
+	}
 	c.Ready, err = c.Meet(ctx, "ready")
 	log.Printf("ready after %.0f s", time.Since(start).Seconds())
 	return err
@@ -166,7 +161,7 @@ func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err e
 		if s.Strand, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
 			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
 		}
-		return Step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
+		return p.Step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
 			_, err := s.Strand.Batch(ctx, p.Plan.Strands[s.Index].Economy.Schema(), strandline.Key("schema"))
 			return err
 		})
@@ -186,7 +181,7 @@ func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave
 	var mu sync.Mutex
 	byPart := map[PartID][]invitation{}
 	err := Each(ctx, all, func(ctx context.Context, i invitation) error {
-		return Step(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
+		return p.Step(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
 			made, err := founders[i.Strand].Invite(ctx, i.options())
 			if i.Link = made.Link; err == nil {
 				mu.Lock()
@@ -220,7 +215,7 @@ func (p *Part) join(ctx context.Context, topic string) error {
 		p.mu.Unlock()
 		release, _ := s.Node.Hold()
 		defer release()
-		return Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
+		return p.Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
 			s.Strand, err = s.Node.Join(ctx, i.Link, strandline.JoinOptions{})
 			return err
 		})
@@ -228,7 +223,7 @@ func (p *Part) join(ctx context.Context, topic string) error {
 }
 
 func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
-	return Step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
+	return p.Step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
 		for {
 			status, err := s.Strand.Status(ctx)
 			if err != nil || len(status.Storage) == len(p.Plan.Strands[s.Index].Servers) {
@@ -242,14 +237,18 @@ func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
 }
 
 // Step runs something that is not being measured. One hiccup among a million steps is logged, and doesn't end the run.
-func Step(ctx context.Context, what string, do func(context.Context) error) (err error) {
+// The bulletins count tries by the first word of what, and by outcome.
+func (p *Part) Step(ctx context.Context, what string, do func(context.Context) error) (err error) {
+	verb, _, _ := strings.Cut(what, " ")
 	for try := range stepTries {
 		bounded, cancel := context.WithTimeout(ctx, stepTime)
 		err = do(bounded)
 		cancel()
 		if err == nil {
+			p.tally.add(verb + ".done")
 			return nil
 		}
+		p.tally.add(verb + "." + string(failure.From(err).Code))
 		log.Printf("try %d to %s: %v", try+1, what, err)
 		if !load.SleepUntil(ctx, time.Now().Add(time.Second<<try)) {
 			break

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,9 @@ import (
 // atOnce is how many of a part's nodes work at once while strands are formed and audited.
 const atOnce = 48
 
+// nodeLabel tells the metrics of a part's nodes apart.
+const nodeLabel = "node"
+
 // Part is one process of a run.
 type Part struct {
 	Crowd
@@ -35,6 +39,10 @@ type Part struct {
 	Seats []*Seat
 	// Metrics are a relay's.
 	Metrics *prometheus.Registry
+
+	// watched and tally go into the bulletins.
+	watched atomic.Pointer[prometheus.Registry]
+	tally   tally
 
 	mu      sync.Mutex
 	records map[int][]load.Record // by strand
@@ -86,6 +94,7 @@ func (n *Node) release() {
 
 // Note keeps a payment's record for the conductor and the audit. Every payment that was offered must have one.
 func (p *Part) Note(strand int, r load.Record) {
+	p.tally.add("payment." + cmp.Or(string(r.Code), "answered"))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.records[strand] = append(p.records[strand], r)
@@ -134,6 +143,7 @@ func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) f
 		script = func(context.Context, *Part) error { return nil }
 	}
 	go p.meter(ctx)
+	go p.postBulletins(ctx)
 	if p.Layout.Profiles != "" && p.ID.Index == 0 {
 		go p.profile(ctx)
 	}
@@ -157,6 +167,7 @@ func logger() *slog.Logger {
 
 func (p *Part) playRelay(ctx context.Context, listen string, script func(context.Context, *Part) error) error {
 	p.Metrics = prometheus.NewRegistry()
+	p.watched.Store(p.Metrics)
 	config := relay.Config{Dir: p.Env.Dir, Listen: listen, Logger: logger(), Metrics: p.Metrics}
 	server, err := relay.Start(config)
 	if err != nil {
@@ -191,6 +202,7 @@ func (p *Part) restartCapped(ctx context.Context, server *relay.Server, config r
 		return err
 	}
 	p.Metrics = prometheus.NewRegistry()
+	p.watched.Store(p.Metrics)
 	config.Listen, config.Bandwidth, config.Metrics = address.HostPort, int64(float64(p.Layout.Cap)/8*payloadShare), p.Metrics
 	_, err = relay.Start(config)
 	return err
@@ -226,8 +238,13 @@ func (p *Part) openNodes(ctx context.Context) error {
 	for number := p.ID.Index; number < count; number += p.Layout.count(p.ID.Role) {
 		p.Nodes = append(p.Nodes, &Node{Number: number, holds: 1})
 	}
+	metrics := prometheus.NewRegistry()
+	p.watched.Store(metrics)
 	return Each(ctx, p.Nodes, func(_ context.Context, n *Node) (err error) {
 		c := config
+		if p.ID.Role == Storage { // nearly all that devices say passes through these
+			c.Metrics = prometheus.WrapRegistererWith(prometheus.Labels{nodeLabel: fmt.Sprint(n.Number)}, metrics)
+		}
 		if c.Relays, err = p.weighed(c.Relays, n.Number); err != nil {
 			return err
 		}

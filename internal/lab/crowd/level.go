@@ -1,0 +1,79 @@
+package crowd
+
+import (
+	"context"
+	"log"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// levelPatience is how long a part goes on with reads that have already counted as violations.
+const levelPatience = 4 * time.Minute
+
+// Levelling is how the crowd was served that woke at once to bring every replica up to date.
+type Levelling struct {
+	Reads   int     `json:"reads"`
+	Seconds float64 `json:"seconds"`
+	// FailedTries counts every error, and FailedReads the reads that failed all their tries. Each of those is a violation.
+	FailedTries int `json:"failed_tries"`
+	FailedReads int `json:"failed_reads"`
+}
+
+type levelled struct {
+	Levelling
+	Verdict rig.Verdict
+}
+
+// level has every seat make a fresh read, as fast as they are answered. A read that fails all its tries fails the run,
+// but only at its end, so that the later stages still give their figures.
+func (p *Part) level(ctx context.Context) error {
+	began, result := time.Now(), levelled{Levelling: Levelling{Reads: len(p.Seats)}}
+	err := Each(ctx, byNode(p.Seats), func(ctx context.Context, s *Seat) error {
+		release, _ := s.Node.Hold()
+		defer release()
+		failedTries := 0
+		read := func() error {
+			return p.Step(ctx, "read "+strandName(s.Index), func(ctx context.Context) error {
+				_, err := s.Strand.Query(ctx, strandline.SQL("SELECT 1"))
+				if err != nil {
+					failedTries++
+				}
+				return err
+			})
+		}
+		violation := read()
+		err := violation
+		for err != nil && ctx.Err() == nil && time.Since(began) < levelPatience {
+			err = read()
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if result.FailedTries += failedTries; violation != nil {
+			result.Verdict.Violate("%s %d: %v", p.ID.Role, s.Node.Number, violation)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	result.Seconds = time.Since(began).Seconds()
+	return Report(ctx, p, "level", result)
+}
+
+func (c *Conductor) awaitLevel(ctx context.Context) error {
+	reports, err := Gather[levelled](ctx, &c.Crowd, "level", c.Layout.Parts(Storage, Device))
+	if err != nil {
+		return err
+	}
+	l := &c.Levelling
+	for _, r := range reports {
+		l.Reads, l.FailedTries, l.Seconds = l.Reads+r.Reads, l.FailedTries+r.FailedTries, max(l.Seconds, load.Ratio(r.Seconds, 1))
+		c.verdict.Add(r.Verdict)
+	}
+	l.FailedReads = c.verdict.Violations
+	log.Printf("every replica is level: %+v", *l)
+	return nil
+}

@@ -1,0 +1,83 @@
+package strand
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/strandline/strandline/internal/consensus"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Metrics counts what all the strands of a node do.
+type Metrics struct {
+	transactions             *prometheus.CounterVec
+	wait                     prometheus.Histogram
+	entries, tenures, copies prometheus.Counter
+	messages                 *prometheus.CounterVec // nil unless someone collects it
+}
+
+// NewMetrics registers the metrics, unless r is nil.
+func NewMetrics(r prometheus.Registerer) *Metrics {
+	f := promauto.With(r)
+	m := &Metrics{
+		transactions: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "strandline_transactions_total", Help: "Transactions that this device sent, by outcome.",
+		}, []string{"outcome"}),
+		wait: f.NewHistogram(prometheus.HistogramOpts{
+			Name: "strandline_transaction_seconds", Help: "The wait for a transaction's outcome.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+		}),
+		entries: f.NewCounter(prometheus.CounterOpts{
+			Name: "strandline_raft_entries_total", Help: "Log entries that this device applied as a storage member.",
+		}),
+		tenures: f.NewCounter(prometheus.CounterOpts{
+			Name: "strandline_leaderships_total", Help: "Times that this device began to lead a strand.",
+		}),
+		copies: f.NewCounter(prometheus.CounterOpts{
+			Name: "strandline_copies_total", Help: "Times that this device began to copy a strand, or to fill a gap too long for the feed.",
+		}),
+	}
+	if r != nil {
+		m.messages = f.NewCounterVec(prometheus.CounterOpts{
+			Name: "strandline_messages_total", Help: "Messages to and from other nodes, by kind.",
+		}, []string{"direction", "kind"})
+	}
+	return m
+}
+
+func (m *Metrics) observe(err error, wait time.Duration) {
+	outcome := "committed"
+	if err != nil {
+		outcome = string(failure.From(err).Code)
+	}
+	m.transactions.WithLabelValues(outcome).Inc()
+	m.wait.Observe(wait.Seconds())
+}
+
+// Received counts a message from another node.
+func (m *Metrics) Received(e *wire.Envelope) { m.count("received", e) }
+
+// Sent counts a message to another node.
+func (m *Metrics) Sent(e *wire.Envelope) { m.count("sent", e) }
+
+func (m *Metrics) count(direction string, e *wire.Envelope) {
+	if m.messages != nil {
+		m.messages.WithLabelValues(direction, kindOf(e)).Inc()
+	}
+}
+
+var envelopeBody = new(wire.Envelope).ProtoReflect().Descriptor().Oneofs().ByName("body")
+
+func kindOf(e *wire.Envelope) string {
+	switch body := e.ProtoReflect().WhichOneof(envelopeBody); {
+	case body == nil:
+		return "other"
+	case e.GetPeer() != nil:
+		return consensus.Kind(e.GetPeer())
+	default:
+		return string(body.Name())
+	}
+}
