@@ -49,8 +49,8 @@ type Host interface {
 	Halt(Trouble, error)
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
-	// InTouch reports whether the node has just heard from the other voters, in any strand.
-	InTouch() bool
+	// Heard returns when another storage member was last heard from, in any strand.
+	Heard(ids.Device) time.Time
 	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
 	Distance() time.Duration
 }
@@ -291,8 +291,10 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 			}
 		case m.GetEndorse() != nil:
 			g.endorse(from, m.GetEndorse())
-		case m.GetNudge() && g.isLeader():
-			g.wake()
+		case m.GetNudge():
+			g.nudged(from)
+		case m.GetNotLeading() && from == g.devices[g.role.Lead]:
+			_ = g.node.ForgetLeader() // it can't fail
 		}
 	})
 }

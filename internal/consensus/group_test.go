@@ -27,6 +27,7 @@ type member struct {
 	hung   atomic.Bool
 
 	mu      sync.Mutex
+	heard   map[ids.Device]time.Time
 	hard    *raftpb.HardState
 	entries []*raftpb.Entry // from index 1
 }
@@ -36,6 +37,8 @@ type trio struct {
 	config  *wire.Config
 	// lose is the kind of Raft message that is being lost, if not 0.
 	lose atomic.Int32
+	// queue is how long the group's messages wait on their way, and sent counts them.
+	queue, sent atomic.Int64
 }
 
 // runTrio gives a test three voters, of which the first leads.
@@ -46,7 +49,7 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 		var devices []ids.Device
 		for seat := range uint64(3) {
 			_, key, _ := ed25519.GenerateKey(nil)
-			m := &member{trio: c, device: ids.DeviceOf(key), entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
+			m := &member{trio: c, device: ids.DeviceOf(key), heard: map[ids.Device]time.Time{}, entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
 			c.members, keys, devices = append(c.members, m), append(keys, key), append(devices, m.device)
 			c.config.Seats = append(c.config.Seats, &wire.Seat{Id: seat + 1, Device: m.device[:], Voting: true})
 		}
@@ -57,6 +60,7 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			m.group.SetStorage(map[ids.Device]uint64{devices[0]: 1, devices[1]: 2, devices[2]: 3})
 			defer time.Sleep(time.Second) // for what is still in the network
 			defer m.group.Close()
 			defer m.hung.Store(false)
@@ -110,9 +114,25 @@ func (m *member) Send(to ids.Device, _ link.Lane, p *wire.Peer) {
 	}
 	for _, other := range m.members {
 		if other.device == to {
-			time.AfterFunc(time.Millisecond, func() { other.group.Receive(m.device, p) })
+			m.sent.Add(1)
+			time.AfterFunc(time.Millisecond+time.Duration(m.queue.Load()), func() {
+				other.hear(m.device)
+				other.group.Receive(m.device, p)
+			})
 		}
 	}
+}
+
+func (m *member) hear(from ids.Device) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heard[from] = time.Now()
+}
+
+func (m *member) Heard(d ids.Device) time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.heard[d]
 }
 
 func (m *member) Apply([]*raftpb.Entry) (*wire.Config, error) { return m.config, nil }
@@ -121,7 +141,6 @@ func (*member) Lead(Tenure)               {}
 func (*member) Yield()                    {}
 func (*member) Lonely()                   {}
 func (*member) Halt(_ Trouble, err error) { panic(err) }
-func (*member) InTouch() bool             { return true }
 func (*member) DiskFull() bool            { return false }
 func (*member) Distance() time.Duration   { return 0 }
 

@@ -8,26 +8,19 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
 	tickEvery      = 25 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickEvery)
 	heartbeatTicks = 3
 	electionTicks  = 16 // Raft draws a timeout of 400 to 800 ms
-	// After this many ticks with no leader, every other tick is skipped, then three in four, so that slow links can elect.
-	slowDownTicks = 80
 
 	// restAfter is how long a leader stays awake with nothing to do.
 	restAfter = 1500 * time.Millisecond
 	// patience is how long a member looks for a leader after it was last wanted.
 	patience = 15 * time.Second
-	// nudgeAfter is when a follower asks after its leader, in time to avoid an election if it only missed the word to rest.
-	nudgeAfter = 200 * time.Millisecond
-	// silentAfter is when a member counts as away.
-	silentAfter = time.Second
 	// A leader that went idle without a member calls it again after firstRecall, doubling up to lastRecall.
 	firstRecall, lastRecall = 2 * time.Second, 10 * time.Minute
 
@@ -37,40 +30,44 @@ const (
 
 // pulse is the state of a group's clock, which runs only while someone needs the strand.
 type pulse struct {
-	timer      *time.Timer
-	awake      bool
-	wanted     time.Time // when the group was last needed
-	ticks      int       // since it woke
-	leaderless int       // ticks
-	recalls    int
+	timer   *time.Timer
+	awake   bool
+	wanted  time.Time // when the group was last needed
+	ticks   int       // since it woke
+	beaten  time.Time // when it last sent a heartbeat out of turn
+	recalls int
 	// rival is a voter that has been much better connected than this leader since rivalSince.
 	rival      uint64
 	rivalSince time.Time
 	quiet
+	vigil
 }
 
 // Wake tells the group that someone needs a leader, and has not heard from one.
 func (g *Group) Wake() { g.do(g.rouse) }
 
 func (g *Group) rouse() {
+	if g.isLeader() && !g.awake && !g.unfit() && g.inTouch() {
+		return // it is only slow, and would be slower awake
+	}
 	asleep := !g.awake
 	g.wake()
 	switch {
 	case !asleep || g.isLeader():
 	case g.role.Lead != raft.None:
-		g.nudge()
+		if !g.nodeHeard(g.role.Lead, nudgeTicks*tickEvery) {
+			g.nudge()
+		}
 	case g.voters() == 1 || g.node.BasicStatus().GetVote() == g.Seat:
 		// After a restart the last leader stands at once. The others wait their turn, so no vote is split.
 		_ = g.node.Campaign() // a learner is ignored
 	}
 }
 
-func (g *Group) nudge() { g.Host.Send(g.devices[g.role.Lead], link.Early, &wire.Peer{Nudge: true}) }
-
 func (g *Group) wake() {
 	g.wanted = time.Now()
 	if !g.awake {
-		g.awake, g.looking, g.ticks, g.leaderless = true, false, 0, 0
+		g.awake, g.looking, g.ticks, g.vigil = true, false, 0, vigil{}
 		g.after(tickEvery)
 		if g.isLeader() {
 			g.beat()
@@ -78,11 +75,10 @@ func (g *Group) wake() {
 	}
 }
 
-// beat makes a leader send its heartbeat now.
+// beat makes a leader send its heartbeat now. Ticks would do that too, but bring Raft's check of the quorum nearer.
 func (g *Group) beat() {
-	for range heartbeatTicks {
-		g.node.Tick()
-	}
+	g.beaten = time.Now()
+	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // a local message can't fail
 }
 
 func (g *Group) after(d time.Duration) {
@@ -107,66 +103,31 @@ func (g *Group) roleChanged() {
 }
 
 func (g *Group) tick() {
-	if !g.awake {
-		if g.isLeader() {
-			g.lookBack()
+	switch {
+	case g.awake:
+		g.after(tickEvery)
+		if g.ticks++; g.isLeader() {
+			g.tickLeader()
+		} else {
+			g.tickFollower()
 		}
-		return
-	}
-	g.after(tickEvery)
-	g.ticks++
-	if g.isLeader() {
-		g.tickLeader()
-	} else {
-		g.tickFollower()
-	}
-}
-
-const ticksPerSecond = int(time.Second / tickEvery)
-
-func (g *Group) tickFollower() {
-	silence := time.Since(g.heard[g.role.Lead])
-	if silence >= nudgeAfter && silence < nudgeAfter+2*tickEvery && g.role.Lead != raft.None {
-		g.nudge()
-	}
-	if silence < silentAfter {
-		g.leaderless = 0
-	} else if g.leaderless++; g.leaderless%ticksPerSecond == 0 {
-		g.Host.Lonely()
-	}
-	if g.ticks > 2*ticksPerSecond && g.ticks%ticksPerSecond == 0 {
-		g.greet()
-	}
-	if g.ticks%(1<<min(g.leaderless/slowDownTicks, 2)) == 0 {
-		g.node.Tick()
-	}
-	if time.Since(g.wanted) > patience {
-		g.sleep()
-	}
-}
-
-// greet keeps a busy strand's followers connected, ready to elect, and witnesses to one another's disks.
-func (g *Group) greet() {
-	for _, seat := range g.Config.GetSeats() {
-		if id := seat.GetId(); id != g.Seat && id != g.role.Lead {
-			g.Host.Send(g.devices[id], link.Urgent, new(wire.Peer))
-		}
+	case !g.isLeader():
+	case g.looking:
+		g.lookBack()
+	default:
+		g.wake() // to recall a member
 	}
 }
 
 func (g *Group) tickLeader() {
-	// A leader that has just woken needs time to open its circuits before Raft counts who has answered.
-	if g.ticks > 2*ticksPerSecond || g.ticks < electionTicks/2 || g.quorumHeard() {
-		g.node.Tick()
-	} else if g.ticks%4 == 0 {
+	if g.ticks%g.slowdown() == 0 {
 		g.node.Tick()
 	}
 	if g.flush(); !g.isLeader() {
 		return
 	}
-	hung := !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline)
 	// A failed hand-over leaves no tenure, and a stuck disk can't begin another.
-	if (hung || g.Host.DiskFull()) && g.node.BasicStatus().LeadTransferee == raft.None && g.handOver() {
+	if g.diskFails() && g.node.BasicStatus().LeadTransferee == raft.None && g.handOver() {
 		return
 	}
 	g.maybeBeginTenure()
@@ -176,11 +137,27 @@ func (g *Group) tickLeader() {
 	}
 }
 
-func (g *Group) present(seat uint64) bool {
-	return seat == g.Seat || time.Since(g.heard[seat]) < silentAfter
+// slowdown says how many times slower a leader's clock runs, and with it both its heartbeats and Raft's count of who
+// has answered them.
+func (g *Group) slowdown() int {
+	majority := g.voters()/2 + 1
+	answered := g.countVoters(func(seat uint64) bool { return g.seatHeard(seat, nudgeTicks*tickEvery) })
+	opening := g.ticks <= 2*ticksPerSecond && !g.quorumHeard()
+	switch {
+	case g.node.BasicStatus().LeadTransferee != raft.None:
+		return 1
+	case g.ticks >= nudgeTicks && answered < majority && (opening || g.nodesHeard(electionTicks*tickEvery) >= majority):
+		return 8 // its circuits are yet to open, or the answers are in a queue
+	case g.countVoters(g.talksElsewhere) == g.voters():
+		return 4 // other strands' messages show the followers that this node lives
+	default:
+		return 1
+	}
 }
 
-func (g *Group) quorumHeard() bool { return g.presentVoters(raft.None) > g.voters()/2 }
+func (g *Group) diskFails() bool {
+	return !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline) || g.Host.DiskFull()
+}
 
 // rest stops the leader's clock, unless a member is still catching up, and tells the followers to stop theirs.
 func (g *Group) rest() {
@@ -200,32 +177,6 @@ func (g *Group) rest() {
 		g.after(task.Backoff(g.recalls, firstRecall, lastRecall))
 	} else {
 		g.recalls = 0
-	}
-}
-
-func (g *Group) beforeStep(m *raftpb.Message) {
-	if kind := m.GetType(); g.awake || kind != raftpb.MsgPreVote && kind != raftpb.MsgVote {
-		return
-	}
-	if g.isLeader() {
-		g.wake()
-	} else {
-		_ = g.node.ForgetLeader() // a stopped clock would hold the old leader's lease for ever
-	}
-}
-
-func (g *Group) afterStep(m *raftpb.Message, restAt uint64) {
-	if g.halted || g.isLeader() || m.GetFrom() != g.role.Lead || m.GetTerm() != g.term {
-		return
-	}
-	switch {
-	case restAt == 0 && (m.GetType() == raftpb.MsgHeartbeat || len(m.GetEntries()) > 0):
-		g.wake()
-	case restAt == 0:
-	case restAt == g.commit:
-		g.sleep()
-	case !g.Host.DiskFull():
-		g.nudge()
 	}
 }
 

@@ -5,35 +5,64 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // A leader does occasional work without waking. It sends no heartbeats, and the message that tells a follower of the
-// commit also tells it to stop its clock. The leader only looks back once, to see that the work got done.
+// commit also tells it to stop its clock. The leader only looks back, to see that the work got done.
+// Work that is merely slow doesn't wake it either, since that would cost ten times the messages just when they are dear.
 const (
-	// lookBackAfter is how long work may take before the leader wakes. Twice that is less than any election timeout.
-	lookBackAfter = 125 * time.Millisecond
+	// lookBackAfter is how long work may take before it is chased. Twice that is less than any election timeout.
+	lookBackAfter  = 125 * time.Millisecond
+	looksPerSecond = int(time.Second / lookBackAfter)
 	// A leader that finds new work busyLooks times in a row wakes, since heartbeats then cost less than the work does.
-	busyLooks = 16
+	busyLooks = 2 * looksPerSecond
+	// So does one whose work is still not done after maxLateLooks.
+	maxLateLooks = 5 * looksPerSecond
 )
 
 // quiet is the work that a sleeping leader will look back on.
 type quiet struct {
-	looking      bool
-	index, round uint64 // the last entry and round of reads when the timer was set
-	looks        int
+	looking       bool
+	awaited, seen work // what must be done by the next look, and what there was at the last
+	busy, late    int  // looks in a row
 }
+
+// work is a leader's last entry and last round of reads.
+type work struct{ index, round uint64 }
+
+func (g *Group) work() work { return work{g.last, g.lastRound()} }
 
 // Warm tells the group that work is about to come. Unlike Wake, it gives no reason to doubt the leader.
 func (g *Group) Warm() {
 	g.do(func() {
 		switch {
-		case g.role.Lead == raft.None || g.isLeader() && (!g.leading || g.Host.DiskFull()):
+		case g.role.Lead == raft.None || g.isLeader() && g.unfit():
 			g.rouse()
-		case g.isLeader() && !g.awake && !g.looking && !g.Host.InTouch():
+		case g.isLeader() && !g.awake && !g.looking && !g.inTouch():
 			g.beat() // which opens circuits, and brings the followers' clocks
 			g.stir()
 		}
 	})
+}
+
+// unfit reports whether a leader has trouble of its own, which it deals with only while awake.
+func (g *Group) unfit() bool { return !g.leading || g.diskFails() }
+
+// nudged answers a follower that wonders whether this member still leads.
+func (g *Group) nudged(from ids.Device) {
+	switch {
+	case !g.isLeader():
+		g.Host.Send(from, link.Urgent, &wire.Peer{NotLeading: true})
+	case !g.awake && g.unfit():
+		g.wake()
+	case time.Since(g.beaten) >= heartbeatTicks*tickEvery:
+		g.beat()
+		g.stir()
+	}
 }
 
 // stir follows work that a leader has given to Raft.
@@ -41,33 +70,45 @@ func (g *Group) stir() {
 	if g.awake {
 		g.wanted = time.Now()
 	} else if g.flush(); !g.looking {
-		g.quiet = quiet{}
-		g.lookLater()
+		g.quiet = quiet{looking: true, awaited: g.work(), seen: g.work()}
+		g.after(lookBackAfter)
 	}
 }
 
-func (g *Group) lookLater() {
-	g.looking, g.index, g.round = true, g.last, g.lastRound()
-	g.after(lookBackAfter)
-}
-
-// lookBack wakes a leader whose work is overdue or never lets up, or which has a member to recall.
 func (g *Group) lookBack() {
-	g.looks++
+	if g.busy++; g.seen == g.work() {
+		g.busy = 0
+	}
+	g.seen = g.work()
 	switch {
-	case !g.finished() || g.looks >= busyLooks:
+	case g.unfit() || g.nextChange() != nil || g.busy >= busyLooks:
 		g.wake()
-	case g.last > g.index || g.lastRound() > g.round:
-		g.lookLater()
+	case !g.finished():
+		g.chase()
+	case g.awaited != g.seen:
+		g.awaited, g.late = g.seen, 0
+		g.after(lookBackAfter)
 	default:
 		g.looking = false
 	}
 }
 
 func (g *Group) finished() bool {
-	done := g.looking && g.leading && g.quorumHeard() && g.nextChange() == nil && (len(g.pending) == 0 || g.pending[0].round > g.round)
-	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { done = done && p.Match >= g.index })
+	done := g.quorumHeard() && (len(g.pending) == 0 || g.pending[0].round > g.awaited.round)
+	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { done = done && p.Match >= g.awaited.index })
 	return done
+}
+
+// chase follows up late work. A heartbeat mends any loss, but is seldom needed while the followers' nodes are heard.
+func (g *Group) chase() {
+	if g.late++; g.late >= maxLateLooks || !g.inTouch() {
+		g.wake()
+		return
+	}
+	if doubled := g.late&(g.late-1) == 0; g.late%looksPerSecond == 0 || doubled && g.nodesHeard(lookBackAfter) < g.voters() {
+		g.beat()
+	}
+	g.after(lookBackAfter)
 }
 
 // restAt returns the index at which a follower may stop its clock, or 0 if it must expect to hear more.

@@ -60,15 +60,6 @@ func (g *Group) council() *wire.Council {
 
 func (g *Group) voters() int { return len(g.council().GetDevices()) }
 
-func (g *Group) presentVoters(except uint64) (n int) {
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetVoting() && seat.GetId() != except && g.present(seat.GetId()) {
-			n++
-		}
-	}
-	return n
-}
-
 // caughtUp reports whether a learner is here and within a second or two of the leader.
 func (g *Group) caughtUp(seat uint64) (is bool) {
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

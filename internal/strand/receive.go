@@ -98,6 +98,8 @@ func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 		v.group.Receive(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.need(0) // the feed has the entry that gives this device its seat, or takes it away
+	} else if m.GetNudge() {
+		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.device.Witness.Stamp()}}})
 	}
 }
 

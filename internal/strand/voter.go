@@ -158,8 +158,8 @@ func (v *voter) Distance() time.Duration {
 // DiskFull implements [consensus.Host].
 func (v *voter) DiskFull() bool { return v.replica.Full() }
 
-// InTouch implements [consensus.Host].
-func (v *voter) InTouch() bool { return v.device.Witness.JustHeard(v.otherVoters()) }
+// Heard implements [consensus.Host].
+func (v *voter) Heard(d ids.Device) time.Time { return v.device.Witness.Heard(d) }
 
 func (s *Strand) votersTime() (earliest, latest time.Time) {
 	return s.device.Witness.Time(s.otherVoters())

@@ -1636,7 +1636,9 @@ type Peer struct {
 	// The leader asks for a signature on the next council, and gets it back with one.
 	Endorse *Council `protobuf:"bytes,5,opt,name=endorse,proto3" json:"endorse,omitempty"`
 	// The sender's round trip to its relay, by which the best-connected voter is found. 0 if unknown.
-	DistanceMs    uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
+	DistanceMs uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
+	// Answers a nudge: the sender doesn't lead, whatever else it is heard to do.
+	NotLeading    bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1713,13 @@ func (x *Peer) GetDistanceMs() uint32 {
 		return x.DistanceMs
 	}
 	return 0
+}
+
+func (x *Peer) GetNotLeading() bool {
+	if x != nil {
+		return x.NotLeading
+	}
+	return false
 }
 
 // Stamp lets storage members watch one another's disks and clocks.
@@ -2397,7 +2406,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xcc\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xed\x01\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x17\n" +
@@ -2405,7 +2414,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05nudge\x18\x04 \x01(\bR\x05nudge\x122\n" +
 	"\aendorse\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\aendorse\x12\x1f\n" +
 	"\vdistance_ms\x18\x06 \x01(\rR\n" +
-	"distanceMs\"\x83\x01\n" +
+	"distanceMs\x12\x1f\n" +
+	"\vnot_leading\x18\a \x01(\bR\n" +
+	"notLeading\"\x83\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +

@@ -175,11 +175,14 @@ func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, new
 	return finding, news
 }
 
-// JustHeard reports whether the readings of all these peers' clocks will stay fresh for a while.
-func (w *Witness) JustHeard(peers []ids.Device) bool {
+// Heard returns when a peer's latest stamp came, or zero.
+func (w *Witness) Heard(d ids.Device) time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return !slices.ContainsFunc(peers, func(d ids.Device) bool { return w.peers[d] == nil || time.Since(w.peers[d].at) > freshFor/2 })
+	if p := w.peers[d]; p != nil {
+		return p.at
+	}
+	return time.Time{}
 }
 
 // Time returns bounds on the time that no single wrong clock can move. Both are the median of this node's clock and the
