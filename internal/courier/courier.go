@@ -73,6 +73,8 @@ type Courier struct {
 	busy        time.Time // when the leader last said that it was
 	searching   time.Time // when the present search began
 	probed      time.Time
+	waiting     time.Time     // since when probes have followed one another without the leader answering a request
+	quickest    []ids.Device  // the voters that made up the last majority for a leader
 	expecting   time.Time     // when new voters were last said to be on their way
 	trip        time.Duration // of a request to the leader, smoothed
 	lag         time.Duration // of the latest answer to a probe
@@ -124,7 +126,7 @@ func (c *Courier) adopt(next *wire.Council) bool {
 	if next.GetEpoch() != c.Council.GetEpoch() || !council.Has(next, c.route.leader) {
 		c.setRoute(route{})
 	}
-	c.Council = next
+	c.Council, c.quickest = next, nil
 	for d := range c.answers {
 		if !council.Has(next, d) {
 			delete(c.answers, d)
@@ -139,5 +141,5 @@ func (c *Courier) Forget() {
 	defer c.mu.Unlock()
 	clear(c.answers)
 	c.clock.Store(nil)
-	c.heard, c.vouched, c.searching, c.probed = time.Time{}, time.Time{}, time.Time{}, time.Time{}
+	c.heard, c.vouched, c.searching, c.probed, c.waiting = time.Time{}, time.Time{}, time.Time{}, time.Time{}, time.Time{}
 }

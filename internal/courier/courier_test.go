@@ -104,3 +104,53 @@ func TestSearchWaitsItsTurnAtACrowdedRelayButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+// answeringVoters returns a courier whose voters answer after 50 ms, unless they are away. The first one leads.
+func answeringVoters(leads bool, away map[ids.Device]bool) (c *Courier, probes map[ids.Device]int) {
+	probes = map[ids.Device]int{}
+	c = New(Options{
+		Council: council.New(0, 0, ids.Device{1}, ids.Device{2}, ids.Device{3}), LookUp: func() {},
+		Heard: func(ids.Device, *wire.Standing) {}, Unsent: func(ids.Device, link.Lane) int { return 0 },
+		Send: func(to ids.Device, _ link.Lane, e *wire.Envelope) {
+			if probes[to]++; !away[to] {
+				time.AfterFunc(time.Duration(50+to[0])*time.Millisecond, func() {
+					c.Standing(to, &wire.Standing{Term: 1, Voting: true, Leading: leads && to == ids.Device{1}, ProbeSent: e.GetProbe().GetSent()})
+				})
+			}
+		},
+	})
+	return c, probes
+}
+
+func TestAWakingDeviceAsksABareMajorityUntilOneIsAway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		away := map[ids.Device]bool{}
+		c, probes := answeringVoters(true, away)
+		wake := func(wantSecond, wantThird int, within time.Duration) {
+			t.Helper()
+			clear(probes)
+			c.Forget()
+			began := time.Now()
+			err := c.Find(t.Context())
+			if took := time.Since(began); err != nil || took > within || probes[ids.Device{2}] != wantSecond || probes[ids.Device{3}] != wantThird {
+				t.Errorf("%v after %v, with %d and %d probes to the followers", err, took, probes[ids.Device{2}], probes[ids.Device{3}])
+			}
+			time.Sleep(time.Minute)
+		}
+		wake(1, 1, 60*time.Millisecond)
+		wake(1, 0, 60*time.Millisecond)
+		away[ids.Device{2}] = true
+		wake(2, 1, 300*time.Millisecond)
+		wake(0, 1, 60*time.Millisecond)
+	})
+}
+
+func TestProbesSlowDownWhileVotersAnswerButNoneLeads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, probes := answeringVoters(false, nil)
+		if err := c.Find(t.Context()); err == nil || probes[ids.Device{1}] > 8 {
+			t.Errorf("%d rounds of probes: %v", probes[ids.Device{1}], err)
+		}
+		time.Sleep(time.Second)
+	})
+}

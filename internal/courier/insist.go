@@ -56,6 +56,7 @@ func (c *Courier) insistWithin(ctx context.Context, heardWithin time.Duration, s
 		c.mu.Lock()
 		if done {
 			c.trip += (min(time.Since(sent), freshFor/2) - c.trip) / 8
+			c.waiting = time.Time{}
 		}
 		if err == nil && c.heard.After(sent) {
 			deadline = c.heard.Add(GiveUpAfter) // the leader is there, and working on it

@@ -17,6 +17,8 @@ type answer struct {
 	at       time.Time
 }
 
+func (a answer) counts() bool { return time.Since(a.at) < answerLife && a.standing.GetVoting() }
+
 // Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
 func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
 	c.mu.Lock()
@@ -51,14 +53,17 @@ func (c *Courier) probe(need wire.Probe_Need) *wire.Envelope {
 	}}}
 }
 
-// Probe asks every voter who leads, unless that was just done.
+// Probe asks the voters who leads, unless that was just done.
 func (c *Courier) Probe(need wire.Probe_Need) {
 	c.mu.Lock()
 	now := time.Now()
 	began := cmp.Or(c.searching, now)
 	searched := now.Sub(began)
+	if c.waiting.IsZero() || now.Sub(c.probed) > 2*answerLife {
+		c.waiting = now
+	}
 	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
-	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+searched/3, lastProbeGap), min(c.recentLag(), answerLife)) {
+	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+now.Sub(c.waiting)/3, lastProbeGap), min(c.recentLag(), answerLife)) {
 		c.mu.Unlock()
 		return
 	}
@@ -66,7 +71,11 @@ func (c *Courier) Probe(need wire.Probe_Need) {
 		need = wire.Probe_INSISTENT
 	}
 	targets, probe := council.Devices(c.Council), c.probe(need)
-	if searched > 0 && !c.probed.Before(began) {
+	switch {
+	case need == wire.Probe_EXPECTANT && c.searching.IsZero() && slices.Contains(c.quickest, c.route.leader):
+		// A bare majority will do if nothing has changed, and for a device that has just woken each voter is a handshake.
+		targets = c.quickest
+	case searched > 0 && !c.probed.Before(began):
 		// A second probe behind one that has yet to leave would only add to the crowd when the path opens.
 		targets = slices.DeleteFunc(targets, func(d ids.Device) bool { return c.answers[d].at.Before(began) && c.Unsent(d, link.Early) > 0 })
 	}
@@ -94,7 +103,7 @@ func (c *Courier) leaderIsMissing() bool {
 // answering counts the voters whose answers are still fresh.
 func (c *Courier) answering() (n int) {
 	for _, a := range c.answers {
-		if time.Since(a.at) < answerLife && a.standing.GetVoting() {
+		if a.counts() {
 			n++
 		}
 	}
@@ -136,6 +145,13 @@ func (c *Courier) noteLag(s *wire.Standing) {
 	if lag := time.Since(c.born) - time.Duration(s.GetProbeSent()-c.mark); lag >= 0 && lag < GiveUpAfter {
 		c.lag, c.lagged = lag, time.Now()
 	}
+}
+
+// Lag is how long voters have lately taken to answer a probe, or 0 if none has been asked.
+func (c *Courier) Lag() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.recentLag()
 }
 
 // recentLag forgets an old delay, such as that of the last election, which would slow down the next failover.

@@ -53,7 +53,7 @@ func (c *Courier) elect() {
 		}
 		return
 	}
-	c.vouched = time.Now()
+	c.vouched, c.quickest = time.Now(), c.majorityWith(best.leader)
 	if claim.standing.GetBusy() {
 		c.busy = claim.at
 	}
@@ -61,6 +61,13 @@ func (c *Courier) elect() {
 		c.hear(claim.at, claim.standing.GetTimeMs())
 	}
 	c.setRoute(best)
+}
+
+// majorityWith returns the leader, and as many of the voters that answered first as make a majority with it.
+func (c *Courier) majorityWith(leader ids.Device) []ids.Device {
+	others := slices.DeleteFunc(council.Devices(c.Council), func(d ids.Device) bool { return d == leader || !c.answers[d].counts() })
+	slices.SortStableFunc(others, func(a, b ids.Device) int { return c.answers[a].at.Compare(c.answers[b].at) })
+	return append(others[:min(len(others), council.Majority(c.Council)-1)], leader)
 }
 
 // bestClaim returns the answer with the highest term, unless a majority has not gone past a leader's. A voter that is

@@ -46,6 +46,8 @@ type FollowerOptions struct {
 	// Sources returns the voters that can be trusted to feed this device now, best first. If there are none,
 	// or the present one has failed, it starts looking, and Poke is called when it has found some.
 	Sources func(failed bool) []ids.Device
+	// Lag is how long the voters have lately taken to answer. A follower waits that much longer before it asks again.
+	Lag func() time.Duration
 	// Applied is called after entries have been applied.
 	Applied func()
 	// TooFarBehind is called when the gap is one for package catchup to fill, with how far the source has got.
@@ -69,7 +71,7 @@ type Follower struct {
 	heard    time.Time
 	asked    time.Time // zero unless an answer is awaited
 	interest
-	pace     time.Duration // as the source was last told
+	told     time.Duration // the pace that the source has
 	hurry    bool          // the source is yet to be told of an index that can't wait for that
 	switched time.Time     // by Prefer
 	dozing   time.Time     // until when an unused strand stays unsubscribed
@@ -109,7 +111,7 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || now.Before(f.dozing)
 	note(now)
 	f.wanted, f.dozing = max(f.wanted, index), time.Time{}
-	f.hurry = f.hurry || index > applied && f.pace == idlePace
+	f.hurry = f.hurry || index > applied && f.told == idlePace
 	if fallsBehind {
 		f.wantedAt = now
 	}
@@ -117,12 +119,20 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	case wasIdle || f.source.IsZero() && fallsBehind:
 		f.failures = 0
 		f.worker.Kick()
-	case f.hurry || f.interest.pace(now, false) < f.pace || f.asked.IsZero() && f.read.Sub(f.heard) > livelyCheck:
+	case f.wantsSooner(now, false) || f.asked.IsZero() && f.readUnchecked():
 		f.worker.Kick()
 	case fallsBehind:
 		f.timer.Reset(stalledAfter)
 	}
 }
+
+// wantsSooner reports whether the source must be told that the pace it has is too slow.
+func (f *Follower) wantsSooner(now time.Time, watched bool) bool {
+	return f.hurry || f.pace(now, watched) < f.told
+}
+
+// readUnchecked reports whether the strand has been read since its source's silence grew long enough to doubt.
+func (f *Follower) readUnchecked() bool { return f.read.Sub(f.heard) > livelyCheck }
 
 // Poke says that there may be new sources.
 func (f *Follower) Poke() {
@@ -152,8 +162,8 @@ func (f *Follower) Prefer(source ids.Device) {
 
 func (f *Follower) follow(source ids.Device, restart bool) {
 	f.mu.Lock()
-	f.pace, f.hurry = f.interest.pace(time.Now(), f.Replica.Watched()), false
-	m := &wire.Follow{Applied: f.Replica.State().Index, Restart: restart, PaceMs: uint32(f.pace.Milliseconds()), Wanted: f.wanted}
+	f.told, f.hurry = f.pace(time.Now(), f.Replica.Watched()), false
+	m := &wire.Follow{Applied: f.Replica.State().Index, Restart: restart, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted}
 	m.Held, m.HeldSum = uint32(len(f.assembly.data)), f.assembly.sum
 	f.mu.Unlock()
 	f.send(source, m)
@@ -217,8 +227,9 @@ func (f *Follower) work() {
 		f.TooFarBehind(r.sourceApplied)
 		return
 	}
+	lag := f.Lag()
 	f.mu.Lock()
-	step := f.plan(r)
+	step := f.plan(r, lag)
 	source := f.source
 	f.mu.Unlock()
 	if step == lookAround || step == moveOn {
@@ -311,7 +322,7 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 }
 
 // plan decides what to send, and sets the timer for the next look.
-func (f *Follower) plan(r report) step {
+func (f *Follower) plan(r report, lag time.Duration) step {
 	now, applied := time.Now(), f.Replica.State().Index
 	f.note(r, now, applied)
 	if f.paused {
@@ -324,13 +335,14 @@ func (f *Follower) plan(r report) step {
 		return wait
 	}
 	lively := f.lively(now) || watched
-	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry) + f.slack
+	slack := max(f.slack, slackFactor*(lag-stalledAfter/2))
+	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry) + slack
 	switch {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(stalledAfter + f.slack + min(f.pace, writerPace))
-	case watched || f.read.Sub(f.heard) > livelyCheck:
+		due = f.wantedAt.Add(stalledAfter + slack + min(f.told, writerPace))
+	case watched || f.readUnchecked():
 		due = f.heard.Add(livelyCheck)
 	}
 	next := wait
@@ -342,7 +354,7 @@ func (f *Follower) plan(r report) step {
 		next = lookAround
 	case f.asked.IsZero() && (r.gap || !now.Before(due)):
 		next = askAgain
-	case r.acknowledge || f.hurry || f.interest.pace(now, watched) < f.pace:
+	case r.acknowledge || f.wantsSooner(now, watched):
 		next = acknowledge
 	}
 	if next == moveOn || next > acknowledge && f.asked.IsZero() {

@@ -36,7 +36,7 @@ const (
 // ownWritesWait is how long a read that isn't fresh waits for the device's own commits.
 const ownWritesWait = 500 * time.Millisecond
 
-// longestCatchUp is how long a request waits for a replica that is advancing.
+// longestCatchUp is how long a request waits for the replica.
 const longestCatchUp = 3 * courier.GiveUpAfter
 
 // Reading is a snapshot that may be shown to an application. Release it.
@@ -188,8 +188,8 @@ func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
 	return index, err
 }
 
-// WaitApplied returns once the replica has reached a committed index. It gives up if the replica stops advancing,
-// or is so far behind that the caller had better hear of it.
+// WaitApplied returns once the replica has reached a committed index. It gives up if that takes so long that the caller
+// had better hear of it, and sooner if the replica stands still for a reason that won't soon pass.
 func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 	for began := time.Now(); ; {
 		state := s.replica.State()
@@ -209,10 +209,17 @@ func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 			return errRemoved
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case now.Index == state.Index || time.Since(began) >= longestCatchUp:
+		case now.Index == state.Index && s.stuck() || time.Since(began) >= longestCatchUp:
 			return replica.ErrCopying
 		}
 	}
+}
+
+// stuck reports whether the replica is held up by a full disk or a long copy, rather than by a queue at the voters.
+func (s *Strand) stuck() bool {
+	const shortCopy = 1 << 20 // bytes
+	p := s.copying.Load()
+	return s.replica.Full() || p != nil && p.Total > shortCopy
 }
 
 // WaitReady returns once the device has a copy of the strand that it can read.

@@ -173,7 +173,7 @@ func (s *Strand) dropRole() {
 
 func (s *Strand) follow() {
 	f := feed.NewFollower(feed.FollowerOptions{
-		Replica: s.replica, Send: s.send, Sources: s.sources, Applied: s.source.Applied, TooFarBehind: s.fellBehind,
+		Replica: s.replica, Send: s.send, Sources: s.sources, Lag: s.courier.Lag, Applied: s.source.Applied, TooFarBehind: s.fellBehind,
 	})
 	s.follower.Store(f)
 	f.Pause(s.device.Suspended.Load())
@@ -210,7 +210,7 @@ func (s *Strand) probeSoon() {
 		s.spawn(func() {
 			defer s.chores.probe.Store(false)
 			s.courier.Probe(wire.Probe_CURIOUS)
-			task.Sleep(s.ctx, 2*firstRetry)
+			task.Sleep(s.ctx, 2*max(firstRetry, s.courier.Lag()))
 		})
 	}
 }
