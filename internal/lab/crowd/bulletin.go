@@ -80,13 +80,13 @@ func addCounters(counts map[string]float64, metrics prometheus.Gatherer) {
 	shorten := strings.NewReplacer("strandline_", "", "_total", "", "messages_total", "msg", ".received", ".in", ".sent", ".out")
 	for _, family := range families {
 		for _, m := range family.GetMetric() {
-			name := family.GetName()
+			name := []string{family.GetName()}
 			for _, label := range m.GetLabel() {
 				if label.GetName() != nodeLabel {
-					name += "." + label.GetValue()
+					name = append(name, label.GetValue())
 				}
 			}
-			counts[shorten.Replace(name)] += m.GetCounter().GetValue()
+			counts[shorten.Replace(strings.Join(name, "."))] += m.GetCounter().GetValue()
 		}
 	}
 }
@@ -142,14 +142,15 @@ func (d *digest) add(before, now bulletin) bool {
 }
 
 func (d digest) String() string {
-	text := fmt.Sprintf("%.1f cores (busiest %.1f), %d MB", d.cores, d.busiest, d.memory/1e6)
+	var text strings.Builder
+	fmt.Fprintf(&text, "%.1f cores (busiest %.1f), %d MB", d.cores, d.busiest, d.memory/1e6)
 	if d.silent > 0 {
-		text += fmt.Sprintf(", %d silent", d.silent)
+		fmt.Fprintf(&text, ", %d silent", d.silent)
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.counts)) {
 		if d.counts[name] > 0 {
-			text += fmt.Sprintf(" %s=%.0f", name, d.counts[name])
+			fmt.Fprintf(&text, " %s=%.0f", name, d.counts[name])
 		}
 	}
-	return text
+	return text.String()
 }
