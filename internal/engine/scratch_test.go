@@ -13,11 +13,11 @@ func TestTemporaryFilesMoveToTheSpareFolder(t *testing.T) {
 	head, tail := contents[:len(contents)-5], contents[len(contents)-5:]
 	for _, trouble := range []string{"missing", "filled"} {
 		t.Run(trouble, func(t *testing.T) {
+			s := &scratchFile{owner: newFile(filepath.Join(t.TempDir(), "spare"))}
+			defer s.Close()
 			if trouble == "missing" {
 				t.Setenv("TMPDIR", filepath.Join("no", "such", "folder"))
 			}
-			s := &scratchFile{owner: newFile(filepath.Join(t.TempDir(), "spare"))}
-			defer s.Close()
 			_, err := s.WriteAt(head[:100], 0)
 			must(t, err)
 			_, err = s.WriteAt(head[100:], 100)
