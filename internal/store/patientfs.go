@@ -90,6 +90,9 @@ func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File
 	if strings.HasPrefix(p.PathBase(name), "MANIFEST-") {
 		return &manifestFile{logFile: log}, nil
 	}
+	if isWAL(name) {
+		return newWALFile(log), nil
+	}
 	return log, nil
 }
 
