@@ -20,10 +20,11 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 	if r.err != nil {
 		return Changes{}, 0, r.err
 	}
-	old := make(oldPages, 0, len(numbers))
-	defer old.truncate(0)
-	for _, n := range numbers {
-		if _, err := old.load(base, n); err != nil {
+	var read copies
+	defer read.recycle()
+	old := make(oldPages, len(numbers))
+	for i, n := range numbers {
+		if old[i], err = read.load(base, n); err != nil {
 			return Changes{}, 0, err
 		}
 	}

@@ -2,7 +2,6 @@ package pages
 
 import (
 	"errors"
-	"slices"
 	"sync"
 )
 
@@ -40,27 +39,27 @@ var pagePool = sync.Pool{New: func() any { return new(Page) }}
 // oldPages is a delta's address space: page i of its list starts at address i*Size.
 type oldPages []*Page
 
-// load appends page n of base.
-func (o *oldPages) load(base Source, n uint32) (*Page, error) {
-	page := &zero
-	if n < base.Count() {
-		page = pagePool.Get().(*Page)
-		if err := base.Read(n, page); err != nil {
-			return nil, err
-		}
+// copies are the old pages that had to be read, since their source wouldn't lend them.
+type copies []*Page
+
+// load returns page n of base. It is valid until recycle.
+func (c *copies) load(base Source, n uint32) (*Page, error) {
+	if n >= base.Count() {
+		return &zero, nil
 	}
-	*o = append(*o, page)
-	return page, nil
+	if page := Borrow(base, n); page != nil {
+		return page, nil
+	}
+	page := pagePool.Get().(*Page)
+	*c = append(*c, page)
+	return page, base.Read(n, page)
 }
 
-// truncate recycles all but the first n pages.
-func (o *oldPages) truncate(n int) {
-	for _, page := range (*o)[n:] {
-		if page != &zero {
-			pagePool.Put(page)
-		}
+func (c *copies) recycle() {
+	for _, page := range *c {
+		pagePool.Put(page)
 	}
-	*o = slices.Delete(*o, n, len(*o))
+	*c = nil
 }
 
 // from returns the bytes from an address to the end of its page.

@@ -24,6 +24,7 @@ var encodings = sync.Pool{New: func() any { return new(encoding) }}
 type encoding struct {
 	numbers []uint32
 	fresh   []*Page
+	read    copies
 	matcher matcher
 	body    []byte
 }
@@ -71,18 +72,17 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 		if page == nil {
 			page = &zero
 		}
-		old, err := e.matcher.old.load(base, n)
+		old, err := e.read.load(base, n)
 		if err != nil {
 			return 0, err
 		}
 		if old != &zero && *old == *page {
-			e.matcher.old.truncate(len(e.numbers))
 			continue
 		}
 		if len(e.numbers) == MaxChanged {
 			return 0, ErrTooManyChanges
 		}
-		e.numbers, e.fresh = append(e.numbers, n), append(e.fresh, page)
+		e.numbers, e.matcher.old, e.fresh = append(e.numbers, n), append(e.matcher.old, old), append(e.fresh, page)
 		sum = sum.replace(n, old, page)
 	}
 	return sum, nil
@@ -110,9 +110,10 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 
 func (e *encoding) recycle() {
 	large := len(e.numbers) > keepPages
-	e.matcher.old.truncate(0)
+	e.read.recycle()
+	clear(e.matcher.old)
 	clear(e.fresh)
-	e.numbers, e.fresh = e.numbers[:0], e.fresh[:0]
+	e.numbers, e.matcher.old, e.fresh = e.numbers[:0], e.matcher.old[:0], e.fresh[:0]
 	if !large {
 		encodings.Put(e)
 	}

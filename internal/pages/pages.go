@@ -16,6 +16,20 @@ type Source interface {
 	Read(n uint32, dst *Page) error
 }
 
+// Lender is a Source that holds some of its pages in memory, and can spare a reader the copy.
+type Lender interface {
+	// Lend returns page n, which must be below Count, or nil if it has to be read.
+	Lend(n uint32) *Page
+}
+
+// Borrow returns page n if src will lend it, and otherwise nil.
+func Borrow(src Source, n uint32) *Page {
+	if lender, ok := src.(Lender); ok {
+		return lender.Lend(n)
+	}
+	return nil
+}
+
 // Changes turns one state of a database into the next.
 type Changes struct {
 	// Count is the number of pages afterwards.
@@ -44,6 +58,14 @@ func (o Overlay) Read(n uint32, dst *Page) error {
 		*dst = Page{}
 	}
 	return nil
+}
+
+// Lend implements [Lender].
+func (o Overlay) Lend(n uint32) *Page {
+	if page := o.Changes.Pages[n]; page != nil || n >= o.Base.Count() {
+		return page
+	}
+	return Borrow(o.Base, n)
 }
 
 // Empty is the database with no pages.

@@ -276,17 +276,26 @@ type layers struct {
 func (l *layers) Count() uint32 { return l.count }
 
 func (l *layers) Read(n uint32, dst *pages.Page) error {
+	if page := l.Lend(n); page != nil {
+		*dst = *page
+		return nil
+	}
+	return l.base.Read(n, dst)
+}
+
+var unwritten pages.Page
+
+func (l *layers) Lend(n uint32) *pages.Page {
 	for _, layer := range slices.Backward(l.above) {
 		if page := layer.Pages[n]; page != nil {
-			*dst = *page
-			return nil
+			return page
 		}
 		if n >= layer.Count {
-			return pages.Empty{}.Read(n, dst)
+			return &unwritten
 		}
 	}
 	if n >= l.base.Count() {
-		return pages.Empty{}.Read(n, dst)
+		return &unwritten
 	}
-	return l.base.Read(n, dst)
+	return l.base.Lend(n)
 }

@@ -55,6 +55,14 @@ func (s *Snapshot) Read(n uint32, dst *pages.Page) error {
 	})
 }
 
+// Lend implements [pages.Lender].
+func (s *Snapshot) Lend(n uint32) *pages.Page {
+	if v := s.view.Load(); v != nil && n < s.count {
+		return v.recent.get(n)
+	}
+	return nil
+}
+
 // Digest returns the digest that page n was written with, without reading the page.
 func (s *Snapshot) Digest(n uint32) (digest pages.Digest, err error) {
 	err = s.look(n, func(v *view) error {
