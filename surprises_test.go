@@ -180,3 +180,12 @@ func TestAWriteThatQueueRefusedIsNotInTheOutbox(t *testing.T) {
 		}
 	}
 }
+
+// Joining again opens another outbox on the same records.
+func TestAStrandFromBeforeARejoinQueuesNothing(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "")
+	must(n.root.Remove(n.ctx, "ada"))
+	must(ada.node.Join(n.ctx, must(n.root.Invite(n.ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{}))
+	n.is(errOf(ada.Queue(n.ctx, statements("DELETE FROM notes"))), strandline.ErrClosed)
+}

@@ -134,9 +134,12 @@ func Open(options Options) (*Outbox, error) {
 	})
 }
 
-// Close stops sending.
+// Close stops sending. Only Settle may change the outbox afterwards, and only until another opens the same records.
 func (o *Outbox) Close() {
+	o.mu.Lock()
 	o.cancel()
+	o.mu.Unlock()
+	o.changed.Broadcast()
 	o.sender.Close()
 	o.retry.Stop()
 }
@@ -214,6 +217,9 @@ func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, err
 func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.ctx.Err() != nil {
+		return ID{}, store.ErrClosed
+	}
 	if tx.GetKey() != "" {
 		_, earlier, err := o.lookUp(o.keyIndex(tx.GetKey()))
 		if earlier != nil && !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()) {
@@ -314,7 +320,11 @@ func (o *Outbox) Changed() <-chan struct{} { return o.changed.Next() }
 // Drain returns once every write has a verdict.
 func (o *Outbox) Drain(ctx context.Context) error {
 	o.Kick()
-	return o.changed.Until(ctx, func() bool { return o.Waiting() == 0 })
+	err := o.changed.Until(ctx, func() bool { return o.Waiting() == 0 || o.ctx.Err() != nil })
+	if err == nil && o.ctx.Err() != nil {
+		return store.ErrClosed
+	}
+	return err
 }
 
 // Cancel asks for a write to be rejected, and waits a moment for the answer. It may be too late: only the leader knows
@@ -358,6 +368,9 @@ func (o *Outbox) edit(id string, change func(uint64, *wire.QueuedWrite, *store.B
 	err := func() error {
 		o.mu.Lock()
 		defer o.mu.Unlock()
+		if o.ctx.Err() != nil {
+			return store.ErrClosed
+		}
 		ordinal, w, err := o.find(id)
 		if err != nil {
 			return err

@@ -1,0 +1,33 @@
+package outbox
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/store"
+)
+
+func TestCloseEndsADrain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk, err := store.Open("/data", store.Options{FS: vfs.NewMem()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer disk.Close()
+		o, err := Open(Options{Disk: disk, Now: time.Now, Joined: func() bool { return false }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := o.Add([]byte("a program"), "", time.Time{}); err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Second, o.Close)
+		if err := o.Drain(t.Context()); !errors.Is(err, store.ErrClosed) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
