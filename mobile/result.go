@@ -11,7 +11,8 @@ type Stamp struct {
 	Position int64
 	// Stale is set if the snapshot was not confirmed to be current.
 	Stale bool
-	// LacksOwnWrites is set if it is older than a commit that this device has acknowledged.
+	// LacksOwnWrites is set if it is older than a commit that this device has acknowledged, or may be,
+	// because the app was killed and has not reached a majority since.
 	LacksOwnWrites bool
 }
 

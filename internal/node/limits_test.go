@@ -100,6 +100,9 @@ func TestAStaleReadKnowsThatItLacksOwnCommitsAfterARestart(t *testing.T) {
 	for name, end := range map[string]func(*device){
 		"closed":                func(d *device) { d.stop() },
 		"suspended, and killed": func(d *device) { d.node.Suspend(); time.Sleep(time.Second); d.crash() },
+		"killed":                func(d *device) { d.crash() },
+		"killed, and closed":    func(d *device) { d.crash(); d.isolate(d); d.start(); d.strand(); d.stop() },
+		"killed, and not used":  func(d *device) { d.crash(); d.isolate(d); d.start(); d.stop() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 3, 1, func(c *cluster) {
@@ -110,12 +113,28 @@ func TestAStaleReadKnowsThatItLacksOwnCommitsAfterARestart(t *testing.T) {
 				})
 				c.isolate(phone)
 				phone.start()
-				reading, err := phone.strand().Read(c.Context(), strand.Stale)
-				c.must(err)
-				if reading.Release(); !reading.LacksOwnWrites {
+				if !phone.lacksOwnWrites() {
 					c.Error("the read doesn't say so")
+				}
+
+				c.net.SetFate(healthy)
+				c.eventually("the doubt ends", func() bool { return !phone.lacksOwnWrites() })
+				phone.wantCount(strand.Stale, 1)
+				phone.stop()
+				c.isolate(phone)
+				phone.start()
+				if phone.lacksOwnWrites() {
+					c.Error("the doubt is back after an orderly restart")
 				}
 			})
 		})
 	}
+}
+
+func (d *device) lacksOwnWrites() bool {
+	d.Helper()
+	reading, err := d.strand().Read(d.Context(), strand.Stale)
+	d.must(err)
+	reading.Release()
+	return reading.LacksOwnWrites
 }

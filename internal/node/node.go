@@ -81,6 +81,8 @@ type Node struct {
 type slot struct {
 	id         ids.Strand
 	membership *wire.Membership // as it was when the slot was made
+	// interrupted says that the strand was on the disk when the node last crashed.
+	interrupted bool
 
 	once   sync.Once
 	strand *strand.Strand
@@ -152,7 +154,7 @@ func (n *Node) loadMemberships() error {
 		if m.GetForgotten() {
 			n.left[id] = true
 		} else {
-			n.insert(&slot{id: id, membership: m})
+			n.insert(&slot{id: id, membership: m, interrupted: n.device.Disk.Interrupted()})
 		}
 		return true
 	})
@@ -176,7 +178,9 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 		if s.strand, s.err = strand.Open(n.device, s.id, s.membership); s.err != nil {
 			n.device.Logger.Error("a strand could not be opened", "strand", s.membership.GetName(), "error", s.err)
 		}
-		opened = s.err == nil
+		if opened = s.err == nil; opened && s.interrupted {
+			s.strand.Interrupted()
+		}
 	})
 	if opened {
 		s.strand.Start()
@@ -253,7 +257,18 @@ func (n *Node) Close() error {
 	d.Donor.Close()
 	d.Witness.Close()
 	d.Pool.Close()
-	return errors.Join(err, d.Disk.Close())
+	if err != nil || slices.ContainsFunc(slots, (*slot).isUnsaved) {
+		return errors.Join(err, d.Disk.Close())
+	}
+	return d.Disk.Finish()
+}
+
+// isUnsaved reports whether a closed slot knows something of the device's own commits that the disk doesn't.
+func (s *slot) isUnsaved() bool {
+	if s.strand == nil {
+		return s.interrupted
+	}
+	return !s.strand.Saved()
 }
 
 // Device returns the node's identity.

@@ -47,10 +47,15 @@ type Store struct {
 	folder folder
 	lock   io.Closer
 	key    ed25519.PrivateKey
+	// interrupted says that the last run left no finishedFile.
+	interrupted bool
 
 	mu      sync.Mutex
 	strands map[ids.Strand]*Pages // nil once closed
 }
+
+// finishedFile is a file rather than a key, because it must be removable from a full disk.
+const finishedFile = "finished"
 
 // Open opens the data folder at dir, and creates it if need be.
 func Open(dir string, o Options) (*Store, error) {
@@ -90,6 +95,11 @@ func (s *Store) open(o Options) (err error) {
 	if s.key, err = loadKey(s.folder); err != nil {
 		return err
 	}
+	if s.interrupted = !s.folder.has(finishedFile); !s.interrupted {
+		if err := s.folder.remove(finishedFile); err != nil {
+			return err
+		}
+	}
 	s.keyValues, err = openKeyValues(s.folder, ids.DeviceOf(s.key), o)
 	return err
 }
@@ -103,7 +113,15 @@ func canonical(path string) (string, error) {
 }
 
 // Close releases the folder. Page changes since the last checkpoint are dropped, as they would be by a crash.
-func (s *Store) Close() error {
+func (s *Store) Close() error { return s.release(false) }
+
+// Finish is Close for a caller that has recorded all that it knew.
+func (s *Store) Finish() error { return s.release(true) }
+
+// Interrupted reports whether the folder's last user, if any, stopped without [Store.Finish].
+func (s *Store) Interrupted() bool { return s.interrupted }
+
+func (s *Store) release(finished bool) error {
 	s.mu.Lock()
 	strands := s.strands
 	s.strands = nil
@@ -116,7 +134,11 @@ func (s *Store) Close() error {
 	for _, p := range strands {
 		errs = append(errs, p.close())
 	}
-	return errors.Join(append(errs, s.close(), s.lock.Close())...)
+	err := errors.Join(append(errs, s.close())...)
+	if finished && err == nil {
+		_ = s.folder.write(finishedFile, nil) // without it, the next run is only more careful
+	}
+	return errors.Join(err, s.lock.Close())
 }
 
 // Key returns the device's key, which is made on first use.

@@ -151,7 +151,7 @@ func (s *Strand) openPlace(c *chain, topic uint64) *Reading {
 	r := *c.base
 	r.snapshot.Retain()
 	s.freshen(&r.Env)
-	r.Base, r.LacksOwnWrites = c.after(c.links), r.snapshot.Index < s.acknowledged.Load()
+	r.Base, r.LacksOwnWrites = c.after(c.links), s.mayLackOwnCommits(r.snapshot.Index)
 	r.place = &place{chain: c, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
 	c.open = append(c.open, r.place)
 	return &r

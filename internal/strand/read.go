@@ -43,7 +43,7 @@ const longestCatchUp = 3 * courier.GiveUpAfter
 type Reading struct {
 	Base engine.Base
 	Env  engine.Env
-	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet.
+	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet, or after a crash may not have.
 	LacksOwnWrites bool
 	// Fresh may be set to a log index that covers every commit acknowledged before the application's call began.
 	// Reads of a snapshot that has reached it need no validation.
@@ -86,7 +86,7 @@ func (s *Strand) read(ctx context.Context, level Level) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reading{Base: snapshot.Base(), snapshot: snapshot, level: level, LacksOwnWrites: level != Fresh && snapshot.Index < s.acknowledged.Load()}
+	r := &Reading{Base: snapshot.Base(), snapshot: snapshot, level: level, LacksOwnWrites: level != Fresh && s.mayLackOwnCommits(snapshot.Index)}
 	if r.Env, err = s.env(snapshot, s.device.Self); err != nil {
 		snapshot.Release()
 		return nil, err
@@ -131,6 +131,7 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 	if s.Removed() {
 		return nil
 	}
+	s.recallOwnCommits()
 	if level >= Optimistic {
 		s.courier.Warm()
 	}
@@ -171,6 +172,10 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 	index, err := s.courier.ReadIndex(ctx)
 	if errors.Is(err, failure.Removed) {
 		s.noteRemoval()
+	}
+	if err == nil && s.forgetful.Load() {
+		s.noteOwnCommits(index)
+		s.forgetful.Store(false)
 	}
 	return index, err
 }

@@ -27,7 +27,7 @@ import (
 
 // chores are the background jobs, of which one of each kind runs at a time.
 type chores struct {
-	redeem, copy, verify, takeSeat, lookUp, summon, probe, inquire atomic.Bool
+	redeem, copy, verify, takeSeat, lookUp, summon, probe, inquire, recall atomic.Bool
 }
 
 const (

@@ -94,6 +94,10 @@ type Strand struct {
 	outage atomic.Pointer[failure.Error]
 	// acknowledged is the log index of this device's latest commit.
 	acknowledged atomic.Uint64
+	// forgetful says that a crash may have erased the memory of later ones. The next read index covers them.
+	forgetful atomic.Bool
+	// saved says that Close has put those two on disk.
+	saved atomic.Bool
 	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
 	conflicted atomic.Bool
 
@@ -124,6 +128,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.exclusive = task.NewLongLock()
 	s.membership.Store(m)
 	s.acknowledged.Store(m.GetAcknowledged())
+	s.forgetful.Store(m.GetForgetful())
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.steward, s.chaining = task.NewWorker(s.adjust), task.NewWorker(s.sendChains)
 	var err error
@@ -181,15 +186,8 @@ func (s *Strand) Close() error {
 	s.exclusive.Unlock()
 	s.busy.Wait()
 	s.source.Close()
-	s.saveAcknowledged()
+	s.saveOwnCommits()
 	return s.replica.Close()
-}
-
-// saveAcknowledged lets the next run's stale reads say that they lack a commit of this one's.
-func (s *Strand) saveAcknowledged() {
-	if index := s.acknowledged.Load(); index > s.replica.State().Index {
-		_ = s.remember(func(m *wire.Membership) { m.Acknowledged = index }) // if this fails, it is as after a crash
-	}
 }
 
 // Erase closes the strand, and deletes its replica.
@@ -336,9 +334,7 @@ func (s *Strand) Rouse() {
 	if f := s.follower.Load(); f != nil {
 		f.Pause(suspended)
 	}
-	if suspended {
-		s.spawn(s.saveAcknowledged) // a phone may end the process at any time now
-	} else {
+	if !suspended {
 		s.Start()
 	}
 }

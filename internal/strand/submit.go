@@ -130,11 +130,8 @@ func (s *Strand) settled(id outbox.ID, answer courier.Answer) {
 		if f := s.follower.Load(); f != nil {
 			f.Wrote(answer.Index)
 		}
-		for why == nil {
-			old := s.acknowledged.Load()
-			if old >= answer.Index || s.acknowledged.CompareAndSwap(old, answer.Index) {
-				break
-			}
+		if why == nil {
+			s.noteOwnCommits(answer.Index)
 		}
 	}
 }

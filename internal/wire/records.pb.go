@@ -465,8 +465,10 @@ type Membership struct {
 	Adopted uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	// When the node's records were last found damaged, and queued writes may have been lost.
 	SalvagedMs int64 `protobuf:"varint,15,opt,name=salvaged_ms,json=salvagedMs,proto3" json:"salvaged_ms,omitempty"`
-	// The log index of a commit that this device had made, but not applied, when it last stopped or was suspended.
-	Acknowledged  uint64 `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// The log index of a commit that this device had made, but not applied, when it last stopped.
+	Acknowledged uint64 `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// There may be later ones: the device had crashed, and stopped again before it had reached a majority.
+	Forgetful     bool `protobuf:"varint,17,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +613,13 @@ func (x *Membership) GetAcknowledged() uint64 {
 		return x.Acknowledged
 	}
 	return 0
+}
+
+func (x *Membership) GetForgetful() bool {
+	if x != nil {
+		return x.Forgetful
+	}
+	return false
 }
 
 // Session is what the leader remembers of one incarnation.
@@ -884,7 +893,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\xea\x03\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\x88\x04\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -905,7 +914,8 @@ const file_records_proto_rawDesc = "" +
 	"\aadopted\x18\x0e \x01(\x04R\aadopted\x12\x1f\n" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
 	"salvagedMs\x12\"\n" +
-	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\"\xa3\x01\n" +
+	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\x12\x1c\n" +
+	"\tforgetful\x18\x11 \x01(\bR\tforgetful\"\xa3\x01\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
