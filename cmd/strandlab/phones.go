@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 // phones are devices that sleep while their strands grow, queue payments, and then all come back at once.
 type phones struct {
 	count, strands, behindMB, queued int
+	// overtime is how long they stay after the window that is measured, so that some can finish.
+	overtime time.Duration
 
 	first   int   // the number of the first phone; the others follow it
 	indexes []int // of their strands
@@ -38,13 +42,19 @@ type phones struct {
 // homecoming is how one phone's return went. Times run from the return, and are -1 for what never happened.
 type homecoming struct {
 	Paid, Settled, CaughtUp time.Duration
-	// UsefulBytes is how much nearer it came to its strand's present state.
-	UsefulBytes int64
-	// EarlyBytes is the part of that gained by settlingTime.
-	EarlyBytes int64
+	// Nearer is how many bytes nearer it had come to its strand's state by each of the milestones.
+	Nearer [milestones]int64
 	// Seen is the last progress that it showed.
 	Seen strandline.Progress
 }
+
+// The moments at which progress is measured.
+const (
+	settlingOver = iota
+	windowOver
+	overtimeOver
+	milestones
+)
 
 type phonesResult struct {
 	Phones   int `json:"phones"`
@@ -58,6 +68,7 @@ type phonesResult struct {
 	FinishedS    []float64 `json:"finished_s,omitempty"`
 	UsefulMB     int64     `json:"useful_mb"`
 	LateUsefulMB int64     `json:"useful_mb_after_60s"`
+	OvertimeMB   int64     `json:"useful_mb_in_overtime,omitempty"`
 	// Of what the phones fetched, these shares came from other members' devices, and past no relay.
 	PeerShare   float64 `json:"peer_share"`
 	DirectShare float64 `json:"direct_share"`
@@ -212,23 +223,23 @@ func (ph *phones) queue(ctx context.Context, p *crowd.Part) (all []*phone, err e
 	})
 }
 
-// comeBack keeps a part's phones online for a window, and reports how they fared.
+// comeBack keeps a part's phones online for a window and its overtime, and reports how they fared.
 func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w load.Window) error {
 	load.SleepUntil(ctx, w.From)
-	online, cancel := context.WithDeadline(ctx, w.To)
+	online, cancel := context.WithDeadline(ctx, w.To.Add(ph.overtime))
 	defer cancel()
 	homecomings := make([]homecoming, len(all))
 	var returning sync.WaitGroup
 	for i, one := range all {
 		returning.Go(func() {
 			h := &homecomings[i]
-			before, _ := one.Strand.Status(ctx) // on failure the gain is overstated by an empty strand's size
+			before := one.status(ctx)
 			release, _ := one.Node.Hold()
 			defer release()
 			var jobs sync.WaitGroup
 			jobs.Go(func() { h.Paid = one.payFirst(ctx, p, w.From) })
 			jobs.Go(func() { h.Settled = one.settle(online, p, w.From) })
-			one.catchUp(online, h, before.Bytes, int64(ph.behindMB)*1e6, w.From)
+			ph.watch(ctx, one, h, before.Bytes, w)
 			jobs.Wait()
 			one.Unaudited = h.CaughtUp < 0 || h.Settled < 0
 		})
@@ -274,23 +285,34 @@ func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) ti
 	return time.Since(start)
 }
 
-func (one *phone) catchUp(ctx context.Context, h *homecoming, had, behind int64, start time.Time) {
+// status asks the node, since asking the strand would send a probe to each voter. A phone has one strand.
+func (one *phone) status(ctx context.Context) strandline.Status {
+	status, _ := one.Node.Status(ctx) // it is whole even if ctx has ended
+	return status.Strands[0]
+}
+
+// watch follows a phone's progress, from a strand of so many bytes.
+func (ph *phones) watch(ctx context.Context, one *phone, h *homecoming, had int64, w load.Window) {
+	var nearer, firstTotal int64
+	look := func() {
+		status := one.status(ctx)
+		if nearer = status.Bytes - had; status.CatchUp != nil {
+			// A total that grows means pages that must be fetched again. The log grows the strand as it arrives.
+			h.Seen, firstTotal = *status.CatchUp, cmp.Or(firstTotal, status.CatchUp.TotalBytes)
+			nearer = max(nearer, h.Seen.DoneBytes-max(h.Seen.TotalBytes-firstTotal, 0))
+		} else if status.State == strandline.Ready && status.Bytes >= int64(ph.behindMB)*1e6 {
+			h.CaughtUp = time.Since(w.From)
+		}
+	}
 	h.CaughtUp = -1
-	for online := true; online && h.CaughtUp < 0; { // the last look is as the window ends
-		early := time.Since(start) < settlingTime
-		online = load.SleepUntil(ctx, time.Now().Add(phoneStatusPoll/2+rand.N(phoneStatusPoll)))
-		status, err := one.Strand.Status(ctx)
-		if err != nil {
-			continue
+	length := w.To.Sub(w.From)
+	for i, after := range [milestones]time.Duration{min(settlingTime, length), length, length + ph.overtime} {
+		for due := w.From.Add(after); h.CaughtUp < 0 && time.Now().Before(due); look() {
+			if !task.Sleep(ctx, min(time.Until(due), phoneStatusPoll/2+rand.N(phoneStatusPoll))) {
+				return
+			}
 		}
-		if h.UsefulBytes = status.Bytes - had; status.CatchUp != nil {
-			h.Seen, h.UsefulBytes = *status.CatchUp, max(h.UsefulBytes, status.CatchUp.DoneBytes) // the log grows the strand as it arrives
-		} else if status.State == strandline.Ready && status.Bytes >= behind {
-			h.CaughtUp = time.Since(start)
-		}
-		if early {
-			h.EarlyBytes = h.UsefulBytes
-		}
+		h.Nearer[i] = nearer
 	}
 }
 
@@ -300,12 +322,12 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 	r := phonesResult{Phones: ph.count, BehindMB: ph.behindMB}
 	seconds := func(d time.Duration) float64 {
 		if d < 0 {
-			return w.Seconds()
+			return w.Seconds() + ph.overtime.Seconds()
 		}
 		return d.Round(100 * time.Millisecond).Seconds()
 	}
 	var finished []float64
-	var useful, early, done, fromPeers, direct int64
+	var useful, early, overtime, done, fromPeers, direct int64
 	for _, h := range slices.Concat(reports...) {
 		r.CanPayS, r.OutboxSettledS = max(r.CanPayS, seconds(h.Paid)), max(r.OutboxSettledS, seconds(h.Settled))
 		if h.Paid < 0 || h.Settled < 0 {
@@ -314,14 +336,15 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		if h.CaughtUp >= 0 {
 			finished = append(finished, seconds(h.CaughtUp))
 		}
-		useful, early = useful+h.UsefulBytes, early+h.EarlyBytes
+		useful, early = useful+h.Nearer[windowOver], early+h.Nearer[settlingOver]
+		overtime += h.Nearer[overtimeOver] - h.Nearer[windowOver]
 		done, fromPeers, direct = done+h.Seen.DoneBytes, fromPeers+h.Seen.PeerBytes, direct+h.Seen.DirectBytes
 	}
 	slices.Sort(finished)
 	for chunk := range slices.Chunk(finished, len(finished)/50+1) {
 		r.FinishedS = append(r.FinishedS, chunk[len(chunk)-1])
 	}
-	r.Finished, r.UsefulMB, r.LateUsefulMB = len(finished), useful/1e6, (useful-early)/1e6
+	r.Finished, r.UsefulMB, r.LateUsefulMB, r.OvertimeMB = len(finished), useful/1e6, (useful-early)/1e6, overtime/1e6
 	r.PeerShare, r.DirectShare = load.Ratio(float64(fromPeers), float64(done)), load.Ratio(float64(direct), float64(done))
 	return r, err
 }

@@ -29,10 +29,14 @@ var roles = []Role{Relay, Storage, Device}
 // nodesPerPart keeps a process within 20,000 open files: a node has ten, and more for each strand.
 const nodesPerPart = 500
 
-// Layout spreads a plan over processes and machines. Node n of a role is in part n modulo that role's parts.
+// Layout spreads a plan over processes and machines. A role's nodes are dealt to its parts in turn.
 type Layout struct {
 	// Each relay is a part. Zero StorageParts or DeviceParts is set by Fit.
 	Relays, StorageParts, DeviceParts int
+	// The first Apart devices have further parts to themselves, so that they don't wait for a crowd's goroutines.
+	// There is one on each of ApartMachines, or else just one.
+	Apart         int
+	ApartMachines []string
 
 	// Profile applies on one machine, where each part then has its own NAT and link. Loopback needs no root.
 	Profile netlab.Profile
@@ -76,7 +80,7 @@ func (l Layout) Fit(plan Plan) Layout {
 	}
 	if l.DeviceParts == 0 {
 		machines := max(len(l.DeviceMachines), 1)
-		l.DeviceParts = machines * max((plan.Devices+machines*nodesPerPart-1)/(machines*nodesPerPart), 1)
+		l.DeviceParts = machines * max((plan.Devices-l.Apart+machines*nodesPerPart-1)/(machines*nodesPerPart), 1)
 	}
 	return l
 }
@@ -107,7 +111,7 @@ func (l Layout) check() error {
 }
 
 func (l Layout) machines() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.RelayMachines, l.StorageMachines, l.DeviceMachines))))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.RelayMachines, l.StorageMachines, l.DeviceMachines, l.ApartMachines))))
 }
 
 func (l Layout) otherMachines() []string {
@@ -151,15 +155,29 @@ func (l Layout) count(role Role) int {
 	case Storage:
 		return l.StorageParts
 	default:
-		return l.DeviceParts
+		return l.DeviceParts + l.apartParts()
 	}
 }
 
+func (l Layout) apartParts() int { return min(l.Apart, max(len(l.ApartMachines), 1)) }
+
 // PartOf returns the part that holds a server or device.
-func (l Layout) PartOf(role Role, node int) PartID { return PartID{role, node % l.count(role)} }
+func (l Layout) PartOf(role Role, node int) PartID {
+	switch {
+	case role != Device:
+		return PartID{role, node % l.count(role)}
+	case node < l.Apart:
+		return PartID{role, l.DeviceParts + node%l.apartParts()}
+	default:
+		return PartID{role, node % l.DeviceParts}
+	}
+}
 
 // runsHere reports whether a part belongs on this machine.
 func (l Layout) runsHere(id PartID) bool {
 	machines := map[Role][]string{Relay: l.RelayMachines, Storage: l.StorageMachines, Device: l.DeviceMachines}[id.Role]
+	if id.Role == Device && id.Index >= l.DeviceParts && len(l.ApartMachines) > 0 {
+		machines = l.ApartMachines
+	}
 	return len(machines) == 0 || machines[id.Index%len(machines)] == l.Self
 }

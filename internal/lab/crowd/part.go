@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -235,8 +236,10 @@ func (p *Part) openNodes(ctx context.Context) error {
 	if !p.Layout.Spread() && !p.Layout.inLab() {
 		config.Listen = "127.0.0.1:0"
 	}
-	for number := p.ID.Index; number < count; number += p.Layout.count(p.ID.Role) {
-		p.Nodes = append(p.Nodes, &Node{Number: number, holds: 1})
+	for number := range count {
+		if p.Layout.PartOf(p.ID.Role, number) == p.ID {
+			p.Nodes = append(p.Nodes, &Node{Number: number, holds: 1})
+		}
 	}
 	metrics := prometheus.NewRegistry()
 	p.watched.Store(metrics)
@@ -277,5 +280,6 @@ func (p *Part) Node(role Role, number int) *Node {
 	if p.Layout.PartOf(role, number) != p.ID {
 		return nil
 	}
-	return p.Nodes[number/p.Layout.count(role)]
+	at, _ := slices.BinarySearchFunc(p.Nodes, number, func(n *Node, number int) int { return n.Number - number })
+	return p.Nodes[at]
 }
