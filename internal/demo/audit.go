@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // books is one replica's ledger, in order, and its balances by member.
@@ -48,7 +49,7 @@ func readBooks(ctx context.Context, node *devnet.Process) (books, error) {
 	reply, err := db(node).Batch(ctx, "",
 		client.SQL("SELECT id, payer, payee, amount FROM payments ORDER BY seq"), client.SQL("SELECT member, balance FROM accounts"))
 	if errors.Is(err, failure.CatchingUp) { // it has only just been restarted
-		sleep(ctx, 100*time.Millisecond)
+		task.Sleep(ctx, 100*time.Millisecond)
 		return readBooks(ctx, node)
 	} else if err != nil {
 		return books{}, err

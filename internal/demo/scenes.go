@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -106,7 +107,7 @@ func (d *demo) race(ctx context.Context) error {
 	if err := errors.Join(payments[winner].err, expect(payments[loser].err, failure.Conflict)); err != nil {
 		return err
 	}
-	d.tell("Both committed at once. Exactly one won: the %s, at position %d. The %s got a conflict.", names[winner], payments[winner].position, names[loser])
+	d.tell("Both tried to commit at once. Exactly one won: the %s, at position %d. The %s got a conflict.", names[winner], payments[winner].position, names[loser])
 	return nil
 }
 
@@ -114,7 +115,7 @@ func (d *demo) killLeader(ctx context.Context) error {
 	stop := d.startLoad(ctx)
 	defer stop()
 	d.tell("All three devices are paying as fast as they can.")
-	sleep(ctx, loadTime)
+	task.Sleep(ctx, loadTime)
 	leader, err := d.net.Leader(ctx)
 	if err != nil {
 		return err
@@ -135,7 +136,7 @@ func (d *demo) killLeader(ctx context.Context) error {
 		return err
 	}
 	d.tell("%s took over, and commits resumed after %d ms.", successor.Name, d.report.FailoverMS)
-	sleep(ctx, loadTime)
+	task.Sleep(ctx, loadTime)
 	stop()
 	d.tell("%d payments have been acknowledged so far.", len(d.receipts.committed()))
 	return nil
@@ -156,7 +157,7 @@ func (d *demo) startLoad(ctx context.Context) (stop func()) {
 		payers.Go(func() {
 			for flowing.Err() == nil {
 				if d.send(ctx, pair[0], pair[1], 1+rand.Int64N(20)).err != nil {
-					sleep(flowing, 5*time.Millisecond)
+					task.Sleep(flowing, 5*time.Millisecond)
 				}
 			}
 		})
@@ -181,7 +182,7 @@ func (d *demo) loseMajority(ctx context.Context) error {
 	}
 	d.tell("Killed %s too, which leaves one storage node of three.", leader.Name)
 	// A payment sent while the leader still seems alive would have an unknown outcome, rather than a refusal.
-	sleep(ctx, 1500*time.Millisecond)
+	task.Sleep(ctx, 2*time.Second)
 	if err := expect(d.send(ctx, payer, payee, 1).err, failure.NoQuorum); err != nil {
 		return err
 	}
@@ -243,11 +244,4 @@ func single(r client.Reply) (n int64) {
 		n, _ = rows[0][0].(int64)
 	}
 	return n
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -118,10 +119,8 @@ func poll(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil {
 			wrong = err
 		}
-		select {
-		case <-ctx.Done():
+		if !task.Sleep(ctx, pollEvery) {
 			return errors.Join(ctx.Err(), wrong)
-		case <-time.After(pollEvery):
 		}
 	}
 }
