@@ -45,10 +45,7 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return "", err
 	}
-	if id, err = s.strand().Outbox().Add(program, o.key, o.expires); err != nil {
-		return "", err
-	}
-	return id, nil
+	return s.strand().Outbox().Add(program, o.key, o.expires)
 }
 
 // Outbox lists the writes that have not been dismissed, oldest first.
@@ -84,8 +81,7 @@ func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
 
 // Cancel asks that a queued write be rejected. It may be too late: the outbox shows the outcome.
 func (s *Strand) Cancel(ctx context.Context, id string) error {
-	_, err := s.strand().Outbox().Cancel(ctx, id)
-	return err
+	return s.strand().Outbox().Cancel(ctx, id)
 }
 
 // Dismiss drops a settled write from the outbox.

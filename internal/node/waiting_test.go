@@ -25,7 +25,7 @@ func TestAWriteCancelledBeforeItLeftTheDeviceNeverCommits(t *testing.T) {
 		id, err := box.Add(phone.program(increment), "", time.Time{})
 		c.must(err)
 		time.Sleep(100 * time.Millisecond) // the outbox is now looking for the leader
-		_, err = box.Cancel(c.Context(), id)
+		err = box.Cancel(c.Context(), id)
 		c.must(err)
 
 		c.net.SetFate(healthy)

@@ -52,7 +52,6 @@ type Write struct {
 	Program           []byte
 	Key               string
 	QueuedAt, Expires time.Time
-	Cancelling        bool
 }
 
 // Options configure an Outbox.
@@ -294,7 +293,6 @@ func describe(w *wire.QueuedWrite) Write {
 	write := Write{
 		ID: idOf(w).String(), State: Queued, Position: verdict.GetPosition(), Reason: verdict.GetFailure().Err(),
 		Program: tx.GetProgram(), Key: tx.GetKey(), QueuedAt: time.UnixMilli(w.GetQueuedMs()),
-		Cancelling: tx.GetCancel() && w.GetOrdered() && verdict == nil,
 	}
 	if tx.GetExpiresMs() != 0 {
 		write.Expires = time.UnixMilli(tx.GetExpiresMs())
@@ -329,7 +327,7 @@ func (o *Outbox) Drain(ctx context.Context) error {
 
 // Cancel asks for a write to be rejected, and waits a moment for the answer. It may be too late: only the leader knows
 // whether a copy has already committed, so the write stays queued until the leader has been asked.
-func (o *Outbox) Cancel(ctx context.Context, id string) (Write, error) {
+func (o *Outbox) Cancel(ctx context.Context, id string) error {
 	err := o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
 		if w.GetVerdict() == nil {
 			o.recall()
@@ -339,16 +337,15 @@ func (o *Outbox) Cancel(ctx context.Context, id string) (Write, error) {
 		return nil
 	})
 	if err != nil {
-		return Write{}, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	var write Write
 	_ = o.changed.Until(ctx, func() bool { // running out of time leaves it marked
-		write, err = o.Get(id)
+		write, err := o.Get(id)
 		return err != nil || write.State != Queued
 	})
-	return write, err
+	return nil
 }
 
 // Dismiss drops a write that has its verdict.
