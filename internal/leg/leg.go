@@ -64,6 +64,8 @@ type Stream interface {
 	Reset()
 	// Yield lets the connection's streams of earlier classes go first.
 	Yield(shaper.Class)
+	// Overtake puts it ahead of them all.
+	Overtake()
 	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
 }

@@ -216,10 +216,11 @@ func (s quicStream) Conn() Conn { return s.conn }
 
 func (s quicStream) CloseWrite() error { return s.Close() }
 
-func (s quicStream) Yield(class shaper.Class) {
-	const defaultUrgency = 3
-	s.SetPriority(defaultUrgency+int8(class), true)
-}
+const defaultUrgency = 3
+
+func (s quicStream) Yield(class shaper.Class) { s.SetPriority(defaultUrgency+int8(class), true) }
+
+func (s quicStream) Overtake() { s.SetPriority(defaultUrgency-1, true) }
 
 func (s quicStream) Reset() {
 	s.CancelRead(0)

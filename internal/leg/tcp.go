@@ -172,4 +172,6 @@ func (s tcpStream) Conn() Conn { return s.conn }
 // Yield does nothing, since yamux has no priorities.
 func (s tcpStream) Yield(shaper.Class) {}
 
+func (s tcpStream) Overtake() {}
+
 func (s tcpStream) Reset() { _ = s.Stream.Reset() }
