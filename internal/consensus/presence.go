@@ -40,8 +40,6 @@ func (g *Group) nodesHeard(within time.Duration) int {
 	return g.countVoters(func(seat uint64) bool { return g.nodeHeard(seat, within) })
 }
 
-func (g *Group) inTouch() bool { return g.nodesHeard(silentAfter) == g.voters() }
-
 // talksElsewhere reports whether a member has just spoken, and that in another group.
 func (g *Group) talksElsewhere(seat uint64) bool {
 	return seat == g.Seat || g.nodeHeard(seat, heartbeatTicks*tickEvery) && g.Host.Heard(g.devices[seat]).After(g.heard[seat])

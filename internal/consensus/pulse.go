@@ -47,8 +47,9 @@ type pulse struct {
 func (g *Group) Wake() { g.do(g.rouse) }
 
 func (g *Group) rouse() {
-	if g.isLeader() && !g.awake && !g.unfit() && g.inTouch() {
-		return // it is only slow, and would be slower awake
+	if g.isLeader() && !g.awake && !g.unfit() {
+		g.limberUp() // if it is slow, it would be slower awake
+		return
 	}
 	asleep := !g.awake
 	g.wake()

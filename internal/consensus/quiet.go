@@ -36,17 +36,21 @@ type work struct{ index, round uint64 }
 
 func (g *Group) work() work { return work{g.last, g.lastRound()} }
 
-// Warm tells the group that work is about to come. Unlike Wake, it gives no reason to doubt the leader.
+// Warm tells the group that work is about to come. Unlike Wake, it gives a follower no reason to doubt its leader.
 func (g *Group) Warm() {
 	g.do(func() {
-		switch {
-		case g.role.Lead == raft.None || g.isLeader() && g.unfit():
+		if g.role.Lead == raft.None || g.isLeader() {
 			g.rouse()
-		case g.isLeader() && !g.awake && !g.looking && !g.inTouch():
-			g.beat() // which opens circuits, and brings the followers' clocks
-			g.stir()
 		}
 	})
+}
+
+// limberUp opens a sleeping leader's circuits and brings it the followers' clocks, unless other work has.
+func (g *Group) limberUp() {
+	if !g.looking && g.nodesHeard(silentAfter) < g.voters() {
+		g.beat()
+		g.stir()
+	}
 }
 
 // unfit reports whether a leader has trouble of its own, which it deals with only while awake.
@@ -101,7 +105,8 @@ func (g *Group) finished() bool {
 
 // chase follows up late work. A heartbeat mends any loss, but is seldom needed while the followers' nodes are heard.
 func (g *Group) chase() {
-	if g.late++; g.late >= maxLateLooks || !g.inTouch() {
+	g.late++
+	if cutOff := g.nodesHeard(2*silentAfter) <= g.voters()/2; g.late >= maxLateLooks || cutOff && g.late >= looksPerSecond {
 		g.wake()
 		return
 	}
