@@ -79,6 +79,7 @@ type Courier struct {
 	trip        time.Duration // of a request to the leader, smoothed
 	lag         time.Duration // of the latest answer to a probe
 	lagged      time.Time     // when that came
+	spared      []ids.Device  // the voters that the last probe left out
 	appointment time.Time
 	parcels     map[parcelID]*parcel
 	reads       map[uint64]*indexRequest

@@ -132,13 +132,15 @@ func TestAWakingDeviceAsksABareMajorityUntilOneIsAway(t *testing.T) {
 			c.Forget()
 			began := time.Now()
 			err := c.Find(t.Context())
-			if took := time.Since(began); err != nil || took > within || probes[ids.Device{2}] != wantSecond || probes[ids.Device{3}] != wantThird {
+			took := time.Since(began)
+			if time.Sleep(time.Minute); err != nil || took > within || probes[ids.Device{2}] != wantSecond || probes[ids.Device{3}] != wantThird {
 				t.Errorf("%v after %v, with %d and %d probes to the followers", err, took, probes[ids.Device{2}], probes[ids.Device{3}])
 			}
-			time.Sleep(time.Minute)
 		}
 		wake(1, 1, 60*time.Millisecond)
 		wake(1, 0, 60*time.Millisecond)
+		c.route.term-- // there has been an election since
+		wake(1, 1, 60*time.Millisecond)
 		away[ids.Device{2}] = true
 		wake(2, 1, 300*time.Millisecond)
 		wake(0, 1, 60*time.Millisecond)

@@ -42,7 +42,13 @@ func (c *Courier) Introduce(d ids.Device) {
 		c.strangers = c.strangers[1:]
 	}
 	c.strangers = append(c.strangers, d)
-	probe := c.probe(wire.Probe_INSISTENT)
+	c.mu.Unlock()
+	c.ask(d, wire.Probe_INSISTENT)
+}
+
+func (c *Courier) ask(d ids.Device, need wire.Probe_Need) {
+	c.mu.Lock()
+	probe := c.probe(need)
 	c.mu.Unlock()
 	c.Send(d, link.Early, probe)
 }
@@ -50,6 +56,7 @@ func (c *Courier) Introduce(d ids.Device) {
 func (c *Courier) probe(need wire.Probe_Need) *wire.Envelope {
 	return &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{
 		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Need: need, Sent: c.mark + uint64(time.Since(c.born)),
+		Reading: len(c.reads) > 0 && len(c.parcels) == 0,
 	}}}
 }
 
@@ -71,10 +78,10 @@ func (c *Courier) Probe(need wire.Probe_Need) {
 		need = wire.Probe_INSISTENT
 	}
 	targets, probe := council.Devices(c.Council), c.probe(need)
-	switch {
+	switch c.spared = nil; {
 	case need == wire.Probe_EXPECTANT && c.searching.IsZero() && slices.Contains(c.quickest, c.route.leader):
 		// A bare majority will do if nothing has changed, and for a device that has just woken each voter is a handshake.
-		targets = c.quickest
+		targets, c.spared = c.quickest, slices.DeleteFunc(targets, func(d ids.Device) bool { return slices.Contains(c.quickest, d) })
 	case searched > 0 && !c.probed.Before(began):
 		// A second probe behind one that has yet to leave would only add to the crowd when the path opens.
 		targets = slices.DeleteFunc(targets, func(d ids.Device) bool { return c.answers[d].at.Before(began) && c.Unsent(d, link.Early) > 0 })
@@ -117,6 +124,10 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	c.mu.Lock()
 	learned := c.adopt(newest)
 	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()
+	var spared []ids.Device
+	if s.GetTerm() != c.route.term || from == c.route.leader && !s.GetLeading() { // something has changed after all
+		spared, c.spared = c.spared, nil
+	}
 	if voter {
 		if at := c.dateOf(s); !at.Before(c.answers[from].at) {
 			c.answers[from] = answer{s, at}
@@ -128,6 +139,9 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 		c.probed = time.Time{}
 	}
 	c.mu.Unlock()
+	for _, d := range spared {
+		c.ask(d, wire.Probe_EXPECTANT)
+	}
 	if learned {
 		c.Learned(newest, s.GetCouncils())
 		c.Probe(wire.Probe_EXPECTANT)

@@ -126,10 +126,10 @@ func (s *Strand) receiveProbe(from ids.Device, p *wire.Probe) {
 		} else {
 			v.group.Wake()
 		}
-		if q := s.sequencer.Load(); q != nil {
-			defer q.Warm()
-		} else {
+		if q := s.sequencer.Load(); q == nil {
 			s.noteAsker(from, p)
+		} else if !p.GetReading() {
+			defer q.Warm()
 		}
 	}
 	s.answerProbe(from, p)

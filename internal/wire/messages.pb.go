@@ -589,7 +589,9 @@ type Probe struct {
 	Number uint64     `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Need   Probe_Need `protobuf:"varint,3,opt,name=need,proto3,enum=strandline.wire.Probe_Need" json:"need,omitempty"`
 	// The sender's own mark of when it asked, which the answer repeats.
-	Sent          uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	Sent uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	// The work is only a read, for which the leader needn't open the database.
+	Reading       bool `protobuf:"varint,5,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *Probe) GetSent() uint64 {
 		return x.Sent
 	}
 	return 0
+}
+
+func (x *Probe) GetReading() bool {
+	if x != nil {
+		return x.Reading
+	}
+	return false
 }
 
 // Standing answers a Probe.
@@ -2318,12 +2327,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x04salt\x18\x06 \x01(\x06R\x04salt\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xad\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc7\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
 	"\x04need\x18\x03 \x01(\x0e2\x1b.strandline.wire.Probe.NeedR\x04need\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x04R\x04sent\"1\n" +
+	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x18\n" +
+	"\areading\x18\x05 \x01(\bR\areading\"1\n" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
