@@ -44,6 +44,8 @@ type homecoming struct {
 	Paid, Settled, CaughtUp time.Duration
 	// Nearer is how many bytes nearer it had come to its strand's state by each of the milestones.
 	Nearer [milestones]int64
+	// Refusals counts the tries of its first payment that ended in no_quorum and were repeated.
+	Refusals int
 	// Seen is the last progress that it showed.
 	Seen strandline.Progress
 }
@@ -63,6 +65,8 @@ type phonesResult struct {
 	CanPayS        float64 `json:"can_pay_s"`
 	OutboxSettledS float64 `json:"outbox_settled_s"`
 	Laggards       int     `json:"laggard_phones"`
+	// FirstRefusals counts the tries of first payments that ended in no_quorum and were repeated.
+	FirstRefusals int `json:"first_refusals"`
 	// FinishedS says when each phone that caught up did, in order; at most 50 are shown, evenly chosen.
 	Finished     int       `json:"finished_phones"`
 	FinishedS    []float64 `json:"finished_s,omitempty"`
@@ -237,7 +241,7 @@ func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w l
 			release, _ := one.Node.Hold()
 			defer release()
 			var jobs sync.WaitGroup
-			jobs.Go(func() { h.Paid = one.payFirst(ctx, p, w.From) })
+			jobs.Go(func() { h.Paid, h.Refusals = one.payFirst(ctx, p, w.From) })
 			jobs.Go(func() { h.Settled = one.settle(online, p, w.From) })
 			ph.watch(ctx, one, h, before.Bytes, w)
 			jobs.Wait()
@@ -248,17 +252,21 @@ func (ph *phones) comeBack(ctx context.Context, p *crowd.Part, all []*phone, w l
 	return crowd.Report(ctx, p, "homecomings", homecomings)
 }
 
-func (one *phone) payFirst(ctx context.Context, p *crowd.Part, start time.Time) time.Duration {
+func (one *phone) payFirst(ctx context.Context, p *crowd.Part, start time.Time) (wait time.Duration, refusals int) {
 	teller := p.Teller(one.Seat)
 	teller.Patience = phonePatience
 	r := teller.Pay(ctx, one.DB(), one.first, start)
+	// A phone still in line at its relay is refused within 5 s, and tries again. Its wait runs from its return all the same.
+	for ; r.Code == strandline.ErrNoQuorum && ctx.Err() == nil && time.Since(start) < phonePatience; refusals++ {
+		r = teller.Pay(ctx, one.DB(), one.first, start)
+	}
 	r.Class = crowd.Queued // like those, it is no part of the busy strands' figures
 	p.Note(one.Index, r)
 	if !r.Answered() {
 		log.Printf("phone %d could not pay: %s", one.Node.Number, r.Code)
-		return -1
+		return -1, refusals
 	}
-	return r.Wait()
+	return r.Wait(), refusals
 }
 
 func (one *phone) settle(ctx context.Context, p *crowd.Part, start time.Time) time.Duration {
@@ -330,6 +338,7 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 	var useful, early, overtime, done, fromPeers, direct int64
 	for _, h := range slices.Concat(reports...) {
 		r.CanPayS, r.OutboxSettledS = max(r.CanPayS, seconds(h.Paid)), max(r.OutboxSettledS, seconds(h.Settled))
+		r.FirstRefusals += h.Refusals
 		if h.Paid < 0 || h.Settled < 0 {
 			r.Laggards++
 		}

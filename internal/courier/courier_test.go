@@ -1,10 +1,13 @@
 package courier
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/link"
@@ -90,16 +93,17 @@ func TestProbesDoNotPileUpBehindAPathThatIsNotOpen(t *testing.T) {
 	})
 }
 
-func TestSearchWaitsItsTurnAtACrowdedRelayButNotForEver(t *testing.T) {
+func TestSearchEndsWithinFiveSecondsAtACrowdedRelayToo(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		for crowded, want := range map[bool]time.Duration{false: GiveUpAfter, true: 9 * time.Second} {
+		for crowded, least := range map[bool]time.Duration{false: GiveUpAfter, true: 4500 * time.Millisecond} {
 			c := New(Options{
 				Council: council.New(0, 0, ids.Device{1}), Send: func(ids.Device, link.Lane, *wire.Envelope) {},
 				LookUp: func() {}, Unsent: func(ids.Device, link.Lane) int { return 0 }, Crowded: func() bool { return crowded },
 			})
 			began := time.Now()
-			if err := c.Find(t.Context()); err == nil || time.Since(began).Round(time.Second) != want {
-				t.Errorf("crowded %v: %v after %v", crowded, err, time.Since(began))
+			err := c.Find(t.Context())
+			if took := time.Since(began); !errors.Is(err, failure.NoQuorum) || took < least || took > least+time.Second/4 || strings.Contains(err.Error(), "crowd") != crowded {
+				t.Errorf("crowded %v: %v after %v", crowded, err, took)
 			}
 		}
 	})

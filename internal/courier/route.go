@@ -139,10 +139,13 @@ func (c *Courier) findRoute(ctx context.Context, d time.Duration, deadline time.
 }
 
 // waitsItsTurn reports whether a search goes on past its deadline, because the voters can't have been asked yet.
+// It still ends within the 5 s that are promised. The network goes on dialling, so the caller's next try loses nothing.
 func (c *Courier) waitsItsTurn(deadline time.Time) bool {
-	const crowdPatience = 5 * time.Second
-	return c.Crowded != nil && time.Since(deadline) < crowdPatience && c.Crowded()
+	const crowdPatience = 600 * time.Millisecond
+	return time.Since(deadline) < crowdPatience && c.isCrowded()
 }
+
+func (c *Courier) isCrowded() bool { return c.Crowded != nil && c.Crowded() }
 
 // ExpectVoters keeps searches from giving up for a while, because a recovery is about to be believed or disproved.
 func (c *Courier) ExpectVoters() {
@@ -164,6 +167,9 @@ func (c *Courier) Find(ctx context.Context) error {
 }
 
 func (c *Courier) noQuorum() error {
+	if c.isCrowded() {
+		return failure.New(failure.NoQuorum, "a relay is letting in a crowd, and no majority has been reached yet; this device is still in line, so try again")
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	answering, voters := c.answering(), len(c.Council.GetDevices())

@@ -58,6 +58,8 @@ type Path struct {
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`
+	// Offline says that the problem was no silence: the peer's relays answered that it is not there.
+	Offline bool `json:"-"`
 }
 
 // RelayState describes this device's standing with one relay.

@@ -268,6 +268,9 @@ func TestQueuesAreBoundedAndEmptyInTime(t *testing.T) {
 			t.Errorf("%d MB are queued", kept)
 		}
 		eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == errOffline.Error() })
+		if !a.Path(idOf("b")).Offline {
+			t.Error("the path doesn't call the peer offline")
+		}
 		time.Sleep(3 * hold)
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
 		a.Send(b.id, link.Urgent, []byte("after"))

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -262,7 +263,7 @@ func (p *peer) path() link.Path {
 	s := cmp.Or(p.current[:]...)
 	switch {
 	case s == nil && p.problem != nil:
-		return link.Path{Kind: link.NoPath, Problem: p.problem.Error()}
+		return link.Path{Kind: link.NoPath, Problem: p.problem.Error(), Offline: errors.Is(p.problem, errOffline)}
 	case s == nil:
 		return link.Path{Kind: link.NoPath}
 	case s.route.isDirect():

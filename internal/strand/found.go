@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
@@ -144,7 +145,7 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 	})
 }
 
-// joinPatience is how long a joiner goes on trying. Voters serve strangers last, so in a crowd they look absent.
+// joinPatience is how long a joiner goes on trying. Voters serve strangers last, so in a crowd they are as silent as if cut off.
 const joinPatience = 20 * time.Second
 
 // awaitTurn sends a redemption until it has a verdict. Its pauses are long and random, to thin a crowd out.
@@ -161,10 +162,17 @@ func (s *Strand) awaitTurn(ctx context.Context, op []byte) (Receipt, error) {
 			return receipt, err
 		}
 		pause := min(rand.N(task.Backoff(tries, 2*time.Second, joinPatience/2)), time.Until(deadline))
-		if judged || !passing || pause < 0 || s.device.Suspended.Load() || !task.Sleep(ctx, pause) {
+		if judged || !passing || pause < 0 || s.device.Suspended.Load() || s.votersAreOffline() || !task.Sleep(ctx, pause) {
 			return receipt, cmp.Or(doubt, err) // an earlier try may still commit
 		}
 	}
+}
+
+// votersAreOffline reports whether the relays have ruled a majority out.
+func (s *Strand) votersAreOffline() bool {
+	voters := s.courier.Voters()
+	present := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return s.device.Network.Path(d).Offline })
+	return len(present) < council.Majority(voters)
 }
 
 // resumeJoining finishes a redemption whose caller has gone.

@@ -199,7 +199,15 @@ func (p *port) Close() error { p.suspend(true); return nil }
 func (*port) SetCircle(ids.Strand, link.Circle) {}
 func (*port) DropCircle(ids.Strand)             {}
 func (*port) Changed()                          {}
-func (*port) Path(ids.Device) link.Path         { return link.Path{Kind: link.Relayed} }
+
+func (p *port) Path(to ids.Device) link.Path {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	if !p.net.ports[to].up() {
+		return link.Path{Kind: link.NoPath, Offline: true}
+	}
+	return link.Path{Kind: link.Relayed}
+}
 
 func (*port) Relays(ids.Strand) []link.RelayState {
 	return []link.RelayState{{Address: "simulated", Reserved: true, RoundTrip: 20 * time.Millisecond}}
