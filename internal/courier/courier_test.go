@@ -3,6 +3,7 @@ package courier
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,43 +110,50 @@ func TestSearchEndsWithinFiveSecondsAtACrowdedRelayToo(t *testing.T) {
 	})
 }
 
-// answeringVoters returns a courier whose voters answer after 50 ms, unless they are away. The first one leads.
-func answeringVoters(leads bool, away map[ids.Device]bool) (c *Courier, probes map[ids.Device]int) {
-	probes = map[ids.Device]int{}
-	c = New(Options{
+// threeVoters answer probes after 50 ms, the second a little sooner than the third.
+type threeVoters struct {
+	*Courier
+	probes     [3]atomic.Int32
+	secondAway atomic.Bool
+}
+
+func newThreeVoters(firstLeads bool) *threeVoters {
+	v := new(threeVoters)
+	v.Courier = New(Options{
 		Council: council.New(0, 0, ids.Device{1}, ids.Device{2}, ids.Device{3}), LookUp: func() {},
 		Heard: func(ids.Device, *wire.Standing) {}, Unsent: func(ids.Device, link.Lane) int { return 0 },
 		Send: func(to ids.Device, _ link.Lane, e *wire.Envelope) {
-			if probes[to]++; !away[to] {
+			if v.probes[to[0]-1].Add(1); to[0] != 2 || !v.secondAway.Load() {
 				time.AfterFunc(time.Duration(50+to[0])*time.Millisecond, func() {
-					c.Standing(to, &wire.Standing{Term: 1, Voting: true, Leading: leads && to == ids.Device{1}, ProbeSent: e.GetProbe().GetSent()})
+					v.Standing(to, &wire.Standing{Term: 1, Voting: true, Leading: firstLeads && to[0] == 1, ProbeSent: e.GetProbe().GetSent()})
 				})
 			}
 		},
 	})
-	return c, probes
+	return v
 }
 
-func TestAWakingDeviceAsksABareMajorityUntilOneIsAway(t *testing.T) {
+func TestAWakingDeviceAsksABareMajorityUntilSomethingChanges(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		away := map[ids.Device]bool{}
-		c, probes := answeringVoters(true, away)
-		wake := func(wantSecond, wantThird int, within time.Duration) {
+		v := newThreeVoters(true)
+		wake := func(wantSecond, wantThird int32, within time.Duration) {
 			t.Helper()
-			clear(probes)
-			c.Forget()
+			v.Forget()
 			began := time.Now()
-			err := c.Find(t.Context())
+			err := v.Find(t.Context())
 			took := time.Since(began)
-			if time.Sleep(time.Minute); err != nil || took > within || probes[ids.Device{2}] != wantSecond || probes[ids.Device{3}] != wantThird {
-				t.Errorf("%v after %v, with %d and %d probes to the followers", err, took, probes[ids.Device{2}], probes[ids.Device{3}])
+			time.Sleep(time.Minute)
+			if second, third := v.probes[1].Swap(0), v.probes[2].Swap(0); err != nil || took > within || second != wantSecond || third != wantThird {
+				t.Errorf("%v after %v, with %d and %d probes to the followers", err, took, second, third)
 			}
 		}
 		wake(1, 1, 60*time.Millisecond)
 		wake(1, 0, 60*time.Millisecond)
-		c.route.term-- // there has been an election since
+		v.mu.Lock()
+		v.route.term-- // there has been an election since
+		v.mu.Unlock()
 		wake(1, 1, 60*time.Millisecond)
-		away[ids.Device{2}] = true
+		v.secondAway.Store(true)
 		wake(2, 1, 300*time.Millisecond)
 		wake(0, 1, 60*time.Millisecond)
 	})
@@ -153,9 +161,9 @@ func TestAWakingDeviceAsksABareMajorityUntilOneIsAway(t *testing.T) {
 
 func TestProbesSlowDownWhileVotersAnswerButNoneLeads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, probes := answeringVoters(false, nil)
-		if err := c.Find(t.Context()); err == nil || probes[ids.Device{1}] > 8 {
-			t.Errorf("%d rounds of probes: %v", probes[ids.Device{1}], err)
+		v := newThreeVoters(false)
+		if err := v.Find(t.Context()); err == nil || v.probes[0].Load() > 8 {
+			t.Errorf("%d rounds of probes: %v", v.probes[0].Load(), err)
 		}
 		time.Sleep(time.Second)
 	})
