@@ -105,8 +105,9 @@ func (v *volume) fill(spare int64) error {
 }
 
 // unfill syncs, or the next power cut could bring the filler back and leave the disk full for good.
+// It syncs only the folder: the whole file system would include what the node has failed to sync.
 func (v *volume) unfill() error {
-	return errors.Join(os.Remove(v.filler()), command("sync", "-f", v.dir))
+	return errors.Join(os.Remove(v.filler()), command("sync", v.dir))
 }
 
 func (v *volume) filler() string { return filepath.Join(v.dir, "filler") }
