@@ -30,6 +30,7 @@ const (
 	LiveQuery     Promise = "live_query"     // a live query keeps up with its replica
 	Settled       Promise = "settled"        // a queued write or unknown outcome gets one verdict
 	OutboxOrder   Promise = "outbox_order"   // queued writes commit in the order queued
+	Capability    Promise = "capability"     // a device commits nothing that it has no capability for
 	RemovedWrites Promise = "removed_writes" // a device commits nothing once it is removed, or may only read
 	RemovedReads  Promise = "removed_reads"  // a removed device gets nothing ordered after its removal
 	SingleUse     Promise = "single_use"     // an invitation admits one device, unless revoked or expired
@@ -90,8 +91,10 @@ type checker struct {
 	faults map[string][]Fault // by node
 	states []model            // by seq
 	writes []*write           // by first attempt
-	byID   map[int64]*write
-	stamps []stamp // by position
+	stamps []stamp            // by position
+
+	byID     map[int64]*write
+	byTicket map[string]*write
 }
 
 // Check judges a record against every promise.

@@ -318,6 +318,16 @@ var stories = []struct {
 		s.add(Op{Kind: Demote, Node: "b", Subject: pick(flawed, "device-a", "device-c")})
 		s.pay(1)
 	}},
+	{"trespass commits", Capability, func(s *story, flawed bool) {
+		op := s.fail(pick(flawed, "", failure.Forbidden), 1)
+		if op.Trespass = true; flawed {
+			op.Position = s.commit(op.Transfer)
+		}
+	}},
+	{"commit has no position", Stamp, func(s *story, flawed bool) {
+		op := s.pay(1)
+		op.Position, op.Unstamped = 0, !flawed
+	}},
 	{"forbidden for no reason", Answered, func(s *story, flawed bool) {
 		s.add(Op{Kind: Demote, Node: "b", Subject: pick(flawed, "device-c", "device-a")})
 		s.fail(failure.Forbidden, 1)

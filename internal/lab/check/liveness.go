@@ -45,7 +45,7 @@ func (c *checker) checkDuringOutage(op *Op, outage Fault) {
 			c.expect(!op.succeeded(), NoQuorum, "a request succeeded without a majority", op)
 		}
 		if timed && op.Start > outage.Start+doubtPeriod && op.Start+RefusalLimit < outage.End && op.Code != NotSent && !c.repeats(op) {
-			c.expect(op.Code == failure.NoQuorum || op.Code == GaveUp, NoQuorum, "a request without a majority was not refused as no_quorum", op)
+			c.expect(op.Code == failure.NoQuorum || op.Code == GaveUp || op.Trespass && op.Code == failure.Forbidden, NoQuorum, "a request without a majority was not refused as no_quorum", op)
 			c.expect(op.End-op.Start <= RefusalLimit, NoQuorum, "a refusal for want of a majority was late", op)
 		}
 	}
@@ -54,6 +54,12 @@ func (c *checker) checkDuringOutage(op *Op, outage Fault) {
 // repeats reports whether op sends a keyed write again. Its answer may be the first attempt's, whatever the network does.
 func (c *checker) repeats(op *Op) bool {
 	return op.Kind == Pay && c.byID[op.Transfer.ID].first() != op
+}
+
+// trespasses reports whether op is a trespass, or the verdict on one.
+func (c *checker) trespasses(op *Op) bool {
+	w := c.byTicket[op.Ticket]
+	return op.Trespass || op.Kind == Settle && w != nil && w.first().Trespass
 }
 
 // checkAnswers verifies that every failure is one that the faults can explain.
@@ -78,7 +84,7 @@ func (c *checker) checkAnswers() {
 			fits = c.suffered(op.Node, op.Start, op.End, Down)
 		case failure.Removed, failure.Forbidden:
 			from, asked := causes[op.Code][op.Device]
-			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read)
+			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read) || op.Code == failure.Forbidden && c.trespasses(op)
 		case failure.Conflict:
 			// A restart ends the reads that were open. checkSettled judges verdicts.
 			fits = len(op.Saw) > 0 || op.Kind == Settle || (op.Kind == Read || op.Kind == Look) && c.suffered(op.Node, op.Start, op.End, Down)

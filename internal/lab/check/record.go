@@ -104,6 +104,10 @@ type Op struct {
 	Ticket string `json:"ticket,omitempty"`
 	// MayLapse marks a queued write that has an expiry or will be cancelled, and so may be rejected for that.
 	MayLapse bool `json:"may_lapse,omitempty"`
+	// Trespass marks a write that its device has no capability for.
+	Trespass bool `json:"trespass,omitempty"`
+	// Unstamped marks a request through database/sql, which gives a commit no position.
+	Unstamped bool `json:"unstamped,omitempty"`
 
 	Level Level `json:"level,omitempty"`
 	// State is what a read returned, or what a payment read back after its writes.

@@ -40,8 +40,18 @@ func Schema() []Statement {
 				INSERT INTO accounts SELECT id, ? FROM n`,
 			Args: []any{int64(Accounts), int64(OpeningBalance)},
 		},
+		{SQL: `CREATE VIEW payments AS SELECT transfer, payer, payee, amount FROM ledger`},
+		{SQL: CreateTrigger},
 	}
 }
+
+// CreateTrigger makes an insert into the view a whole transfer. It refuses some itself, and leaves others to the CHECK.
+var CreateTrigger = `CREATE TRIGGER pay INSTEAD OF INSERT ON payments BEGIN ` +
+	strings.NewReplacer("?1", "NEW.transfer", "?2", "NEW.payer", "?3", "NEW.payee", "?4", "NEW.amount").Replace(insertRow+`;
+	UPDATE accounts SET balance = balance + ?4 WHERE id = ?3;
+	SELECT RAISE(ABORT, 'the balance is too low') FROM accounts WHERE id = ?2 AND balance < ?4 AND ?1 % 2;
+	UPDATE accounts SET balance = balance - ?4 WHERE id = ?2;
+END`)
 
 // Transfer moves an amount between two different accounts.
 type Transfer struct {
@@ -59,6 +69,24 @@ func (t Transfer) Relative() []Statement {
 	const add = `UPDATE accounts SET balance = balance + ? WHERE id = ?`
 	// The credit comes first, so that a rejection has something to undo.
 	return []Statement{t.row(), {add, []any{t.Amount, int64(t.Payee)}}, {add, []any{-t.Amount, int64(t.Payer)}}}
+}
+
+// Required returns the transfer behind a guard that comes before any write.
+func (t Transfer) Required() []Statement {
+	guard := Statement{`SELECT require(balance >= ?, 'the balance is too low') FROM accounts WHERE id = ?`, []any{t.Amount, int64(t.Payer)}}
+	return append([]Statement{guard}, t.Relative()...)
+}
+
+// Triggered returns the transfer as one insert into the view, which takes only the capability insert:payments.
+func (t Transfer) Triggered() []Statement {
+	return []Statement{{`INSERT INTO payments VALUES(?, ?, ?, ?)`, t.row().Args}}
+}
+
+// Counted returns a debit whose row count says whether the payer had enough, and the rest of the transfer.
+// The CHECK never sees an overdraft, so only the validation of that count keeps the ledger whole.
+func (t Transfer) Counted() (debit Statement, rest []Statement) {
+	debit = Statement{`UPDATE accounts SET balance = balance - ?1 WHERE id = ?2 AND balance >= ?1`, []any{t.Amount, int64(t.Payer)}}
+	return debit, t.Relative()[:2]
 }
 
 // Absolute returns the transfer as an application writes it that has read both balances.

@@ -51,8 +51,7 @@ func (w *write) earliestUnrefused() *Op {
 }
 
 func (c *checker) gatherWrites() {
-	c.byID = map[int64]*write{}
-	byTicket := map[string]*write{}
+	c.byID, c.byTicket = map[int64]*write{}, map[string]*write{}
 	for _, op := range c.ops {
 		if op.Kind != Pay && op.Kind != Queue {
 			continue
@@ -67,14 +66,14 @@ func (c *checker) gatherWrites() {
 		if op.Ticket == "" {
 			continue
 		}
-		if other := byTicket[op.Ticket]; other != nil && other != w {
+		if other := c.byTicket[op.Ticket]; other != nil && other != w {
 			c.expect(false, Settled, "two writes were given one id", other.first(), op)
 		}
-		byTicket[op.Ticket] = w
+		c.byTicket[op.Ticket] = w
 	}
 	for _, op := range c.ops {
 		// A verdict with an unknown ticket belongs to a request whose reply was lost.
-		if w := byTicket[op.Ticket]; op.Kind == Settle && w != nil {
+		if w := c.byTicket[op.Ticket]; op.Kind == Settle && w != nil {
 			w.verdicts = append(w.verdicts, op)
 		}
 	}
@@ -110,6 +109,9 @@ func (c *checker) checkWrites() {
 		rejected := slices.ContainsFunc(w.evidence(), func(op *Op) bool { return op.Code == failure.Rejected })
 		if rejected || w.earliestUnrefused() == nil {
 			c.expect(w.seq == 0, RefusalFinal, "a refused write is in the ledger", w.evidence()...)
+		}
+		if w.first().Trespass {
+			c.expect(w.seq == 0 && len(w.acknowledgements()) == 0, Capability, "a write committed without the capability for it", w.evidence()...)
 		}
 		c.checkResults(w)
 		if saw := w.first().Saw; w.seq > 0 && len(saw) > 0 {

@@ -32,7 +32,7 @@ func (s *session) converge(ctx context.Context) *check.Record {
 	var working sync.Map
 	all(func(n *node) {
 		u := s.newUser(n)
-		commits := s.await(ctx, check.Converges, n.name+" to commit", func(context.Context) error { return failureOf(u.oneShot()) })
+		commits := s.await(ctx, check.Converges, n.name+" to commit", func(context.Context) error { return failureOf(u.useMajority()) })
 		working.Store(n, commits && s.awaitVerdicts(ctx, n))
 	})
 

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/api/client"
@@ -13,17 +14,20 @@ import (
 var rebuildAccounts = []client.Stmt{
 	client.SQL(`CREATE TABLE rebuilt(id INT PRIMARY KEY, balance INT NOT NULL CHECK(balance >= 0)) STRICT, WITHOUT ROWID`),
 	client.SQL(`INSERT INTO rebuilt SELECT * FROM accounts`),
+	client.SQL(`DROP TRIGGER pay`),
 	client.SQL(`DROP TABLE accounts`),
 	client.SQL(`ALTER TABLE rebuilt RENAME TO accounts`),
+	client.SQL(check.CreateTrigger),
 }
 
 // rebuild moves the accounts to other pages, beneath open transactions, prepared statements and live queries.
 func (u *user) rebuild() check.Op { return u.pay(u.transfer(), "", rebuildAccounts...) }
 
-// chore runs statements from any lasting node, once a lull is over.
+// chore runs statements from any lasting node that may write, once a lull is over.
 func (f *fault) chore(statements ...client.Stmt) {
 	sleep(f.ctx, time.Duration(f.quietUntil.Load())-f.now())
-	u := f.newUser(oneOf(f.random, f.lasting(devnet.Storage, devnet.Device)...).node)
+	writers := slices.DeleteFunc(f.lasting(devnet.Storage, devnet.Device), func(m *machine) bool { return m.rights != mayWrite })
+	u := f.newUser(oneOf(f.random, writers...).node)
 	u.pay(u.transfer(), "", statements...)
 }
 

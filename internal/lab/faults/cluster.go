@@ -34,9 +34,10 @@ type cluster struct {
 	// quiet holds the other strands, of which the first devices are the voters.
 	quiet []*session
 
-	// starting serialises new processes, and guards what place is to copy into the next one's folder.
+	// starting serialises new processes, and guards what place is to give the next one.
 	starting sync.Mutex
 	copyFrom string
+	flags    []string
 
 	rosterMu sync.Mutex
 	machines []*machine
@@ -107,7 +108,7 @@ func (c *cluster) place(name string, role devnet.Role) (at devnet.Placement, err
 		return at, nil
 	}
 	dir := filepath.Join(c.options.Dir, name)
-	at.Flags = []string{"--clock-offset-file", clockFile(dir)}
+	at.Flags = append([]string{"--clock-offset-file", clockFile(dir)}, c.flags...)
 	if !c.options.Unprivileged {
 		v, err := newVolume(dir)
 		if err != nil {
@@ -141,10 +142,10 @@ func (c *cluster) adopt(p *devnet.Process, transient bool) *machine {
 }
 
 // add starts a node that is a member of nothing, or else a copy of the given folder.
-func (c *cluster) add(ctx context.Context, role devnet.Role, copyFrom string) (*machine, error) {
+func (c *cluster) add(ctx context.Context, role devnet.Role, copyFrom string, flags ...string) (*machine, error) {
 	c.starting.Lock()
 	defer c.starting.Unlock()
-	c.copyFrom = copyFrom
+	c.copyFrom, c.flags = copyFrom, flags
 	p, err := c.network.Add(ctx, role)
 	if err != nil {
 		return nil, fmt.Errorf("start a new node: %w", err)

@@ -143,6 +143,7 @@ func (f *fault) clone() error {
 	if err != nil {
 		return err
 	}
+	twin.rights = original.rights
 	f.note("%s is its twin", twin.name)
 	end := f.suffer(f.name, twin.node, check.DiskLost)
 	f.load(twin.node, f.options.ratePerNode())

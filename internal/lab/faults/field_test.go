@@ -346,7 +346,7 @@ func TestQueuedWritesAreNeverDiscardedSilently(t *testing.T) {
 		}
 		writes, err := phone.strand.Outbox(s.ctx)
 		s.must(err)
-		if len(writes) != 1 || writes[0].ID != id || fmt.Sprint(writes[0].Statements) != fmt.Sprint(forJSON(transfer.Relative())) {
+		if len(writes) != 1 || writes[0].ID != id || fmt.Sprint(writes[0].Statements) != fmt.Sprint(forJSON(phone.statements(transfer))) {
 			t.Errorf("after a restart the outbox holds %+v", writes)
 		}
 	})

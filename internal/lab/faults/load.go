@@ -42,7 +42,7 @@ var (
 	onlineActions = []action{
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
-		(*user).receipted, (*user).peek,
+		(*user).receipted, (*user).peek, (*user).counted, (*user).hopeful,
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
@@ -50,18 +50,21 @@ var (
 	)
 )
 
-func (n *node) onlineActions() []action {
-	if n.embedded != nil {
-		return slices.Concat(onlineActions, embeddedActions)
-	}
-	return onlineActions
-}
+// repertoire is what a node's users choose from.
+type repertoire struct{ offline, online, contending []action }
 
-func (n *node) contendingActions() []action {
-	if n.embedded != nil {
-		return []action{(*user).update, (*user).update, (*user).update, (*user).updateImpatiently, (*user).peek}
+func (n *node) repertoire() repertoire {
+	switch {
+	case n.rights == mayPay:
+		return tellerActions
+	case n.rights == mayRead:
+		return hostActions
+	case n.embedded != nil:
+		contending := []action{(*user).update, (*user).update, (*user).update, (*user).updateImpatiently, (*user).peek, (*user).driverTransaction}
+		return repertoire{offlineActions, slices.Concat(onlineActions, embeddedActions), contending}
+	default:
+		return repertoire{offlineActions, onlineActions, append(slices.Repeat([]action{(*user).raw}, 7), (*user).peek, (*user).guarded)}
 	}
-	return append(slices.Repeat([]action{(*user).raw}, 7), (*user).peek)
 }
 
 func (s *session) newUser(n *node) *user {
@@ -73,11 +76,11 @@ func (s *session) newUser(n *node) *user {
 func (s *session) load(n *node, rate float64) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var users sync.WaitGroup
-	period := between(s.random(), 5*time.Second, 40*time.Second)
+	period, choices := between(s.random(), 5*time.Second, 40*time.Second), n.repertoire()
 	for i := range usersPerNode {
-		u, actions := s.newUser(n), offlineActions
+		u, actions := s.newUser(n), choices.offline
 		if i > 0 {
-			u.online, actions = true, n.onlineActions()
+			u.online, actions = true, choices.online
 		}
 		users.Go(func() { u.work(ctx, actions, rate/usersPerNode, period) })
 	}
@@ -98,7 +101,7 @@ func (u *user) work(ctx context.Context, actions []action, rate float64, period 
 		next := u.now() + time.Duration(u.random.ExpFloat64()/now*float64(time.Second))
 		act := oneOf(u.random, actions...)
 		if u.stampeding() && u.online && u.random.IntN(4) > 0 {
-			act = oneOf(u.random, u.node.contendingActions()...)
+			act = oneOf(u.random, u.node.repertoire().contending...)
 		}
 		if op := act(u); !served(op) {
 			next = max(next, u.now()+pollInterval/2)
@@ -111,7 +114,8 @@ func (s *session) stampeding() bool { return s.now() < time.Duration(s.stampedeU
 
 // served reports whether the strand did its job for a request, which includes saying no.
 func served(op check.Op) bool {
-	return op.Code == "" || op.Code == failure.Rejected || op.Code == failure.Conflict || op.Code == check.GaveUp
+	return op.Code == "" || op.Code == failure.Rejected || op.Code == failure.Conflict || op.Code == check.GaveUp ||
+		op.Trespass && op.Code == failure.Forbidden
 }
 
 func (u *user) transfer() check.Transfer {
@@ -122,6 +126,18 @@ func (u *user) transfer() check.Transfer {
 	return t
 }
 
+// statements returns a transfer in one of the ways in which applications state its condition, and always in the same one.
+func (n *node) statements(t check.Transfer) []check.Statement {
+	switch {
+	case n.rights == mayPay || t.ID%3 == 0:
+		return t.Triggered()
+	case t.ID%3 == 1:
+		return t.Required()
+	default:
+		return t.Relative()
+	}
+}
+
 func (u *user) db(level client.Level) *client.DB { return u.node.client.DB(u.strand, level) }
 
 func (u *user) oneShot() check.Op { return u.pay(u.transfer(), "") }
@@ -129,7 +145,7 @@ func (u *user) oneShot() check.Op { return u.pay(u.transfer(), "") }
 // pay commits a transfer in one shot, together with any more statements.
 func (u *user) pay(t check.Transfer, key string, more ...client.Stmt) check.Op {
 	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
-		reply, err := u.db(client.Fresh).Batch(ctx, key, append(forHrana(t.Relative()), more...)...)
+		reply, err := u.db(client.Fresh).Batch(ctx, key, append(forHrana(u.node.statements(t)), more...)...)
 		if op.Position = reply.Position; errors.Is(err, failure.Rejected) {
 			op.FailedAt = reply.Position
 		} else if err == nil && len(more) == 1 && more[0].SQL == check.SelectState {
@@ -183,104 +199,7 @@ func (u *user) queueAndCancel() check.Op {
 func (u *user) enqueue(op check.Op, expires time.Time) check.Op {
 	op.Kind = check.Queue
 	return u.request(u.node, op, func(ctx context.Context, op *check.Op) (err error) {
-		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(op.Transfer.Relative()), Expires: expires})
-		return err
-	})
-}
-
-// guarded asks whether the payer has enough, and whether a third account does. Nothing but validation protects the
-// second answer, so it exposes write skew.
-func (u *user) guarded() check.Op {
-	t, third := u.transfer(), u.random.IntN(check.Accounts)
-	ask := []client.Stmt{client.SQL(check.SelectCovered, t.Amount, t.Payer), client.SQL(check.SelectCovered, t.Amount, third)}
-	return u.interact(t, ask, func(answers []int64) ([]check.Balance, []check.Statement) {
-		saw := []check.Balance{covers(t.Payer, t.Amount, answers[0] != 0), covers(third, t.Amount, answers[1] != 0)}
-		if answers[0] == 0 {
-			return saw, nil
-		}
-		return saw, t.Relative()
-	})
-}
-
-func covers(account int, amount int64, enough bool) check.Balance {
-	if enough {
-		return check.Balance{Account: account, Min: amount, Max: math.MaxInt64}
-	}
-	return check.Balance{Account: account, Min: math.MinInt64, Max: amount - 1}
-}
-
-// raw reads both balances and writes absolute values, as an ORM does. It exposes lost updates.
-func (u *user) raw() check.Op {
-	t := u.transfer()
-	ask := []client.Stmt{client.SQL(check.SelectBalance, t.Payer), client.SQL(check.SelectBalance, t.Payee)}
-	return u.interact(t, ask, func(answers []int64) ([]check.Balance, []check.Statement) {
-		return decideRaw(t, answers[0], answers[1])
-	})
-}
-
-func decideRaw(t check.Transfer, payer, payee int64) (saw []check.Balance, writes []check.Statement) {
-	saw = []check.Balance{{Account: t.Payer, Min: payer, Max: payer}, {Account: t.Payee, Min: payee, Max: payee}}
-	if payer < t.Amount {
-		return saw, nil
-	}
-	return saw, t.Absolute(payer, payee)
-}
-
-// interact runs a transaction in two requests: it asks, and commits whatever decide makes of the answers.
-func (u *user) interact(t check.Transfer, ask []client.Stmt, decide func([]int64) ([]check.Balance, []check.Statement)) check.Op {
-	begin, level := (*client.DB).BeginImmediate, check.Optimistic
-	if u.random.IntN(2) == 0 && !u.stampeding() {
-		begin, level = (*client.DB).Begin, check.Fresh
-	}
-	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
-		tx := begin(u.db(client.Fresh))
-		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
-		reply, err := tx.Run(ctx, ask...)
-		if err != nil {
-			return err
-		}
-		answers := make([]int64, len(ask))
-		for i, result := range reply.Results {
-			if err := scan(result.Rows, &answers[i]); err != nil {
-				return err
-			}
-		}
-		var writes []check.Statement
-		if op.Saw, writes = decide(answers); writes == nil {
-			op.Kind = check.Decline
-		}
-		u.noteLook(op, op.Start, level, reply.Stamp)
-		reply, err = tx.Commit(ctx, forHrana(writes)...)
-		op.Position = reply.Position
-		return err
-	})
-}
-
-// noteLook records what a transaction that began at start has just been shown.
-func (u *user) noteLook(of *check.Op, start time.Duration, level check.Level, stamp strandline.Stamp) {
-	look := check.Op{Kind: check.Look, Node: of.Node, Device: of.Device, Start: start, End: u.now(), Level: level, Saw: of.Saw}
-	noteStamp(&look, stamp)
-	of.SawAt = stamp.Position
-	u.Add(look)
-}
-
-// peek reads the whole state in a transaction that may be given a place in a chain, and rolls back.
-func (u *user) peek() check.Op {
-	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Optimistic}, func(ctx context.Context, op *check.Op) error {
-		tx := u.db(client.Fresh).BeginImmediate()
-		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
-		reply, err := tx.Run(ctx, client.SQL(check.SelectTail), client.SQL(check.SelectState))
-		if err != nil {
-			return err
-		}
-		if noteStamp(op, reply.Stamp); op.Provisional {
-			for _, row := range reply.Results[0].Rows {
-				id, _ := row[0].(int64) // anything else is no transfer's id
-				op.Tail = append(op.Tail, id)
-			}
-		}
-		op.State, err = stateOf(reply.Rows())
-		op.RolledBack = tx.Rollback(ctx) == nil
+		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(u.node.statements(op.Transfer)), Expires: expires})
 		return err
 	})
 }

@@ -160,16 +160,23 @@ func (f *fault) addVoter() error {
 	if err != nil || !f.join(newcomer, i) {
 		return err
 	}
+	f.seat(newcomer)
+	return nil
+}
+
+// seat makes a new storage device a lasting one, and waits until it votes.
+func (f *fault) seat(newcomer *machine) {
 	f.note("%s joined", newcomer.name)
 	f.admit(newcomer.node)
 	f.setTransient(newcomer, false)
 	f.settleIn(newcomer)
-	return nil
 }
 
-// replaceVoter adds a storage device and removes an old one, often the leader.
-func (f *fault) replaceVoter() error {
-	if err := f.addVoter(); err != nil || f.breached.Load() || f.ctx.Err() != nil {
+func (f *fault) replaceVoter() error { return f.replaceBy(f.addVoter) }
+
+// replaceBy adds a storage device and removes an old one, often the leader.
+func (f *fault) replaceBy(add func() error) error {
+	if err := add(); err != nil || f.breached.Load() || f.ctx.Err() != nil {
 		return err
 	}
 	old := f.claim(devnet.Storage)
@@ -183,9 +190,13 @@ func (f *fault) replaceVoter() error {
 // remove removes a device that is under load, and goes on loading it. Sometimes it sleeps through its removal.
 func (f *fault) remove(m *machine) error {
 	admin := f.admin()
+	remove := admin.strand.Remove
+	if m.rights == mayRead {
+		remove = admin.strand.RemoveHost
+	}
 	return f.expel(m, f.random.IntN(3) == 0, func() check.Op {
 		return f.insist(admin.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
-			op.Position, err = admin.strand.Remove(ctx, m.device)
+			op.Position, err = remove(ctx, m.device)
 			return err
 		})
 	})

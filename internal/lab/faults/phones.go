@@ -171,7 +171,10 @@ func (f *fault) roam() error {
 	return err
 }
 
-var embeddedActions = []action{(*user).update, (*user).update, (*user).updateImpatiently, (*user).payImpatiently, (*user).payOrQueue}
+var embeddedActions = []action{
+	(*user).update, (*user).update, (*user).updateImpatiently, (*user).payImpatiently, (*user).payOrQueue,
+	(*user).driverTransaction, (*user).driverExec, (*user).driverRead,
+}
 
 var errDeclined = errors.New("insufficient funds")
 
@@ -230,7 +233,7 @@ func (u *user) payImpatiently() check.Op { return u.batch(u.briefly(), u.transfe
 
 func (u *user) batch(patience time.Duration, t check.Transfer, options ...strandline.Option) check.Op {
 	return u.withPatience(patience, t, func(ctx context.Context, op *check.Op) error {
-		reply, err := u.node.embedded.Batch(ctx, forGo(t.Relative()), options...)
+		reply, err := u.node.embedded.Batch(ctx, forGo(u.node.statements(t)), options...)
 		op.Position = reply.Position
 		return err
 	})
@@ -244,7 +247,7 @@ func (u *user) payOrQueue() check.Op {
 		return op
 	}
 	return u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
-		op.Ticket, err = u.node.embedded.Queue(ctx, forGo(t.Relative()), key)
+		op.Ticket, err = u.node.embedded.Queue(ctx, forGo(u.node.statements(t)), key)
 		return err
 	})
 }

@@ -157,7 +157,7 @@ func (f *fault) outlast() (err error) {
 		_ = each(f.nodes(), func(n *node) error {
 			if u := f.newUser(n); n != voter.node {
 				f.await(f.ctx, check.Converges, n.name+" to work while "+voter.name+" is "+way, func(context.Context) error {
-					return errors.Join(failureOf(u.oneShot()), failureOf(u.freshRead()))
+					return errors.Join(failureOf(u.useMajority()), failureOf(u.freshRead()))
 				})
 			}
 			return nil

@@ -50,6 +50,7 @@ type node struct {
 	strand       *client.Strand
 	// embedded is the same strand through the Go API, if the node runs in this process.
 	embedded *strandline.Strand
+	rights   rights
 	// stopLoad ends the node's load, and returns once its last request has.
 	stopLoad func()
 }
