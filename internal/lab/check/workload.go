@@ -32,7 +32,8 @@ func Schema() []Statement {
 	return []Statement{
 		{SQL: `CREATE TABLE accounts(id INT PRIMARY KEY, balance INT NOT NULL CHECK(balance >= 0)) STRICT, WITHOUT ROWID`},
 		{SQL: `CREATE TABLE ledger(seq INT PRIMARY KEY, chain INT NOT NULL, transfer INT NOT NULL,
-			payer INT NOT NULL, payee INT NOT NULL, amount INT NOT NULL, device TEXT NOT NULL) STRICT, WITHOUT ROWID`},
+			payer INT NOT NULL, payee INT NOT NULL, amount INT NOT NULL,
+			device TEXT NOT NULL CHECK(seq = 0 OR device = strand_device())) STRICT, WITHOUT ROWID`},
 		{SQL: `CREATE INDEX ledger_transfer ON ledger(transfer)`},
 		{SQL: `INSERT INTO ledger VALUES(0, 0, 0, 0, 0, 0, '')`},
 		{
