@@ -211,6 +211,11 @@ var stories = []struct {
 		s.pay(1)
 		s.read("a", Stale, 0).LacksOwnWrites = !flawed
 	}},
+	{"own commit forgotten in a crash", OwnWrites, func(s *story, flawed bool) {
+		s.pay(1)
+		s.fault("a", pick(flawed, Down, DiskLost), 0)
+		s.read("a", Stale, 0)
+	}},
 	{"transaction starts behind an earlier read", Monotonic, func(s *story, flawed bool) {
 		s.pay(1)
 		s.read("b", Stale, 1)

@@ -47,14 +47,14 @@ func (c *checker) checkMonotonic() {
 		if old := shown[op.Node]; old != nil && !c.suffered(op.Node, old.Start, op.End, DiskLost) {
 			c.expect(!lower(op, old), Monotonic, "a replica's position went back", old, op)
 		}
-		if own := committed[op.Node]; own != nil && op.Level != Fresh && !c.suffered(op.Node, own.Start, op.End, Down, DiskLost) {
+		if own := committed[op.Node]; own != nil && op.Level != Fresh && !c.suffered(op.Node, own.Start, op.End, DiskLost) {
 			c.expect(!lower(op, own) || op.LacksOwnWrites, OwnWrites, "a stale read lacks the node's own commit, and doesn't say so", own, op)
 		}
 	}, func(op *Op) {
 		if op.Kind != Pay {
 			c.raise(shown, op, lower, DiskLost)
 		} else {
-			c.raise(committed, op, lower, Down, DiskLost)
+			c.raise(committed, op, lower, DiskLost)
 		}
 	})
 }
