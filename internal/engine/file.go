@@ -109,6 +109,9 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 		clear(p)
 		return len(p), nil
 	default:
+		if page = pages.Borrow(f.base, n); page != nil {
+			break
+		}
 		page = &f.buffer
 		if err := f.base.Read(n, page); err != nil {
 			f.err = fmt.Errorf("read page %d: %w", n, err)
