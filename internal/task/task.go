@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// linger is how long a Worker keeps its goroutine, and the stack that it has grown, after the last kick.
+// linger is about how long a Worker keeps its goroutine, and the stack that it has grown, after the last kick.
 const linger = time.Second
 
 // Worker runs a function after each Kick, never concurrently. Kicks that arrive while it runs share the next run.
@@ -49,7 +49,7 @@ func (w *Worker) Close() {
 }
 
 func (w *Worker) loop() {
-	idle := time.NewTicker(linger)
+	idle := time.NewTimer(OnGrid(linger/2, linger))
 	defer idle.Stop()
 	for ran := false; ; {
 		select {
@@ -64,6 +64,7 @@ func (w *Worker) loop() {
 				return
 			}
 			ran = false
+			idle.Reset(OnGrid(linger/2, linger))
 		}
 	}
 }

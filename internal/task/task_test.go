@@ -67,3 +67,14 @@ func TestBackoffDoublesUpToItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitsOnAGridEndTogether(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		time.Sleep(task.OnGrid(0, time.Second) + 300*time.Millisecond)
+		for wait, want := range map[time.Duration]int64{0: 700, 700 * time.Millisecond: 700, 701 * time.Millisecond: 1700} {
+			if got := task.OnGrid(wait, time.Second); got.Milliseconds() != want {
+				t.Errorf("a wait of %v became %v", wait, got)
+			}
+		}
+	})
+}

@@ -34,3 +34,10 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 func Backoff(failures int, first, longest time.Duration) time.Duration {
 	return min(first<<min(max(failures-1, 0), 20), longest)
 }
+
+// OnGrid lengthens a wait to end at a multiple of step. Waking an idle process costs more than most timers' work,
+// and timers on one grid share that cost.
+func OnGrid(wait, step time.Duration) time.Duration {
+	end := time.Now().Add(wait)
+	return wait + end.Add(step-1).Truncate(step).Sub(end.Round(0))
+}
