@@ -88,6 +88,49 @@ func TestAGuardThatFlipsCostsNoSecondRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAGuardWaitsForTheWriteThatWouldFlipIt(t *testing.T) {
+	cases := map[string]struct {
+		// inFlight is sent 30 ms before the guarded payment begins.
+		inFlight string
+		want     error
+	}{
+		"to a decline":       {"UPDATE flag SET n = 0", errDeclined},
+		"but for no other":   {"UPDATE flag SET n = 2", nil},
+		"nor one that fails": {"UPDATE flag SET n = 0 WHERE require(0, 'no')", nil},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+				conflictOften(b, device, 1) // which leaves the flag at 1
+				go func() { _, _ = device.Exec(b.Context(), c.inFlight) }()
+				time.Sleep(30 * time.Millisecond)
+				began, attempts := time.Now(), 0
+				err := stepwise{load.Embedded{Strand: device}}.Update(b.Context(), func(tx load.Tx) error {
+					if attempts++; must(tx.Read(strandline.SQL("SELECT n > 0 FROM flag"))) == 0 {
+						return errDeclined
+					}
+					return tx.Finish([]load.Statement{{SQL: "UPDATE flag SET n = n + 1"}})
+				})
+				if took := time.Since(began); !errors.Is(err, c.want) || attempts > 1 || took > 120*time.Millisecond {
+					b.Errorf("got %v after %v and %d attempts, want %v in one round trip of 100 ms", err, took, attempts, c.want)
+				}
+			})
+		})
+	}
+}
+
+// The audit checks that each decline was true at some moment of its own wait.
+func TestGuardsThatWaitedDeclineTruly(t *testing.T) {
+	simulate(t, uneven, load.Economy{Accounts: 12, Members: 8}, func(b *busyStrand) {
+		for i, db := range b.payers {
+			b.payers[i] = stepwise{db.(load.Embedded)}
+		}
+		if s, _ := b.offer(load.Guarded, 160, 0, 0, 10*time.Second); s.DeclinedShare == 0 || len(s.Misses) > 0 {
+			b.Error("want some payments declined, and all answered")
+		}
+	})
+}
+
 func TestADeclineNeverRestsOnAStateBeforeAnAcknowledgedCommit(t *testing.T) {
 	onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
 		for want := 1; want <= 20; want++ {

@@ -1,10 +1,9 @@
 package strandline
 
 import (
-	"fmt"
-	"hash/maphash"
 	"time"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -15,7 +14,7 @@ type options struct {
 	stale, remote            bool
 	optimism                 strand.Level // or Fresh for none
 	readOnly, foreignKeysOff bool
-	topic                    uint64
+	first                    engine.Statement
 	key                      string
 	expires                  time.Time
 }
@@ -35,13 +34,16 @@ func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism
 // It is what BEGIN IMMEDIATE means over HTTP, and what Update does.
 func Chained() Option { return func(o *options) { o.optimism = strand.Chained } }
 
-// StartsWith names the first query of a [Chained] transaction or of [Strand.Update]. Under contention, transactions that start alike
-// then take turns rather than conflict.
+// StartsWith names the first query of a [Chained] or [Optimistic] transaction, or of [Strand.Update]. Under contention, transactions that
+// start alike then take turns rather than conflict. If it is a guard that this device's writes in flight would flip, Begin waits for them.
 func StartsWith(first Statement) Option {
-	return func(o *options) { o.topic = maphash.String(topics, fmt.Sprint(first)) }
+	bound, err := first.bind()
+	return func(o *options) {
+		if err == nil { // otherwise the query will fail, and say why
+			o.first = bound
+		}
+	}
 }
-
-var topics = maphash.MakeSeed()
 
 // ReadOnly makes [Strand.Begin] and [Strand.Run] refuse writes.
 func ReadOnly() Option { return func(o *options) { o.readOnly = true } }

@@ -149,7 +149,7 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // So "insufficient funds" never rests on an old snapshot.
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
 	given := gather(opts)
-	o := options{optimism: strand.Retried, foreignKeysOff: given.foreignKeysOff, topic: given.topic}
+	o := options{optimism: strand.Retried, foreignKeysOff: given.foreignKeysOff, first: given.first}
 	var fresh uint64
 	for {
 		tx, err := s.begin(ctx, o)

@@ -46,7 +46,7 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 		return t, nil
 	}
 	t.part = s.strand()
-	reading, err := t.part.ReadFor(ctx, o.level(), o.topic)
+	reading, err := t.part.ReadFor(ctx, o.level(), o.first)
 	if err != nil {
 		return nil, err
 	}

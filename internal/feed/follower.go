@@ -143,8 +143,9 @@ func (f *Follower) Poke() {
 	}
 }
 
-// Prefer moves a working subscription to another voter, where it stays until that one fails.
+// Prefer asks for entries as soon as they commit. It moves a working subscription to another voter, where it stays until that one fails.
 func (f *Follower) Prefer(source ids.Device) {
+	f.use(0, func(now time.Time) { f.pressed = now })
 	f.mu.Lock()
 	previous := f.source
 	move := !previous.IsZero() && !source.IsZero() && source != previous && time.Since(f.switched) > preferEvery

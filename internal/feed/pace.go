@@ -11,6 +11,8 @@ import (
 // A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
 // and most subscribers are not looking.
 const (
+	// promptPace is for a device whose transactions have suffered from old snapshots.
+	promptPace = 2 * time.Millisecond
 	// readerPace is for a strand that is being read or watched.
 	readerPace = 10 * time.Millisecond
 	// writerPace is for one that is only written to, again and again. It keeps the news that spares each write a probe.
@@ -20,7 +22,7 @@ const (
 
 // interest is what an application has lately done with a strand.
 type interest struct {
-	read                time.Time
+	read, pressed       time.Time
 	wrote, wroteEarlier time.Time
 }
 
@@ -30,6 +32,8 @@ func (i interest) lively(now time.Time) bool {
 
 func (i interest) pace(now time.Time, watched bool) time.Duration {
 	switch {
+	case now.Sub(i.pressed) < livelyFor:
+		return promptPace
 	case watched || now.Sub(i.read) < livelyFor:
 		return readerPace
 	case now.Sub(i.wroteEarlier) < livelyFor:

@@ -36,6 +36,7 @@ type Source struct {
 	send    wire.Sender
 	current func() bool
 	pump    *task.Worker
+	prompt  *task.Worker // a quicker pump, for the subscribers at promptPace
 	born    time.Time
 	slot    *time.Timer // for the next subscriber whose pace holds entries back
 
@@ -73,8 +74,13 @@ func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Sourc
 	s := &Source{replica: r, send: send, current: current, born: time.Now(), subscribers: map[ids.Device]*subscriber{}, begun: map[uint64]chunk{}}
 	s.horizon.last = r.State().Index
 	s.pump = task.NewWorker(func() {
-		if s.push() {
+		if s.push(idlePace) {
 			time.Sleep(readerPace)
+		}
+	})
+	s.prompt = task.NewWorker(func() {
+		if s.push(promptPace) {
+			time.Sleep(promptPace)
 		}
 	})
 	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
@@ -85,6 +91,7 @@ func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Sourc
 // Close stops the feed.
 func (s *Source) Close() {
 	s.pump.Close()
+	s.prompt.Close()
 	s.slot.Stop()
 }
 
@@ -115,6 +122,12 @@ func (s *Source) Applied() {
 	if s.horizon.observe(s.replica.State().Index, time.Now()); len(s.subscribers) > 0 {
 		s.pump.Kick()
 	}
+	for _, sub := range s.subscribers {
+		if sub.pace <= promptPace {
+			s.prompt.Kick()
+			break
+		}
+	}
 }
 
 // Unsubscribe stops feeding a device.
@@ -139,8 +152,8 @@ func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
 	return slices.Collect(maps.Values(picked))
 }
 
-// push sends each subscriber its next message, and reports whether any entries went out.
-func (s *Source) push() (sent bool) {
+// push sends the next message to each subscriber at a pace or a quicker one, and reports whether any entries went out.
+func (s *Source) push(pace time.Duration) (sent bool) {
 	// One state decides both who is a member and how far the feed goes, so nothing after a removal reaches the removed.
 	state := s.replica.State()
 	s.mu.Lock()
@@ -150,6 +163,9 @@ func (s *Source) push() (sent bool) {
 	s.horizon.observe(state.Index, now)
 	soonest := time.Duration(math.MaxInt64)
 	for device, sub := range s.subscribers {
+		if sub.pace > pace {
+			continue
+		}
 		if !state.Admits(device) || !state.Usable() || !s.current() {
 			s.drop(device, &wire.Feed{Declined: true})
 			continue
@@ -182,7 +198,7 @@ func (s *Source) push() (sent bool) {
 	if s.keepBegun(); len(s.begun) > 0 {
 		soonest = min(soonest, idlePace) // to let go of it if its subscriber vanishes
 	}
-	if soonest <= idlePace {
+	if soonest <= pace {
 		s.slot.Reset(soonest)
 	}
 	return sent

@@ -3,12 +3,15 @@ package strand
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -67,6 +70,16 @@ func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, e
 	}
 	return s.conclude(idIn(c.submit, p.index), c.delivery.Collect(p.index), undelivered, settle)
 }
+
+// topicOf names a first query. See [contention.Claim].
+func topicOf(first engine.Statement) uint64 {
+	if first.SQL == "" {
+		return 0
+	}
+	return maphash.String(topics, fmt.Sprint(first))
+}
+
+var topics = maphash.MakeSeed()
 
 // awaitPlace returns a reading at the end of a chain, or nil if the transaction should run alone after all.
 func (s *Strand) awaitPlace(ctx context.Context, topic uint64) (*Reading, error) {

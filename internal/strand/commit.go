@@ -17,6 +17,9 @@ import (
 // The receipt's index, unless it is 0, covers every commit acknowledged before the call.
 func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bool) (Receipt, error) {
 	request := Request{Program: tx.Program(write), Harmless: !write}
+	asked := r.asked
+	r.asked = nil // it outlives the reading
+	defer asked.drop()
 	end := sync.OnceFunc(func() { tx.Close(); r.Release() })
 	defer end()
 	receipt, err := s.request(ctx, request, func(ctx context.Context) (Receipt, error) {
@@ -30,7 +33,7 @@ func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bo
 		case r.Fresh != 0 && r.snapshot.Index >= r.Fresh && !r.Base.Provisional:
 			return Receipt{Position: r.Env.Position, Index: r.Fresh}, nil
 		}
-		return s.confirm(ctx, r, request)
+		return s.confirm(ctx, r, request, asked)
 	})
 	conflict := errors.Is(err, failure.Conflict)
 	if r.level >= Chained {
@@ -38,15 +41,16 @@ func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bo
 		s.gate.Note(conflict && !tx.IsGuard(failure.From(err).Statement))
 	}
 	if conflict {
+		s.conflicted.Store(true)
 		s.keepClose()
 		err = cmp.Or(s.WaitApplied(ctx, receipt.Index), err)
 	}
 	return receipt, err
 }
 
-// keepClose gives later transactions newer snapshots. Other voters learn of a commit half a round trip after the leader.
+// keepClose gives later transactions newer snapshots, and the device's own commits along with their verdicts.
+// Other voters learn of a commit half a round trip after the leader.
 func (s *Strand) keepClose() {
-	s.conflicted.Store(true)
 	if f := s.follower.Load(); f != nil {
 		f.Prefer(s.courier.Leader())
 	}
@@ -54,18 +58,12 @@ func (s *Strand) keepClose() {
 
 // confirm validates a transaction that changes nothing. It may take its place at any state that a fresh read could
 // return. The first of those is a round trip of the quorum older than the leader's head, so less has changed by then.
-func (s *Strand) confirm(ctx context.Context, r *Reading, request Request) (Receipt, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type readIndex struct {
-		index uint64
-		err   error
+func (s *Strand) confirm(ctx context.Context, r *Reading, request Request, q *question) (Receipt, error) {
+	if q == nil || q.failed() {
+		q = s.ask()
+		defer q.drop()
 	}
-	asked, answered := time.Now(), make(chan readIndex, 1)
-	go func() {
-		index, err := s.readIndex(ctx)
-		answered <- readIndex{index, err}
-	}()
+	answered := q.answered
 	// A change that arrives within this time was committed before the leader was asked, so the answer needn't be awaited.
 	surelyEarlier := s.courier.Trip() * 3 / 5
 	check := recheck{held: Receipt{Position: r.Env.Position, Index: r.snapshot.Index}, tried: r.snapshot.Index}
@@ -82,22 +80,59 @@ func (s *Strand) confirm(ctx context.Context, r *Reading, request Request) (Rece
 		switch {
 		case fresh != 0 && check.held.Index >= fresh:
 			return check.held, nil
-		case check.conflict != nil && (fresh != 0 && check.tried >= fresh || fresh == 0 && time.Since(asked) < surelyEarlier):
+		case check.conflict != nil && (fresh != 0 && check.tried >= fresh || fresh == 0 && time.Since(q.asked) < surelyEarlier):
 			return Receipt{Index: fresh}, check.conflict
 		}
 		select {
 		case <-advanced:
-		case answer := <-answered:
-			if answer.err != nil {
-				return Receipt{}, answer.err
+		case <-answered:
+			if q.err != nil {
+				return Receipt{}, q.err
 			}
-			s.need(answer.index)
-			fresh, stalled = answer.index, time.After(ownWritesWait)
+			s.need(q.index)
+			fresh, answered, stalled = q.index, nil, time.After(ownWritesWait)
 		case <-stalled: // the replica is far behind, or can't run the program
 			return s.submit(ctx, request.transaction(), false)
 		case <-ctx.Done():
 			return Receipt{}, context.Cause(ctx)
 		}
+	}
+}
+
+// question is a request for a read index.
+type question struct {
+	asked  time.Time
+	cancel context.CancelFunc
+	// index or err is set before answered is closed.
+	answered chan struct{}
+	index    uint64
+	err      error
+}
+
+// ask starts a question, which the caller must drop.
+func (s *Strand) ask() *question {
+	ctx, cancel := context.WithCancel(s.ctx)
+	q := &question{asked: time.Now(), cancel: cancel, answered: make(chan struct{})}
+	s.spawn(func() {
+		defer close(q.answered)
+		q.index, q.err = s.readIndex(ctx)
+	})
+	return q
+}
+
+func (q *question) failed() bool {
+	select {
+	case <-q.answered:
+		return q.err != nil
+	default:
+		return false
+	}
+}
+
+// drop stops asking. q may be nil.
+func (q *question) drop() {
+	if q != nil {
+		q.cancel()
 	}
 }
 

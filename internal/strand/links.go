@@ -75,8 +75,11 @@ func changesAfter(links []chainLink) pages.Changes {
 
 // after returns the chain's base with some links on top.
 func (c *chain) after(links []chainLink) engine.Base {
-	state := c.base.Base
-	if changes := changesAfter(links); len(changes.Pages) > 0 {
+	return overlaid(c.base.Base, changesAfter(links))
+}
+
+func overlaid(state engine.Base, changes pages.Changes) engine.Base {
+	if len(changes.Pages) > 0 {
 		state.Pages, state.Provisional = pages.Overlay{Base: state.Pages, Changes: changes}, true
 	}
 	return state

@@ -51,6 +51,8 @@ type Reading struct {
 
 	snapshot replica.Snapshot
 	level    Level
+	// asked is set if a read index was asked for when the transaction began.
+	asked *question
 	// place is set if the transaction is to be a link of a chain.
 	place *place
 }
@@ -58,6 +60,7 @@ type Reading struct {
 // Release lets go of the snapshot.
 func (r *Reading) Release() {
 	r.snapshot.Release()
+	r.asked.drop()
 	if r.place != nil {
 		r.place.leave(nil)
 	}
@@ -65,15 +68,19 @@ func (r *Reading) Release() {
 
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
 func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
-	return s.ReadFor(ctx, level, 0)
+	return s.ReadFor(ctx, level, engine.Statement{})
 }
 
-// ReadFor is Read for a transaction whose topic is known. See [contention.Claim].
-func (s *Strand) ReadFor(ctx context.Context, level Level, topic uint64) (*Reading, error) {
+// ReadFor is Read for a transaction whose first query is known, unless that is empty.
+func (s *Strand) ReadFor(ctx context.Context, level Level, first engine.Statement) (*Reading, error) {
 	if level >= Chained && s.gate.Closed() {
-		if r, err := s.awaitPlace(ctx, topic); r != nil || err != nil {
+		if r, err := s.awaitPlace(ctx, topicOf(first)); r != nil || err != nil {
 			return r, err
 		}
+	}
+	// Update has no need to wait: it knows its retry for what it is, so a flip costs it no second round trip.
+	if (level == Optimistic || level == Chained) && first.SQL != "" && s.conflicted.Load() {
+		return s.readPastFlip(ctx, level, first)
 	}
 	return s.read(ctx, level)
 }
@@ -136,6 +143,9 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 		s.courier.Warm()
 	}
 	if own := s.acknowledged.Load(); s.replica.State().Index < own && (level != Retried || s.conflicted.Load()) {
+		if level >= Optimistic {
+			s.keepClose()
+		}
 		s.waitBriefly(ctx, ownWritesWait, own)
 	}
 	return nil

@@ -69,6 +69,7 @@ type Strand struct {
 	source   *feed.Source
 	outbox   *outbox.Outbox
 	direct   numbering
+	inFlight inFlight
 	gate     contention.Gate[*Reading]
 	chaining *task.Worker
 

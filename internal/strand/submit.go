@@ -77,6 +77,7 @@ func (s *Strand) deliver(ctx context.Context, tx *wire.Transaction, settle bool)
 	if err != nil {
 		return Receipt{}, err
 	}
+	defer s.inFlight.add(tx)()
 	answers, err := s.courier.Deliver(ctx, m)
 	return s.conclude(idIn(m, 0), answers[0], err, settle)
 }
