@@ -57,3 +57,18 @@ and the network drops what the voters send. The device receives the same bytes i
 
 The silence must last 12 s, which covers a look-up at the relays for voters that have all changed, and the bearer must keep answering throughout, so a device that merely went offline concludes nothing.
 The liar now needs an outage or the network as well, at the sleeper's first waking. The price is 12 s for each device after a true recovery. Its commits wait that out and don't fail.
+
+## What a recovery goes on from
+
+The first form applied the admin's own stored log, and then copied whichever replica had applied the highest index. The independent check found two ways in which that lost acknowledged commits within reach.
+A follower stores an entry a round trip before it hears of the commit, so under load the one survivor usually held commits that it didn't report. And a deposed leader's long log beat a phone that had commits of a later term.
+The test had missed both, because its strand was quiet when the voters died. A recovery that failed half way also left uncommitted entries readable.
+
+| Option | Why not, or why |
+|---|---|
+| Each survivor applies its own log when surveyed | A survey would then change a strand that may still be alive |
+| Take the log that would win an election, and nothing else | An entry of an old term can be committed late, and then loses to a longer-lived rival that never was |
+| Copy what is known to be committed, then continue it in memory with the best log that contains it (kept) | Nothing uncommitted touches the disk until the new epoch is installed, in one step |
+
+A survivor gives its stored entries only to a device that is still an admin after the last of them, since its removal may be among them. The council now signs the adopted term beside the index:
+by index alone, a device whose commits had lost to a deposed leader's log thought that it had lost nothing, and kept no copy.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
@@ -53,6 +54,7 @@ type device struct {
 	size uint64
 	// tempDir, if set, is a real folder.
 	tempDir string
+	dir     string // in place of /data
 }
 
 func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, false }
@@ -162,7 +164,7 @@ func (d *device) start() {
 	if d.size != 0 {
 		fs = sizedDisk{fs, d.size}
 	}
-	d.node, err = node.Open(node.Config{Dir: "/data", TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
+	d.node, err = node.Open(node.Config{Dir: cmp.Or(d.dir, "/data"), TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
 	d.must(err)
 	d.id = d.node.Device()
 }

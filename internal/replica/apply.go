@@ -117,12 +117,8 @@ func (r *Replica) applyBatch(next *State, head pages.Source, data []byte) (chang
 	}
 	changes, ok := r.takePrepared(batch)
 	if !ok {
-		var sum pages.Checksum
-		if changes, sum, err = pages.Decode(head, next.Checksum, batch.GetDelta()); err != nil {
+		if changes, err = decodeBatch(head, batch); err != nil {
 			return changes, nil, err
-		}
-		if uint64(sum) != batch.GetAfter() {
-			return changes, nil, errors.New("the pages differ from the leader's")
 		}
 	}
 	next.Checksum = pages.Checksum(batch.GetAfter())
@@ -137,6 +133,15 @@ func (r *Replica) applyBatch(next *State, head pages.Source, data []byte) (chang
 		err = r.loadRoster(next, pages.Overlay{Base: head, Changes: changes}, batch.GetRosterIds())
 	}
 	return changes, tables, err
+}
+
+// decodeBatch returns what a batch does to the pages that it was built on.
+func decodeBatch(before pages.Source, batch *wire.Batch) (pages.Changes, error) {
+	changes, sum, err := pages.Decode(before, pages.Checksum(batch.GetBefore()), batch.GetDelta())
+	if err == nil && uint64(sum) != batch.GetAfter() {
+		err = errors.New("the pages differ from the leader's")
+	}
+	return changes, err
 }
 
 func changeSeats(next *State, data []byte) error {
@@ -179,10 +184,6 @@ func (r *Replica) publish(next *State, changes *pages.Changes, tables []string) 
 		}
 	}
 }
-
-// AdoptLog applies the entries that are stored but not known to be committed. Only a recovery may, since it starts a
-// new epoch: the leader that is gone may have acknowledged them.
-func (r *Replica) AdoptLog() error { return r.ApplyLog(r.log.State().GetLastIndex()) }
 
 // NextHandOver returns the index of the first stored entry that changes the voters and is not yet applied, or 0.
 func (r *Replica) NextHandOver() (index uint64) {

@@ -151,7 +151,8 @@ func (s *Strand) keepAbandoned(ctx context.Context) error {
 		return replica.ErrCopying // where the recovery went on from is still being saved
 	}
 	path := filepath.Join(s.device.Dir, fmt.Sprintf("abandoned-%s-%d.sqlite", s.id, head.Position))
-	if head.Index <= m.GetAdopted() || m.GetAbandonedCopy() == path {
+	// The recovery may have gone on from a deposed leader's log, which is long but lacks the later terms.
+	if head.Index <= m.GetAdopted() && head.Term <= m.GetAdoptedTerm() || m.GetAbandonedCopy() == path {
 		return nil
 	}
 	_ = os.Remove(path) // an earlier attempt may have left half of it

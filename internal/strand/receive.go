@@ -216,8 +216,13 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if err := s.checkMember(from); err != nil {
 		return nil, err
 	}
-	if call.GetProgress() {
+	switch {
+	case call.GetProgress():
 		return &wire.Reply{Index: s.replica.State().Index}, nil
+	case call.GetLogEnd() != nil:
+		return s.serveLogEnd(call.GetLogEnd())
+	case call.GetLogEntries() != nil:
+		return s.serveLogEntries(from, call.GetLogEntries())
 	}
 	if s.device.Metered.Load() && s.voter.Load() == nil {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -28,9 +27,6 @@ type Recovery struct {
 	Unvouched string
 }
 
-// surveyTime is how long a recovery waits for other replicas to say how far they have got.
-const surveyTime = 3 * time.Second
-
 // Recover continues a strand whose majority is gone for good, from the most advanced replica within reach,
 // with this device as its only voter. Commits that no such replica holds are lost.
 func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
@@ -48,25 +44,40 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	defer s.steward.Kick()
 	defer s.exclusive.Unlock()
 	s.dropRole()
-	if err := s.replica.AdoptLog(); err != nil {
+	answers := s.survey(ctx)
+	unvouched, err := s.adoptCommitted(ctx, answers)
+	if err != nil {
 		return Recovery{}, err
 	}
-	var unvouched string
-	if best, index := s.survey(ctx); index > s.replica.State().Index {
-		if r := s.replica.State().Roster; !r.Devices[best].Storage && r.Devices[best].Member != s.Member() {
-			unvouched = r.Members[r.Devices[best].Member].Name
-		}
-		defer s.copying.Store(nil)
-		if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best} }, AtLeast: index}); err != nil {
-			return Recovery{}, err
-		}
-		if err := s.replica.Reload(); err != nil {
-			return Recovery{}, err
-		}
+	draft, err := s.replica.Draft()
+	if err != nil {
+		return Recovery{}, err
 	}
-	recovery, err := s.refound(ctx)
+	defer draft.Release()
+	if err := s.adoptStored(ctx, draft, answers); err != nil {
+		return Recovery{}, err
+	}
+	recovery, err := s.refound(ctx, draft)
 	recovery.Unvouched = unvouched
 	return recovery, err
+}
+
+var errNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand")
+
+func checkAdmin(r *roster.Roster, d ids.Device) error {
+	if _, allowed, err := r.Authority(d); err != nil || !allowed.Has(caps.Admin) {
+		return errNotAdmin
+	}
+	return nil
+}
+
+// checkStillAdmin looks beyond what has been applied: a removal that is only stored may have been acknowledged.
+func checkStillAdmin(draft *replica.Draft, d ids.Device) error {
+	r, err := draft.Roster()
+	if err != nil {
+		return err
+	}
+	return checkAdmin(r, d)
 }
 
 func (s *Strand) checkRecoverable(ctx context.Context) error {
@@ -74,8 +85,8 @@ func (s *Strand) checkRecoverable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, allowed, err := r.Authority(s.device.Self); err != nil || !allowed.Has(caps.Admin) || s.Removed() {
-		return failure.New(failure.Forbidden, "only an admin can recover a strand")
+	if s.Removed() || checkAdmin(r, s.device.Self) != nil {
+		return errNotAdmin
 	}
 	switch _, err := s.courier.ReadIndex(ctx); {
 	case err == nil:
@@ -87,46 +98,20 @@ func (s *Strand) checkRecoverable(ctx context.Context) error {
 	}
 }
 
-// survey finds the device whose replica is furthest along, and among equals a storage device.
-func (s *Strand) survey(ctx context.Context) (best ids.Device, index uint64) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
-	defer cancel()
-	type progress struct {
-		device roster.Device
-		index  uint64
-	}
-	others := s.replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.device.Self })
-	answers := make(chan progress, len(others))
-	for _, d := range others {
-		go func() {
-			reply, _ := s.device.Call(ctx, d.ID, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil) // silence counts as 0
-			answers <- progress{d, reply.GetIndex()}
-		}()
-	}
-	for range others {
-		if a := <-answers; a.index > index || a.index == index && a.device.Storage {
-			best, index = a.device.ID, a.index
-		}
-	}
-	return best, index
-}
-
-func (s *Strand) refound(ctx context.Context) (Recovery, error) {
-	head, err := s.replica.Head()
-	if err != nil {
+func (s *Strand) refound(ctx context.Context, head *replica.Draft) (Recovery, error) {
+	if err := checkStillAdmin(head, s.device.Self); err != nil {
 		return Recovery{}, err
 	}
-	defer head.Release()
 	seat, disk := ids.Nonce(), s.device.Witness.Disk()
-	next := council.New(max(head.Epoch(), s.courier.Voters().GetEpoch())+1, 0, s.device.Self)
-	next.Adopted = head.Index
+	next := council.New(max(s.replica.State().Epoch(), s.courier.Voters().GetEpoch())+1, 0, s.device.Self)
+	next.Adopted, next.AdoptedTerm = head.Index, head.Term
 	next.Signatures = []*wire.Signature{council.Sign(s.device.Key, s.id, next)}
 	// The seat is saved first: after a crash in between, the recovery has either not happened or is whole.
 	if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk, m.VerifiedDisk = seat, disk, disk }); err != nil {
 		return Recovery{}, err
 	}
 	chain := append(append([]*wire.Council{}, head.Config.GetCouncils()...), next)
-	err = s.device.beginEpoch(ctx, s.replica.Pages(), head, seat, chain, func(sys engine.System) error { return roster.Recover(sys, s.device.Self, seat) })
+	err := s.device.beginEpoch(ctx, s.replica.Pages(), head, seat, chain, func(sys engine.System) error { return roster.Recover(sys, s.device.Self, seat) })
 	if err == nil {
 		err = s.replica.Reload()
 	}

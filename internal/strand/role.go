@@ -277,7 +277,7 @@ func (s *Strand) learned(newest *wire.Council, chain []*wire.Council) {
 				return
 			}
 			if i := slices.IndexFunc(chain, func(c *wire.Council) bool { return c.GetEpoch() > epoch }); i >= 0 && m.GetCouncil().GetEpoch() == epoch {
-				m.Adopted = chain[i].GetAdopted()
+				m.Adopted, m.AdoptedTerm = chain[i].GetAdopted(), chain[i].GetAdoptedTerm()
 			}
 			m.Council = newest
 		})

@@ -449,8 +449,9 @@ type Council struct {
 	Number     uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Devices    [][]byte               `protobuf:"bytes,3,rep,name=devices,proto3" json:"devices,omitempty"`
 	Signatures []*Signature           `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
-	// In the first council of an epoch: the log index from which the recovery went on.
-	Adopted uint64 `protobuf:"varint,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// In the first council of an epoch: the index and term of the entry from which the recovery went on.
+	Adopted     uint64 `protobuf:"varint,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	AdoptedTerm uint64 `protobuf:"varint,7,opt,name=adopted_term,json=adoptedTerm,proto3" json:"adopted_term,omitempty"`
 	// In a strand's first council: what makes the strand's id, which is a hash of that council, unique.
 	Salt          uint64 `protobuf:"fixed64,6,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -518,6 +519,13 @@ func (x *Council) GetSignatures() []*Signature {
 func (x *Council) GetAdopted() uint64 {
 	if x != nil {
 		return x.Adopted
+	}
+	return 0
+}
+
+func (x *Council) GetAdoptedTerm() uint64 {
+	if x != nil {
+		return x.AdoptedTerm
 	}
 	return 0
 }
@@ -1864,6 +1872,8 @@ type Call struct {
 	//	*Call_RemoteRead
 	//	*Call_Enlist
 	//	*Call_Progress
+	//	*Call_LogEnd
+	//	*Call_LogEntries
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1949,6 +1959,24 @@ func (x *Call) GetProgress() bool {
 	return false
 }
 
+func (x *Call) GetLogEnd() *LogAfter {
+	if x != nil {
+		if x, ok := x.Request.(*Call_LogEnd); ok {
+			return x.LogEnd
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetLogEntries() *LogAfter {
+	if x != nil {
+		if x, ok := x.Request.(*Call_LogEntries); ok {
+			return x.LogEntries
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1969,6 +1997,14 @@ type Call_Progress struct {
 	Progress bool `protobuf:"varint,5,opt,name=progress,proto3,oneof"` // how far has your replica got?
 }
 
+type Call_LogEnd struct {
+	LogEnd *LogAfter `protobuf:"bytes,6,opt,name=log_end,json=logEnd,proto3,oneof"` // where does your log end, if it holds this entry?
+}
+
+type Call_LogEntries struct {
+	LogEntries *LogAfter `protobuf:"bytes,7,opt,name=log_entries,json=logEntries,proto3,oneof"` // the next entries, committed or not, for an admin who recovers the strand
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -1976,6 +2012,63 @@ func (*Call_RemoteRead) isCall_Request() {}
 func (*Call_Enlist) isCall_Request() {}
 
 func (*Call_Progress) isCall_Request() {}
+
+func (*Call_LogEnd) isCall_Request() {}
+
+func (*Call_LogEntries) isCall_Request() {}
+
+// LogAfter names an entry, and so all those before it.
+type LogAfter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogAfter) Reset() {
+	*x = LogAfter{}
+	mi := &file_messages_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogAfter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogAfter) ProtoMessage() {}
+
+func (x *LogAfter) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
+func (*LogAfter) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LogAfter) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogAfter) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
 
 // Enlist asks a host to store a strand.
 type Enlist struct {
@@ -1990,7 +2083,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2095,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2108,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2047,14 +2140,17 @@ type Reply struct {
 	Index    uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Failure  *Failure               `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// If set, this is only a promise: the reply, or another promise, follows within so long.
-	WithinMs      uint32 `protobuf:"varint,6,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`
+	WithinMs uint32 `protobuf:"varint,6,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`
+	// The term of the entry at index.
+	Term          uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Entries       [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2162,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2175,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2124,6 +2220,20 @@ func (x *Reply) GetWithinMs() uint32 {
 	return 0
 }
 
+func (x *Reply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Reply) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // Unknown says that the sender doesn't hold the strand it was just treated as a member of.
 type Unknown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2133,7 +2243,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2255,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2268,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2177,7 +2287,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2299,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2312,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ticket) GetName() string {
@@ -2250,7 +2360,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2372,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2385,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -2315,7 +2425,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
-	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\xbb\x01\n" +
+	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\xde\x01\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2323,7 +2433,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1a.strandline.wire.SignatureR\n" +
 	"signatures\x12\x18\n" +
-	"\aadopted\x18\x05 \x01(\x04R\aadopted\x12\x12\n" +
+	"\aadopted\x18\x05 \x01(\x04R\aadopted\x12!\n" +
+	"\fadopted_term\x18\a \x01(\x04R\vadoptedTerm\x12\x12\n" +
 	"\x04salt\x18\x06 \x01(\x06R\x04salt\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
@@ -2434,26 +2545,34 @@ const file_messages_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x1d\n" +
 	"\tStaleDisk\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\"\xad\x01\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\"\xa1\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
 	"\vremote_read\x18\x03 \x01(\fH\x00R\n" +
 	"remoteRead\x121\n" +
 	"\x06enlist\x18\x04 \x01(\v2\x17.strandline.wire.EnlistH\x00R\x06enlist\x12\x1c\n" +
-	"\bprogress\x18\x05 \x01(\bH\x00R\bprogressB\t\n" +
-	"\arequest\"H\n" +
+	"\bprogress\x18\x05 \x01(\bH\x00R\bprogress\x124\n" +
+	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
+	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
+	"logEntriesB\t\n" +
+	"\arequest\"4\n" +
+	"\bLogAfter\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"H\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xae\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xdc\x01\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x122\n" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1b\n" +
-	"\twithin_ms\x18\x06 \x01(\rR\bwithinMs\"\t\n" +
+	"\twithin_ms\x18\x06 \x01(\rR\bwithinMs\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
+	"\aentries\x18\b \x03(\fR\aentries\"\t\n" +
 	"\aUnknown\"\xa1\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2477,7 +2596,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),        // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),       // 1: strandline.wire.Envelope
@@ -2501,11 +2620,12 @@ var file_messages_proto_goTypes = []any{
 	(*Stamp)(nil),          // 19: strandline.wire.Stamp
 	(*StaleDisk)(nil),      // 20: strandline.wire.StaleDisk
 	(*Call)(nil),           // 21: strandline.wire.Call
-	(*Enlist)(nil),         // 22: strandline.wire.Enlist
-	(*Reply)(nil),          // 23: strandline.wire.Reply
-	(*Unknown)(nil),        // 24: strandline.wire.Unknown
-	(*Ticket)(nil),         // 25: strandline.wire.Ticket
-	(*Whereabouts)(nil),    // 26: strandline.wire.Whereabouts
+	(*LogAfter)(nil),       // 22: strandline.wire.LogAfter
+	(*Enlist)(nil),         // 23: strandline.wire.Enlist
+	(*Reply)(nil),          // 24: strandline.wire.Reply
+	(*Unknown)(nil),        // 25: strandline.wire.Unknown
+	(*Ticket)(nil),         // 26: strandline.wire.Ticket
+	(*Whereabouts)(nil),    // 27: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -2518,9 +2638,9 @@ var file_messages_proto_depIdxs = []int32{
 	15, // 7: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	18, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	21, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	23, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	24, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	25, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	24, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	25, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	26, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	20, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 14: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
@@ -2535,14 +2655,16 @@ var file_messages_proto_depIdxs = []int32{
 	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
 	19, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
 	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	22, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	2,  // 28: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 29: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	22, // 28: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	22, // 29: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	2,  // 30: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 31: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -2572,6 +2694,8 @@ func file_messages_proto_init() {
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
 		(*Call_Progress)(nil),
+		(*Call_LogEnd)(nil),
+		(*Call_LogEntries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2579,7 +2703,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -461,8 +461,9 @@ type Membership struct {
 	// A file with commits that a recovery left behind.
 	AbandonedCopy string `protobuf:"bytes,12,opt,name=abandoned_copy,json=abandonedCopy,proto3" json:"abandoned_copy,omitempty"`
 	Member        string `protobuf:"bytes,13,opt,name=member,proto3" json:"member,omitempty"`
-	// The log index from which a recovery went on, until this replica has followed it.
-	Adopted uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// The index and term of the entry from which a recovery went on, until this replica has followed it.
+	Adopted     uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	AdoptedTerm uint64 `protobuf:"varint,18,opt,name=adopted_term,json=adoptedTerm,proto3" json:"adopted_term,omitempty"`
 	// When the node's records were last found damaged, and queued writes may have been lost.
 	SalvagedMs int64 `protobuf:"varint,15,opt,name=salvaged_ms,json=salvagedMs,proto3" json:"salvaged_ms,omitempty"`
 	// The log index of a commit that this device had made, but not applied, when it last stopped.
@@ -597,6 +598,13 @@ func (x *Membership) GetMember() string {
 func (x *Membership) GetAdopted() uint64 {
 	if x != nil {
 		return x.Adopted
+	}
+	return 0
+}
+
+func (x *Membership) GetAdoptedTerm() uint64 {
+	if x != nil {
+		return x.AdoptedTerm
 	}
 	return 0
 }
@@ -893,7 +901,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\x88\x04\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\xab\x04\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -911,7 +919,8 @@ const file_records_proto_rawDesc = "" +
 	"\tforgotten\x18\v \x01(\bR\tforgotten\x12%\n" +
 	"\x0eabandoned_copy\x18\f \x01(\tR\rabandonedCopy\x12\x16\n" +
 	"\x06member\x18\r \x01(\tR\x06member\x12\x18\n" +
-	"\aadopted\x18\x0e \x01(\x04R\aadopted\x12\x1f\n" +
+	"\aadopted\x18\x0e \x01(\x04R\aadopted\x12!\n" +
+	"\fadopted_term\x18\x12 \x01(\x04R\vadoptedTerm\x12\x1f\n" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
 	"salvagedMs\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\x12\x1c\n" +

@@ -1,0 +1,111 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// loseMajorityDuring leaves one voter, which has stored the commit that do makes, but has not heard that it is committed.
+func (c *cluster) loseMajorityDuring(do func(leader *device)) {
+	leader := c.leader()
+	c.devices[slices.IndexFunc(c.devices, func(d *device) bool { return d != leader })].crash()
+	leader.mustExec("UPDATE t SET pad = 0")
+	// The entry goes out, and the news of its commit a round trip later doesn't.
+	cut := time.Now().Add(oneWay)
+	c.net.SetFate(func(from, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+		return oneWay, from == leader.id && time.Now().After(cut)
+	})
+	do(leader)
+	leader.crash()
+	c.net.SetFate(healthy)
+	time.Sleep(time.Minute)
+}
+
+func TestRecoveryKeepsACommitThatASurvivorHasOnlyStored(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.join("admin")
+		var last strand.Receipt
+		c.loseMajorityDuring(func(leader *device) { last = leader.mustExec(increment) })
+		recovery, err := admin.strand().Recover(c.Context())
+		if err != nil || recovery.Adopted < last.Position {
+			c.Fatalf("recovered as %+v, %v; the surviving voter holds the commit at %d", recovery, err, last.Position)
+		}
+		admin.wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestRecoveryIsRefusedToAnAdminWhoseRemovalIsOnlyStored(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.join("admin")
+		c.loseMajorityDuring(func(leader *device) { c.must(leader.op(roster.Remove(admin.id.String()))) })
+		if recovery, err := admin.strand().Recover(c.Context()); !errors.Is(err, failure.Forbidden) {
+			c.Fatalf("recovered as %+v, %v", recovery, err)
+		}
+	})
+}
+
+// outrunLeader cuts the founder off with a long log that never commits, while the others commit n = 1.
+func (c *cluster) outrunLeader() {
+	admin, phone := c.devices[0], c.devices[3]
+	if c.leader() != admin {
+		c.Fatal("the founder doesn't lead")
+	}
+	admin.mustExec("UPDATE t SET pad = 0")
+	c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+		return oneWay, (from == admin.id) != (to == admin.id)
+	})
+	for range 20 {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.Context(), time.Second)
+			defer cancel()
+			_, _ = admin.strand().Submit(ctx, strand.Request{Program: admin.program("UPDATE t SET pad = pad + 1")})
+		}()
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.eventually("a commit under a new leader", func() bool { _, err := phone.exec("UPDATE t SET n = 1"); return err == nil })
+	phone.wantCount(strand.Fresh, 1)
+	c.devices[1].crash()
+	c.devices[2].crash()
+}
+
+// A deposed leader's log may be longer than any other, and yet lack what was committed after it.
+func TestRecoveryPrefersCommitsToADeposedLeadersLog(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		c.outrunLeader()
+		c.net.SetFate(healthy)
+		_, err := c.devices[0].strand().Recover(c.Context())
+		c.must(err)
+		c.devices[0].wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestRecoveryFromADeposedLeadersLogLeavesACopyOfWhatItLacks(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[3]
+		// SQLite writes the copy, so the folder must exist on the real disk too.
+		phone.stop()
+		phone.dir = c.TempDir()
+		c.must(phone.fs.MkdirAll(filepath.Dir(phone.dir), 0o700))
+		c.must(phone.fs.Rename("/data", phone.dir))
+		phone.start()
+		c.outrunLeader()
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		c.net.SetFate(healthy)
+		c.eventually("a copy of the lost commit", func() bool {
+			copies, _ := filepath.Glob(filepath.Join(phone.dir, "abandoned-*.sqlite"))
+			return len(copies) == 1
+		})
+		c.converge(0, admin, phone)
+	})
+}
