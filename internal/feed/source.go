@@ -73,19 +73,22 @@ func (h *horizon) observe(index uint64, now time.Time) {
 func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Source {
 	s := &Source{replica: r, send: send, current: current, born: time.Now(), subscribers: map[ids.Device]*subscriber{}, begun: map[uint64]chunk{}}
 	s.horizon.last = r.State().Index
-	s.pump = task.NewWorker(func() {
-		if s.push(idlePace) {
-			time.Sleep(readerPace)
-		}
-	})
-	s.prompt = task.NewWorker(func() {
-		if s.push(promptPace) {
-			time.Sleep(promptPace)
-		}
-	})
+	s.born = s.born.Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
+	s.pump, s.prompt = s.pusher(idlePace, readerPace), s.pusher(promptPace, promptPace)
 	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
 	s.slot.Stop()
 	return s
+}
+
+// pusher returns a worker that serves the subscribers up to a pace, and leaves a gap after it has sent entries.
+// It waits at the start of the next run, since after most there is none.
+func (s *Source) pusher(pace, gap time.Duration) *task.Worker {
+	var rested time.Time
+	return task.NewWorker(func() {
+		if time.Sleep(time.Until(rested)); s.push(pace) {
+			rested = time.Now().Add(gap)
+		}
+	})
 }
 
 // Close stops the feed.
