@@ -30,7 +30,7 @@ func Remote() Option { return func(o *options) { o.remote = true } }
 func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism, strand.Optimistic) } }
 
 // Chained is [Optimistic], and keeps transactions fast under contention by letting each see this device's pending ones.
-// Those may yet fail, so the caller must check the error of [Tx.Rollback] as it does that of Commit.
+// Those may yet fail, so [Tx.Rollback] validates its reads too, and the caller must check that error as it does that of Commit.
 // It is what BEGIN IMMEDIATE means over HTTP, and what Update does.
 func Chained() Option { return func(o *options) { o.optimism = strand.Chained } }
 

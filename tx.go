@@ -28,6 +28,7 @@ type Tx struct {
 	local      *engine.Tx
 	reading    *strand.Reading
 	optimistic bool
+	chained    bool // even its rollback is validated
 	ran        bool
 	// or remote, with the statements and answers so far.
 	asked   []Statement
@@ -45,7 +46,7 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 	if o.remote {
 		return t, nil
 	}
-	t.part = s.strand()
+	t.part, t.chained = s.strand(), o.level() >= strand.Chained
 	reading, err := t.part.ReadFor(ctx, o.level(), o.first)
 	if err != nil {
 		return nil, err
@@ -181,14 +182,14 @@ func (t *Tx) Commit(ctx context.Context) (Position, error) {
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.
 //
-// It fails only if the transaction's [Stamp] is provisional. It then waits to learn whether what the transaction saw
-// came true. Any error, such as [ErrConflict], means that nothing may be concluded from it.
+// It fails only if the transaction is [Chained]. It then waits to learn whether what the transaction saw, its errors
+// included, is current. Any error, such as [ErrConflict], means that nothing may be concluded from it.
 func (t *Tx) Rollback() error {
 	if t.managed || t.ended {
 		return nil
 	}
 	defer t.end()
-	if !t.stamp.Provisional || !t.ran {
+	if !t.chained || !t.ran {
 		return nil
 	}
 	_, err := t.finish(t.ctx, false)

@@ -99,6 +99,14 @@ a position that the device had shown while the chain was being built. Now every 
 Go programs usually discard the error of a rollback, so there only `Update` and an explicit `Chained()` join chains. `BEGIN IMMEDIATE` still does: without that an ORM falls back
 to the baseline's 170 payments a second, under half of what is offered. A Hrana client that discards the error of `ROLLBACK` or `close` has only the header to go by.
 
+**That was the smaller hole.** Asked whether a default could mislead, we found that an uncontended `BEGIN IMMEDIATE` did, and misled a careful client too. It starts on a stale snapshot, of any age on a phone that has just woken.
+An application written for SQLite runs its `UPDATE`, gets the `CHECK`'s error, rolls back and says "insufficient funds". That rollback was free and succeeded. The manual said to commit instead, which no ORM does.
+Now every rollback of such a transaction is validated like a decline, for one read index. Commits are untouched.
+
+A client that discards that error can't be helped after the fact, since it already has the rows. Before the fact there are two ways, and both cost what chains gain:
+starting fresh adds a round trip to every payment, and showing only committed rows is the baseline above. It would also not be enough to stop chaining for clients that roll back, since their snapshots would still be old.
+libSQL's TypeScript client throws from `rollback()`, and Go's sends a plain `BEGIN`.
+
 Guards that flip are [another matter](guards.md).
 
 ## What is left

@@ -10,7 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 )
 
-// Each writer sets a balance to a mark of its own, and a one-shot keeps spoiling their chains. It runs until a rollback fails.
+// Each writer sets a balance to a mark of its own, and a one-shot keeps spoiling their chains. It runs until a provisional rollback fails.
 func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
 	db := startBank(t).DB("bank", client.Fresh)
 	ctx, told := context.WithCancel(t.Context())
@@ -27,21 +27,14 @@ func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
 			}
 		})
 	}
-	begin := func() (*client.Tx, int64, error) {
-		tx := db.BeginImmediate()
-		reply, err := tx.Exec(t.Context(), "SELECT balance FROM accounts WHERE id = 1")
-		if err != nil {
-			return nil, 0, err
-		}
-		return tx, reply.Rows()[0][0].(int64), nil
-	}
 	const writers, firstMark = 16, 1000
 	loop(func(n int64) error {
 		return errOf(db.Exec(t.Context(), "UPDATE accounts SET balance = ? WHERE id = 1", n%firstMark))
 	})
 	for w := range int64(writers) {
 		loop(func(n int64) error {
-			tx, saw, err := begin()
+			tx := db.BeginImmediate()
+			reply, err := tx.Exec(t.Context(), "SELECT balance FROM accounts WHERE id = 1")
 			if err != nil {
 				return err
 			}
@@ -50,8 +43,8 @@ func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
 					committed.Store(mark, true)
 				}
 			} else if err = tx.Rollback(t.Context()); err == nil {
-				trusted.Store(saw, true)
-			} else {
+				trusted.Store(reply.Rows()[0][0], true)
+			} else if reply.Provisional {
 				told()
 			}
 			return err
@@ -61,6 +54,26 @@ func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
 	for saw := range trusted.Range {
 		if _, ok := committed.Load(saw); !ok && saw.(int64) >= firstMark {
 			t.Errorf("a rollback succeeded after seeing %d, which was never committed", saw)
+		}
+	}
+}
+
+// This is how an application written for SQLite declines a payment.
+func TestRollbackTellsOfADeclineThatNoLongerHolds(t *testing.T) {
+	db := startBank(t).DB("bank", client.Fresh)
+	const withdraw = "UPDATE accounts SET balance = balance - 150 WHERE id = 1"
+	for _, credited := range []bool{false, true} {
+		tx := db.BeginImmediate()
+		if _, err := tx.Exec(t.Context(), withdraw); !errors.Is(err, failure.Rejected) {
+			t.Fatal("the withdrawal gave", err)
+		}
+		if credited {
+			if _, err := db.Exec(t.Context(), "UPDATE accounts SET balance = 200 WHERE id = 1"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := tx.Rollback(t.Context()); errors.Is(err, failure.Conflict) != credited || err != nil && !credited {
+			t.Errorf("credited: %v, and the rollback gave %v", credited, err)
 		}
 	}
 }

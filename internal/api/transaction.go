@@ -83,7 +83,7 @@ func (s *stream) commit(ctx context.Context) error {
 	return err
 }
 
-// rollback fails if the transaction saw pending writes that did not come true, since the client may be acting on them.
+// rollback fails if what a BEGIN IMMEDIATE saw is not current, since the client may be declining something because of it.
 func (s *stream) rollback() error {
 	defer s.discard()
 	if s.tx == nil {

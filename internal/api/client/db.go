@@ -100,7 +100,7 @@ func (t *Tx) Run(ctx context.Context, statements ...Stmt) (Reply, error) {
 func (t *Tx) Commit(ctx context.Context, last ...Stmt) (Reply, error) { return t.send(ctx, last, true) }
 
 // Rollback ends the transaction. It does nothing if the transaction has ended.
-// A conflict says that the transaction saw pending writes that did not come true.
+// After BeginImmediate, an error says that what the transaction saw may not be current.
 func (t *Tx) Rollback(ctx context.Context) error {
 	baton := t.baton
 	t.begin, t.baton = "", ""
