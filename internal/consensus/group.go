@@ -106,6 +106,9 @@ type Group struct {
 	appendDeadline    time.Time // zero unless a write is under way
 	unsavedCommit     uint64    // belongs to the appender
 
+	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
+	acknowledged mark
+
 	tenure  Tenure
 	leading bool
 	barrier uint64 // a tenure begins once this index is applied
@@ -114,6 +117,8 @@ type Group struct {
 	reads
 	seating
 }
+
+type mark struct{ term, index uint64 }
 
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
@@ -364,7 +369,17 @@ func (g *Group) send(m *raftpb.Message) {
 		out.RestAt, lane = g.restAt(), link.Steady
 	case raftpb.MsgHeartbeat:
 		out.RestAt, lane = g.restAt(), link.Early
+	case raftpb.MsgAppResp:
+		// Raft answers the news of each commit with the acknowledgement that it has already sent.
+		// If that one was lost, the leader sends a heartbeat.
+		if !m.GetReject() && g.acknowledged == (mark{m.GetTerm(), m.GetIndex()}) {
+			return
+		}
+		if g.acknowledged = (mark{}); !m.GetReject() {
+			g.acknowledged = mark{m.GetTerm(), m.GetIndex()}
+		}
 	case raftpb.MsgHeartbeatResp:
+		g.acknowledged = mark{}
 		out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
 	case raftpb.MsgPreVote:
 		lane = link.Early

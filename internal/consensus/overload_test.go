@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // pass lets time go by, while the members' nodes hear one another in other strands. So does a node whose group is closed.
@@ -34,7 +35,7 @@ func (c *trio) wakeAll() {
 }
 
 func TestLongQueuesCostNoElectionAndFewMessages(t *testing.T) {
-	for queue, most := range map[time.Duration]int64{100 * time.Millisecond: 8, 400 * time.Millisecond: 30, 900 * time.Millisecond: 60} {
+	for queue, most := range map[time.Duration]int64{100 * time.Millisecond: 6, 400 * time.Millisecond: 30, 900 * time.Millisecond: 60} {
 		runTrio(t, func(t *testing.T, c *trio) {
 			leader, nothing := c.members[0], func() {}
 			c.pass(3*time.Second, nothing, c.members...)
@@ -95,5 +96,22 @@ func TestAFormerLeaderSaysSoWhenNudged(t *testing.T) {
 		if c.pass(time.Second+4*tickEvery, func() {}, c.members...); follower.group.Status().Leader == former.device {
 			t.Error("the follower still believes in it")
 		}
+	})
+}
+
+func TestALostAcknowledgementIsRepeated(t *testing.T) {
+	runTrio(t, func(t *testing.T, c *trio) {
+		leader := c.members[0]
+		c.pass(3*time.Second, func() {}, c.members...)
+		c.lose.Store(int32(raftpb.MsgAppResp))
+		index, err := leader.group.Propose(leader.tenure(), []byte("x"))
+		c.pass(time.Second/2, func() {}, c.members...)
+		c.lose.Store(0)
+		c.pass(time.Second, func() {}, c.members...)
+		leader.group.do(func() {
+			if err != nil || leader.group.commit != index {
+				t.Errorf("entry %d is not committed: %v", index, err)
+			}
+		})
 	})
 }
