@@ -103,6 +103,9 @@ func (g *Group) afterStep(m *raftpb.Message, restAt uint64) {
 	g.vigil = vigil{}
 	switch {
 	case restAt == 0 && (m.GetType() == raftpb.MsgHeartbeat || len(m.GetEntries()) > 0):
+		if !g.awake {
+			defer g.after(lookBackAfter) // the word to rest mostly comes by then, and saves the ticks
+		}
 		g.wake()
 	case restAt == 0:
 	case restAt == g.commit:

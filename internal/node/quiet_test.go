@@ -54,8 +54,8 @@ func TestAnOccasionalCommitCostsNoHeartbeats(t *testing.T) {
 				time.Sleep(700 * time.Millisecond)
 			}
 		})
-		// Each follower gets the entry and then the commit, and answers both.
-		if n := amongVoters(sent); n > 8*commits {
+		// Each follower gets the entry and then the commit, and answers the first.
+		if n := amongVoters(sent); n > 6*commits {
 			c.Fatalf("the voters exchanged %d messages for %d commits", n, commits)
 		}
 	})

@@ -232,7 +232,7 @@ func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 
 // stuck reports whether the replica is held up by a full disk or a long copy, rather than by a queue at the voters.
 func (s *Strand) stuck() bool {
-	const shortCopy = 1 << 20 // bytes
+	const shortCopy = 32 << 20 // bytes
 	p := s.copying.Load()
 	return s.replica.Full() || p != nil && p.Total > shortCopy
 }
