@@ -33,8 +33,6 @@ const (
 	lastRetry = 3 * time.Second
 	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
 	eagerMoves = 4
-	// preferEvery keeps a preferred source that fails from being tried over and over.
-	preferEvery = 10 * time.Second
 	// maxInbox bounds the messages that wait to be applied. A source that keeps to its window never fills it.
 	maxInbox = 4096
 )
@@ -73,8 +71,8 @@ type Follower struct {
 	interest
 	told     time.Duration // the pace that the source has
 	hurry    bool          // the source is yet to be told of an index that can't wait for that
-	switched time.Time     // by Prefer
-	dozing   time.Time     // until when an unused strand stays unsubscribed
+	favour   favour
+	dozing   time.Time // until when an unused strand stays unsubscribed
 	failures int
 	paused   bool
 }
@@ -139,24 +137,6 @@ func (f *Follower) Poke() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.source.IsZero() {
-		f.worker.Kick()
-	}
-}
-
-// Prefer asks for entries as soon as they commit. It moves a working subscription to another voter, where it stays until that one fails.
-func (f *Follower) Prefer(source ids.Device) {
-	f.use(0, func(now time.Time) { f.pressed = now })
-	f.mu.Lock()
-	previous := f.source
-	move := !previous.IsZero() && !source.IsZero() && source != previous && time.Since(f.switched) > preferEvery
-	if move {
-		f.retire()
-		f.source, f.switched, f.asked = source, time.Now(), time.Now()
-	}
-	f.mu.Unlock()
-	if move {
-		f.follow(source, true)
-		f.send(previous, &wire.Follow{Stop: true})
 		f.worker.Kick()
 	}
 }
@@ -232,7 +212,12 @@ func (f *Follower) work() {
 	f.mu.Lock()
 	step := f.plan(r, lag)
 	source := f.source
+	disappointed := f.disappointed(time.Now(), f.Replica.State().Index)
 	f.mu.Unlock()
+	if disappointed {
+		f.leave(source)
+		return
+	}
 	if step == lookAround || step == moveOn {
 		source = f.choose(step == moveOn)
 	}

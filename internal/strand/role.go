@@ -1,12 +1,14 @@
 package strand
 
 import (
+	"cmp"
 	"context"
-	"hash/maphash"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/feed"
@@ -186,8 +188,11 @@ func (s *Strand) fellBehind(committed uint64) {
 	s.steward.Kick()
 }
 
-// spread makes devices rank voters differently, so that feeds and copies are shared among them.
-var spread = maphash.MakeSeed()
+// rank orders voters differently on each device, so that feeds and copies are shared among them. Package maphash
+// won't do: it hashes the two halves apart, and then one voter of three comes first for half of all devices.
+func (s *Strand) rank(voter ids.Device) uint64 {
+	return xxh3.Hash(slices.Concat(s.device.Self[:], voter[:]))
+}
 
 // sources lists the voters that can give this device data.
 func (s *Strand) sources(failed bool) []ids.Device {
@@ -200,8 +205,7 @@ func (s *Strand) sources(failed bool) []ids.Device {
 	if failed || len(answers) == 0 {
 		s.probeSoon()
 	}
-	rank := func(d ids.Device) int { return int(maphash.Comparable(spread, [2]ids.Device{s.device.Self, d}) >> 34) }
-	return slices.SortedFunc(maps.Keys(answers), func(a, b ids.Device) int { return rank(a) - rank(b) })
+	return slices.SortedFunc(maps.Keys(answers), func(a, b ids.Device) int { return cmp.Compare(s.rank(a), s.rank(b)) })
 }
 
 // probeSoon asks the voters how things stand without waking them, and at most a few times a second.
