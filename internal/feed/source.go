@@ -157,10 +157,11 @@ func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
 
 // push sends the next message to each subscriber at a pace or a quicker one, and reports whether any entries went out.
 func (s *Source) push(pace time.Duration) (sent bool) {
-	// One state decides both who is a member and how far the feed goes, so nothing after a removal reaches the removed.
-	state := s.replica.State()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// One state decides both who is a member and how far the feed goes, so nothing after a removal reaches the removed.
+	// It is taken under the lock, so that it is no older than what the other pump has read.
+	state := s.replica.State()
 	chunks := s.begun
 	now := time.Now()
 	s.horizon.observe(state.Index, now)

@@ -14,7 +14,7 @@ import (
 
 // Commit closes tx, releases the reading that it ran on, and validates what it saw. If write is false, nothing
 // is committed. It returns a conflict once the replica holds the state that the next attempt needs.
-// The receipt's index, unless it is 0, covers every commit acknowledged before the call.
+// The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
 func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bool) (Receipt, error) {
 	request := Request{Program: tx.Program(write), Harmless: !write}
 	asked := r.asked
@@ -96,43 +96,6 @@ func (s *Strand) confirm(ctx context.Context, r *Reading, request Request, q *qu
 		case <-ctx.Done():
 			return Receipt{}, context.Cause(ctx)
 		}
-	}
-}
-
-// question is a request for a read index.
-type question struct {
-	asked  time.Time
-	cancel context.CancelFunc
-	// index or err is set before answered is closed.
-	answered chan struct{}
-	index    uint64
-	err      error
-}
-
-// ask starts a question, which the caller must drop.
-func (s *Strand) ask() *question {
-	ctx, cancel := context.WithCancel(s.ctx)
-	q := &question{asked: time.Now(), cancel: cancel, answered: make(chan struct{})}
-	s.spawn(func() {
-		defer close(q.answered)
-		q.index, q.err = s.readIndex(ctx)
-	})
-	return q
-}
-
-func (q *question) failed() bool {
-	select {
-	case <-q.answered:
-		return q.err != nil
-	default:
-		return false
-	}
-}
-
-// drop stops asking. q may be nil.
-func (q *question) drop() {
-	if q != nil {
-		q.cancel()
 	}
 }
 

@@ -34,7 +34,8 @@ const (
 )
 
 // ownWritesWait is how long a read that isn't fresh waits for the device's own commits.
-const ownWritesWait = 500 * time.Millisecond
+// For one that is Retried, a longer wait than retriedWait would cost more than the conflict that it might spare.
+const ownWritesWait, retriedWait = 500 * time.Millisecond, 100 * time.Millisecond
 
 // longestCatchUp is how long a request waits for the replica.
 const longestCatchUp = 3 * courier.GiveUpAfter
@@ -142,13 +143,22 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 	if level >= Optimistic {
 		s.courier.Warm()
 	}
-	if own := s.acknowledged.Load(); s.replica.State().Index < own && (level != Retried || s.conflicted.Load()) {
-		if level >= Optimistic {
-			s.keepClose()
-		}
-		s.waitBriefly(ctx, ownWritesWait, own)
-	}
+	s.awaitOwnCommits(ctx, level)
 	return nil
+}
+
+func (s *Strand) awaitOwnCommits(ctx context.Context, level Level) {
+	own, wait := s.acknowledged.Load(), ownWritesWait
+	if s.replica.State().Index >= own || level == Retried && !s.conflicted.Load() {
+		return
+	}
+	if level >= Optimistic {
+		s.keepClose()
+	}
+	if level == Retried {
+		wait = retriedWait
+	}
+	s.waitBriefly(ctx, wait, own)
 }
 
 func (s *Strand) waitBriefly(ctx context.Context, d time.Duration, index uint64) bool {

@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/outbox"
-	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -134,51 +131,5 @@ func (s *Strand) settled(id outbox.ID, answer courier.Answer) {
 		if why == nil {
 			s.noteOwnCommits(answer.Index)
 		}
-	}
-}
-
-// numbering gives ids to a device's direct transactions, and tracks the oldest that the leader must still remember.
-type numbering struct {
-	mu    *sync.Mutex
-	last  outbox.ID
-	floor uint64
-	open  map[uint64]struct{}
-}
-
-func newNumbering() numbering {
-	return numbering{mu: new(sync.Mutex), last: outbox.ID{Incarnation: ids.Nonce()}, floor: 1, open: map[uint64]struct{}{}}
-}
-
-// number gives transactions consecutive ids.
-func (n *numbering) number(txs ...*wire.Transaction) (*wire.Submit, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if len(n.open) >= sequencer.MaxWindow/2 {
-		return nil, failure.New(failure.Overloaded, "this device already has %d transactions unanswered", len(n.open))
-	}
-	if n.last.Sequence+uint64(len(txs))-n.floor >= sequencer.MaxWindow {
-		// One slow transaction pins the leader's window. It can keep that one, while the others start afresh.
-		n.last, n.floor = outbox.ID{Incarnation: ids.Nonce()}, 1
-		clear(n.open)
-	}
-	for _, tx := range txs {
-		n.last.Sequence++
-		tx.Sequence, n.open[n.last.Sequence] = n.last.Sequence, struct{}{}
-	}
-	return &wire.Submit{Incarnation: n.last.Incarnation, Floor: n.floor, Transactions: txs}, nil
-}
-
-func (n *numbering) release(id outbox.ID) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if id.Incarnation != n.last.Incarnation {
-		return
-	}
-	delete(n.open, id.Sequence)
-	for n.floor <= n.last.Sequence {
-		if _, waiting := n.open[n.floor]; waiting {
-			return
-		}
-		n.floor++
 	}
 }
