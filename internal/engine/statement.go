@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
+	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -30,6 +31,7 @@ type prepared struct {
 	target        *table   // of an INSERT, once it has been looked up
 	scanned       []string // see tablesScanned
 
+	wanted   bool // by a cache, when it was compiled
 	cached   bool
 	lastUsed uint64
 }
@@ -38,11 +40,15 @@ type prepared struct {
 type statementCache struct {
 	bySQL map[string]*prepared
 	clock uint64
+	// missed holds the hashes of statements that were lately left out for want of room.
+	missed map[uint64]bool
 }
 
 const maxCached, maxCachedSQL = 200, 8 << 10
 
-func newStatementCache() statementCache { return statementCache{bySQL: map[string]*prepared{}} }
+func newStatementCache() statementCache {
+	return statementCache{bySQL: map[string]*prepared{}, missed: map[uint64]bool{}}
+}
 
 func (s *statementCache) touch(p *prepared) *prepared {
 	if p != nil {
@@ -52,13 +58,30 @@ func (s *statementCache) touch(p *prepared) *prepared {
 	return p
 }
 
-// add keeps p unless it is long or seldom repeated. Pragmas are never kept: some act when they are prepared.
+// wants reports whether p is short and likely to come again. A full cache waits to see it twice, since a script with
+// its values in its text misses every time.
+func (s *statementCache) wants(p *prepared) bool {
+	if len(p.sql) > maxCachedSQL || p.class == classSchema {
+		return false
+	}
+	hash := xxh3.HashString(p.sql)
+	if len(s.bySQL) < maxCached || s.missed[hash] {
+		return true
+	}
+	if len(s.missed) >= maxCached {
+		clear(s.missed)
+	}
+	s.missed[hash] = true
+	return false
+}
+
+// add keeps p if it was wanted. Pragmas are never kept: some act when they are prepared.
 func (s *statementCache) add(p *prepared) {
-	if len(p.sql) > maxCachedSQL || p.pragma != "" || p.class == classSchema {
+	if !p.wanted || p.pragma != "" {
 		return
 	}
 	if len(s.bySQL) >= maxCached {
-		s.removeOldest(maxCached / 4) // a script with its values in its text misses every time, so make room for many
+		s.removeOldest(maxCached / 4)
 	}
 	s.bySQL[p.sql], p.cached = s.touch(p), true
 }
@@ -90,9 +113,13 @@ func (p *prepared) release() {
 }
 
 // compile prepares p.sql and reports the text that follows the first statement.
-func (c *conn) compile(p *prepared) (tail string, err error) {
+func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err error) {
+	var flags sqlite3.PrepareFlag // none lets SQLite use its small, quick pool of memory
+	if p.wanted = cache.wants(p); p.wanted {
+		flags = sqlite3.PREPARE_PERSISTENT
+	}
 	c.compiling = p
-	p.stmt, tail, err = c.db.PrepareFlags(p.sql, sqlite3.PREPARE_PERSISTENT)
+	p.stmt, tail, err = c.db.PrepareFlags(p.sql, flags)
 	c.compiling = nil
 	if err != nil {
 		return "", c.world.explain(err)

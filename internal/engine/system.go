@@ -66,7 +66,7 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 		c.spoiled = true
 		c.system.clear()
 	}
-	if tail, err = c.compile(p); err == nil && Classify(tail) == Empty {
+	if tail, err = c.compile(p, &c.system); err == nil && Classify(tail) == Empty {
 		c.system.add(p)
 	}
 	return p, tail, err

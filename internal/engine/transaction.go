@@ -77,7 +77,7 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 		p.header, p.readOnly = appendColumns(nil, nil), true
 		return p, nil
 	}
-	tail, err := c.compile(p)
+	tail, err := c.compile(p, &c.members)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -263,4 +264,23 @@ func TestSkippedPagesAreHandedOver(t *testing.T) {
 	changes := pages.Changes{Pages: map[uint32]*pages.Page{}}
 	f.moveTo(&changes)
 	equal(t, []any{changes.Count, changes.Pages[0]}, []any{uint32(2), &pages.Page{}})
+}
+
+func TestAScriptOfLiteralsLeavesRepeatedStatementsCached(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(n)`)
+	const early, late = `INSERT INTO t VALUES(-1)`, `INSERT INTO t VALUES(-2)`
+	script := []Statement{stmt(early)}
+	for i := range 3 * maxCached {
+		script = append(script, stmt(fmt.Sprintf(`INSERT INTO t VALUES(%d)`, i)))
+	}
+	cached := func(statements ...Statement) map[string]*prepared {
+		must(t, s.writer.Run(admin, oneShot(t, statements...), Budget{}).Err)
+		return s.writer.conn.members.bySQL
+	}
+	if cached(script...)[early] == nil {
+		t.Error("statements that came once drove another out")
+	}
+	if kept := cached(stmt(late), stmt(late)); kept[late] == nil || len(kept) > maxCached {
+		t.Errorf("a repeated statement is not among the %d that are kept", len(kept))
+	}
 }
