@@ -49,10 +49,10 @@ func TestWatch(t *testing.T) {
 	next, stop := iter.Pull2(d.Strand("bank").Watch(ctx, "SELECT balance FROM accounts WHERE id = ?", 1))
 	defer stop()
 	result, err, _ := next()
-	equal(t, must(result, err).Rows, []jsonapi.Values{{int64(100)}})
+	equal(t, must(result, err).Rows, jsonapi.Rows{{int64(100)}})
 	write := must(d.DB("bank", client.Fresh).Exec(ctx, debit))
 	result, err, _ = next()
-	equal(t, must(result, err).Rows, []jsonapi.Values{{int64(90)}})
+	equal(t, must(result, err).Rows, jsonapi.Rows{{int64(90)}})
 	equal(t, result.Position, write.Position)
 
 	d.raw(t, "GET", "/v1/strands/bank/watch?sql=SELECT+nonsense", "").want(t, 400, `"code":"sql"`)

@@ -25,7 +25,7 @@ func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := jsonapi.Result{Stamp: reply.Stamp, Table: jsonapi.Table{Columns: []string{}, Rows: []jsonapi.Values{}}}
+	result := jsonapi.Result{Stamp: reply.Stamp, Table: jsonapi.Table{Columns: []string{}}}
 	if n := len(reply.Results); n > 0 {
 		result.Table = presentTable(reply.Results[n-1])
 	}
@@ -117,7 +117,7 @@ func statementFrom(s jsonapi.Statement) strandline.Statement {
 func presentTable(r *strandline.Result) jsonapi.Table {
 	table := jsonapi.Table{
 		Columns:      each(r.Columns, func(c strandline.Column) string { return c.Name }),
-		Rows:         each(r.Rows, func(row []any) jsonapi.Values { return row }),
+		Rows:         r.Rows,
 		RowsAffected: r.RowsAffected(),
 	}
 	if id, ok := r.LastInsertID(); ok {

@@ -15,7 +15,7 @@ import (
 
 // showResult prints a transaction's rows, if it has any to give, and then its place in the strand's order.
 func (a *app) showResult(r client.Result, committed bool) error {
-	r.Columns, r.Rows = list(r.Columns), list(r.Rows)
+	r.Columns = list(r.Columns)
 	return a.answer(r, func() error {
 		where := describeStamp(r.Stamp)
 		if committed {
@@ -26,7 +26,7 @@ func (a *app) showResult(r client.Result, committed bool) error {
 }
 
 // showRows prints a table, and under it a count and where the rows stand.
-func showRows[Row ~[]any](w io.Writer, columns []string, rows []Row, changed int64, where string) error {
+func showRows(w io.Writer, columns []string, rows [][]any, changed int64, where string) error {
 	if len(columns) == 0 {
 		return say(w, "(%s%s)", when(changed > 0, screen.Count(changed, "row")+" changed, "), where)
 	}

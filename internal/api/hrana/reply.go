@@ -2,6 +2,7 @@ package hrana
 
 import (
 	"math"
+	"slices"
 
 	"github.com/strandline/strandline"
 )
@@ -57,6 +58,7 @@ func (w *writer) cursorStep(i int, step Outcome) {
 		w.raw(`,"cols":`)
 		w.columns(step.Result.Columns)
 		w.raw("}\n")
+		w.makeRoom(step.Result)
 		for _, row := range step.Result.Rows {
 			w.raw(`{"type":"row","row":`)
 			w.values(row)
@@ -116,6 +118,7 @@ func (w *writer) result(r *Result) {
 	w.raw(`{"cols":`)
 	w.columns(r.Columns)
 	w.raw(`,"rows":[`)
+	w.makeRoom(r)
 	for i, row := range r.Rows {
 		w.separate(i)
 		w.values(row)
@@ -124,6 +127,9 @@ func (w *writer) result(r *Result) {
 	w.counts(r)
 	w.raw(`}`)
 }
+
+// makeRoom spares a large result the many small steps in which append would grow it.
+func (w *writer) makeRoom(r *Result) { w.Buf = slices.Grow(w.Buf, r.Size()*5/4) }
 
 func (w *writer) counts(r *Result) {
 	w.raw(`"affected_row_count":`)

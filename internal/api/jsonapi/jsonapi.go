@@ -88,7 +88,7 @@ type Transaction struct {
 // Table is what one statement produced.
 type Table struct {
 	Columns      []string `json:"columns"`
-	Rows         []Values `json:"rows"`
+	Rows         Rows     `json:"rows"`
 	RowsAffected int64    `json:"rows_affected"`
 	LastInsertID *int64   `json:"last_insert_id,omitempty"`
 }

@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,17 +22,44 @@ type Values []any
 // Named holds arguments by name, written as [Values] are.
 type Named map[string]any
 
+// Rows is a list of [Values], and is never null. It is coded in one call, which is much quicker than one for each row.
+type Rows [][]any
+
 // MarshalJSON implements json.Marshaler.
-func (values Values) MarshalJSON() ([]byte, error) {
+func (rows Rows) MarshalJSON() ([]byte, error) {
 	var e jx.Encoder
 	e.ArrStart()
-	for _, v := range values {
-		if err := encodeValue(&e, v); err != nil {
+	for i, row := range rows {
+		if i&(i-1) == 0 {
+			e.Grow(len(e.Bytes())) // append would grow a large result in many small steps
+		}
+		if err := encodeValues(&e, row); err != nil {
 			return nil, err
 		}
 	}
 	e.ArrEnd()
 	return e.Bytes(), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (rows *Rows) UnmarshalJSON(data []byte) error {
+	*rows = Rows{}
+	if string(data) == "null" {
+		return nil
+	}
+	width := 0
+	return jx.DecodeBytes(data).Arr(func(d *jx.Decoder) error {
+		row, err := decodeValues(d, make([]any, 0, width))
+		*rows, width = append(*rows, row), len(row)
+		return err
+	})
+}
+
+// MarshalJSON implements json.Marshaler.
+func (values Values) MarshalJSON() ([]byte, error) {
+	var e jx.Encoder
+	err := encodeValues(&e, values)
+	return e.Bytes(), err
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -48,16 +76,13 @@ func (named Named) MarshalJSON() ([]byte, error) {
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (values *Values) UnmarshalJSON(data []byte) error {
+func (values *Values) UnmarshalJSON(data []byte) (err error) {
 	*values = nil
 	if string(data) == "null" {
 		return nil
 	}
-	return jx.DecodeBytes(data).Arr(func(d *jx.Decoder) error {
-		v, err := decodeValue(d)
-		*values = append(*values, v)
-		return err
-	})
+	*values, err = decodeValues(jx.DecodeBytes(data), nil)
+	return err
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -70,6 +95,17 @@ func (named *Named) UnmarshalJSON(data []byte) error {
 		(*named)[name], err = decodeValue(d)
 		return err
 	})
+}
+
+func encodeValues(e *jx.Encoder, values []any) error {
+	e.ArrStart()
+	for _, v := range values {
+		if err := encodeValue(e, v); err != nil {
+			return err
+		}
+	}
+	e.ArrEnd()
+	return nil
 }
 
 func encodeValue(e *jx.Encoder, v any) error {
@@ -86,7 +122,7 @@ func encodeValue(e *jx.Encoder, v any) error {
 		if math.IsNaN(v) { // SQLite stores NaN as NULL
 			e.Null()
 		} else {
-			e.Raw(hrana.AppendFloat(nil, v))
+			e.Raw(hrana.AppendFloat(make([]byte, 0, 32), v))
 		}
 	case string:
 		e.StrEscape(v)
@@ -102,6 +138,15 @@ func encodeValue(e *jx.Encoder, v any) error {
 }
 
 var errNotValue = errors.New(`a SQL value is null, a boolean, a number, a string or {"base64": "…"}`)
+
+func decodeValues(d *jx.Decoder, values []any) ([]any, error) {
+	err := d.Arr(func(d *jx.Decoder) error {
+		v, err := decodeValue(d)
+		values = append(values, v)
+		return err
+	})
+	return values, err
+}
 
 func decodeValue(d *jx.Decoder) (any, error) {
 	switch d.Next() {
@@ -130,8 +175,10 @@ func decodeNumber(d *jx.Decoder) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
-		return n, nil
+	if !bytes.ContainsRune(text, '.') { // a failure would allocate
+		if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+			return n, nil
+		}
 	}
 	f, err := strconv.ParseFloat(string(text), 64)
 	if math.IsInf(f, 0) {
