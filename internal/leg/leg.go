@@ -77,6 +77,17 @@ func IsCut(err error) bool {
 	return err != nil && !quicReset && !tcpReset && !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, yamux.ErrTimeout)
 }
 
+// CodeOf returns the code with which either end closed a connection, if that is why one of its streams failed.
+func CodeOf(err error) (code Code, closed bool) {
+	if e, ok := errors.AsType[*quic.ApplicationError](err); ok {
+		return Code(e.ErrorCode), true
+	}
+	if e, ok := errors.AsType[*yamux.GoAwayError](err); ok {
+		return Code(e.ErrorCode), true
+	}
+	return 0, false
+}
+
 // PeerID is libp2p's name for a device.
 func PeerID(d ids.Device) peer.ID {
 	key, _ := crypto.UnmarshalEd25519PublicKey(d[:]) // only a wrong length fails

@@ -74,7 +74,7 @@ func (st *station) overtake(client *relay.Client, pings *int) bool {
 		st.ping(time.Now(), idleProbe)
 	default:
 		st.echo = echoing{failures: st.echo.failures + 1}
-		st.hangUp()
+		st.hangUp(relay.CodeNotForwarding)
 		st.fail(errNotForwarding)
 		st.refused(errNotForwarding, time.Now().Add(jitter(task.Backoff(st.echo.failures, firstShunning, maxHomeBackoff))))
 		return false

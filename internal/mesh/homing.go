@@ -115,7 +115,7 @@ func (st *station) pursue(next *earliest) {
 			st.dial(true)
 		}
 	case st.client != nil && st.users == 0 && next.now.Sub(st.used) > spareConnection:
-		st.hangUp()
+		st.hangUp(0)
 	}
 }
 

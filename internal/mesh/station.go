@@ -230,7 +230,7 @@ func (st *station) disconnected(client *relay.Client, err error) {
 	st.up.mu.Lock()
 	defer st.up.mu.Unlock()
 	if st.client == client && st.up.ctx.Err() == nil {
-		st.hangUp()
+		st.hangUp(0)
 		if errors.Is(err, relay.ErrReplaced) {
 			st.clash()
 		} else {
@@ -241,8 +241,8 @@ func (st *station) disconnected(client *relay.Client, err error) {
 }
 
 // hangUp closes the connection, and so every session on it.
-func (st *station) hangUp() {
-	go st.client.Close(0)
+func (st *station) hangUp(why leg.Code) {
+	go st.client.Close(why)
 	st.client, st.standing, st.home.asked = nil, relay.Standing{}, false
 	st.awaited, st.silent, st.leaveAt = 0, false, time.Time{}
 	st.leaving.Store(false)
@@ -307,7 +307,7 @@ func (st *station) watch(next *earliest) {
 	// Others are in use by then, so hanging up gains little, and on a relay that was only slow it costs every session.
 	due = due.Add(hangUpAllowances * st.up.allowance())
 	if (next.reached(due.Add(st.probe.dead)) && quiet) || next.reached(due.Add(stalledRelay)) {
-		st.hangUp()
+		st.hangUp(relay.CodeSilent)
 		st.fail(errSilent)
 		if st.lone = st.othersAnswered(st.pingedAt); !st.lone {
 			st.failedAt = time.Time{} // a new connection may well work at once

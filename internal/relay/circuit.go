@@ -112,8 +112,11 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, class shaper.Class) er
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
 		inbound = g.server.forward(caller, callee, shaper.Flow{From: to, To: g.device, Class: class})
 	}
-	if leg.IsCut(<-outbound) || leg.IsCut(inbound) {
-		g.server.metrics.cut.Inc()
+	for _, err := range []error{<-outbound, inbound} {
+		if leg.IsCut(err) {
+			g.server.metrics.cut.WithLabelValues(causeOf(err)).Inc()
+			break
+		}
 	}
 	return nil
 }

@@ -67,6 +67,7 @@ func (s *Server) serve(conn leg.Conn) {
 		server: s, conn: conn, device: conn.Peer(), pace: rate.NewLimiter(requestsPerSecond, requestBurst),
 		admitted: make(chan struct{}), gone: make(chan struct{}),
 	}
+	s.metrics.connected.Inc()
 	defer close(g.gone)
 	defer conn.Close(0)
 	defer s.registry.leave(g)

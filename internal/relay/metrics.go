@@ -7,11 +7,11 @@ import (
 )
 
 type metrics struct {
-	refusals    *prometheus.CounterVec
-	opened, cut prometheus.Counter
-	forwarded   [shaper.Classes]prometheus.Counter
-	all         []prometheus.Collector
-	registerer  prometheus.Registerer
+	refusals, cut     *prometheus.CounterVec
+	connected, opened prometheus.Counter
+	forwarded         [shaper.Classes]prometheus.Counter
+	all               []prometheus.Collector
+	registerer        prometheus.Registerer
 }
 
 func newMetrics(s *Server) *metrics {
@@ -23,15 +23,17 @@ func newMetrics(s *Server) *metrics {
 	}
 	forwarded := prometheus.NewCounterVec(counter("forwarded_bytes_total", "Bytes forwarded on circuits."), []string{"class"})
 	m := &metrics{
-		refusals: prometheus.NewCounterVec(counter("refusals_total", "Requests refused, by what was refused."), []string{"what"}),
-		opened:   prometheus.NewCounter(counter("circuits_total", "Circuits opened.")),
-		cut:      prometheus.NewCounter(counter("circuits_cut_total", "Circuits that ended because a connection did.")),
+		refusals:  prometheus.NewCounterVec(counter("refusals_total", "Requests refused, by what was refused."), []string{"what"}),
+		opened:    prometheus.NewCounter(counter("circuits_total", "Circuits opened.")),
+		cut:       prometheus.NewCounterVec(counter("circuits_cut_total", "Circuits that ended because a connection did, by why."), []string{"cause"}),
+		connected: prometheus.NewCounter(counter("connections_total", "Connections taken.")),
 	}
+	m.cut.WithLabelValues(causeOf(nil))
 	for class := range shaper.Classes {
 		m.forwarded[class] = forwarded.WithLabelValues(class.String())
 	}
 	m.all = []prometheus.Collector{
-		m.refusals, m.opened, m.cut, forwarded,
+		m.refusals, m.connected, m.opened, m.cut, forwarded,
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
 		gauge("max_reservations", "The limit on reservations.", func() int { return s.registry.maxReservations }),

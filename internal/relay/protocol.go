@@ -47,6 +47,28 @@ const (
 	codeShutdown
 )
 
+// Why a device closes one, other than that it has no more use for it.
+const (
+	CodeSilent leg.Code = 0x5311 + iota
+	CodeNotForwarding
+)
+
+// causeOf names what ended a connection, given the failure of one of its streams.
+func causeOf(err error) string {
+	code, closed := leg.CodeOf(err)
+	switch {
+	case !closed:
+		return "lost"
+	case code == CodeSilent:
+		return "unanswered"
+	case code == CodeNotForwarding:
+		return "not_forwarding"
+	case code >= codeWrongPass && code <= codeShutdown:
+		return "evicted"
+	}
+	return "left"
+}
+
 var (
 	// ErrWrongPass means that the relay didn't accept the pass in its address.
 	ErrWrongPass = errors.New("the relay refused the pass; get its current address from its operator")

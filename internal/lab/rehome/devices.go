@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/crowd"
@@ -26,11 +28,11 @@ const (
 
 // comeback is what became of one device that was homed on the victim. Its times run from the failure.
 type comeback struct {
-	Device         int
-	Home           string
-	Homed, Back    time.Duration
-	LostMembership bool
-	Problem        string
+	Device              int
+	Home                string
+	Homed, Called, Back time.Duration
+	LostMembership      bool
+	Problem             string
 }
 
 func network(s *crowd.Seat) link.Network { return node.Unwrap(s.Node.Node).Network() }
@@ -83,8 +85,11 @@ func (s Scenario) playDevices(ctx context.Context, p *crowd.Part) error {
 			return (s.Rate - s.BusyRate) / float64(p.Plan.Devices-busyMembers)
 		}})
 	})
+	var reporting errgroup.Group
+	reporting.Go(func() error { return reportVitals(ctx, p, start) })
 	load.SleepUntil(ctx, after.From.Add(-time.Second))
-	return crowd.Report(ctx, p, "comebacks", watch(ctx, p, after.From))
+	reporting.Go(func() error { return crowd.Report(ctx, p, "comebacks", watch(ctx, p, after.From)) })
+	return reporting.Wait()
 }
 
 // watch follows every device here that is homed on the victim, until it is back.
@@ -112,7 +117,7 @@ type watcher struct {
 }
 
 func (w watcher) follow(ctx context.Context) comeback {
-	c := comeback{Device: w.seat.Node.Number, Homed: promise, Back: promise}
+	c := comeback{Device: w.seat.Node.Number, Homed: promise, Called: promise, Back: promise}
 	load.SleepUntil(ctx, w.failed)
 	if !until(ctx, func() bool { c.Home = home(w.seat, w.part.Relays[victim]); return c.Home != "" }) {
 		c.Problem = fmt.Sprintf("no new home: %+v", network(w.seat).Relays(ids.Strand{}))
@@ -123,6 +128,7 @@ func (w watcher) follow(ctx context.Context) comeback {
 		c.Problem = fmt.Sprintf("a fellow member can't reach it: %+v", path)
 		return c
 	}
+	c.Called = time.Since(w.failed)
 	var last load.Record
 	if !until(ctx, func() bool {
 		last = w.part.Pay(context.WithoutCancel(ctx), w.seat, w.part.Draw(w.random, w.seat), time.Now(), 0)

@@ -38,6 +38,8 @@ const (
 	promise = time.Minute
 	// afterTime is how long the load goes on after the failure.
 	afterTime = 30 * time.Second
+	// inFlight is how long before the failure a payment may have begun, and still be held up by it.
+	inFlight = time.Second
 )
 
 // Scenario sizes a run.
@@ -62,6 +64,9 @@ type Result struct {
 	MedianS  float64 `json:"median_s"`
 	// SlowestHomeS is the first of those steps alone.
 	SlowestHomeS float64 `json:"slowest_home_s"`
+	// SlowestCallS and SlowestCommitS are the longest that the second and the third took.
+	SlowestCallS   float64 `json:"slowest_call_s"`
+	SlowestCommitS float64 `json:"slowest_commit_s"`
 	// MaxShare is the most devices that one survivor took, over an equal share.
 	MaxShare        float64 `json:"max_share"`
 	LostMemberships int     `json:"lost_memberships"`
@@ -75,6 +80,7 @@ type Result struct {
 	IdleCosts     map[crowd.Role]crowd.RoleCost `json:"idle_costs"`
 	Costs         map[crowd.Role]crowd.RoleCost `json:"costs"`
 	LoadAverage   float64                       `json:"load_average"`
+	Timeline      []Step                        `json:"timeline"`
 	rig.Verdict
 }
 
@@ -84,7 +90,7 @@ func (s Scenario) Run(ctx context.Context, env rig.Env) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return crowd.Run(ctx, env, layout, plan, crowd.Script[Result]{Conduct: s.conduct, Device: s.playDevices, Relay: countCuts})
+	return crowd.Run(ctx, env, layout, plan, crowd.Script[Result]{Conduct: s.conduct, Device: s.playDevices, Storage: watchStorage, Relay: watchRelay})
 }
 
 func (s Scenario) plan() (crowd.Plan, crowd.Layout, error) {
@@ -151,7 +157,7 @@ func (s Scenario) conduct(ctx context.Context, c *crowd.Conductor) (Result, erro
 	}
 	idle, before, after := windows(start)
 	log.Printf("every device has a home; the load starts in %v", time.Until(before.From).Round(time.Second))
-	load.SleepUntil(ctx, after.From)
+	victims := victimsVitals(ctx, c, after.From)
 	if err := c.FailRelay(ctx, victim, s.Fault); err != nil {
 		return r, err
 	}
@@ -161,9 +167,10 @@ func (s Scenario) conduct(ctx context.Context, c *crowd.Conductor) (Result, erro
 	}
 	r.LoadAverage = rig.LoadAverage()
 	r.judge(slices.Concat(returns...), c.Layout.Relays-1)
-	if r.DroppedCircuits, err = gatherCuts(ctx, c); err != nil {
+	if r.Timeline, err = gatherTimeline(ctx, c, victims); err != nil {
 		return r, err
 	}
+	r.DroppedCircuits = droppedCircuits(r.Timeline)
 	outcome, err := c.Finish(ctx)
 	if err != nil {
 		return r, err
@@ -171,9 +178,13 @@ func (s Scenario) conduct(ctx context.Context, c *crowd.Conductor) (Result, erro
 	r.Add(outcome.Verdict)
 	all := outcome.Select(func(int, load.Record) bool { return true })
 	r.Before, r.After = load.Summarize(all, before), load.Summarize(all, after)
-	r.BusyResumedS = seconds(longestSilence(outcome.Records[busy], after))
+	r.BusyResumedS = seconds(longestSilence(outcome.Records[busy], load.Window{From: after.From.Add(-inFlight), To: after.To}))
 	r.IdleCosts, r.Costs = outcome.Costs(idle), outcome.Costs(after)
-	for w := (load.Window{To: after.From}).After(5 * time.Second); !w.To.After(after.To); w = w.After(5 * time.Second) {
+	for i, w := range spans(load.Window{From: before.From, To: after.To}) {
+		summary := load.Summarize(all, w)
+		r.Timeline[i].AnsweredShare, r.Timeline[i].P50Ms = summary.AnsweredShare, summary.P50Ms
+	}
+	for _, w := range spans(after) {
 		r.SurvivorCores = max(r.SurvivorCores, outcome.Costs(w)[crowd.Relay].BusiestCores)
 	}
 	return r, nil
@@ -185,6 +196,8 @@ func (r *Result) judge(comebacks []comeback, survivors int) {
 	for _, c := range comebacks {
 		times = append(times, c.Back)
 		r.SlowestHomeS = max(r.SlowestHomeS, seconds(c.Homed))
+		r.SlowestCallS = max(r.SlowestCallS, seconds(c.Called-c.Homed))
+		r.SlowestCommitS = max(r.SlowestCommitS, seconds(c.Back-c.Called))
 		if c.Home != "" {
 			taken[c.Home]++
 		}
@@ -229,35 +242,3 @@ func longestSilence(records []load.Record, w load.Window) (longest time.Duration
 }
 
 func seconds(d time.Duration) float64 { return load.Ratio(d.Seconds(), 1) }
-
-// countCuts reports how many circuits a relay lost with their connections, while the load ran.
-// Every device is awake all that while, so none should be.
-func countCuts(ctx context.Context, p *crowd.Part) error {
-	start, err := crowd.Await[time.Time](ctx, &p.Crowd, "met/homed")
-	if err != nil {
-		return err
-	}
-	_, before, after := windows(start)
-	load.SleepUntil(ctx, before.From)
-	earlier := cuts(p)
-	load.SleepUntil(ctx, after.To.Add(-time.Second))
-	return crowd.Report(ctx, p, "cuts", cuts(p)-earlier)
-}
-
-func cuts(p *crowd.Part) int {
-	families, _ := p.Metrics.Gather() // the relay's collectors never fail
-	for _, family := range families {
-		if family.GetName() == "strandline_relay_circuits_cut_total" {
-			return int(family.GetMetric()[0].GetCounter().GetValue())
-		}
-	}
-	panic("the relay no longer counts cut circuits")
-}
-
-func gatherCuts(ctx context.Context, c *crowd.Conductor) (total int, err error) {
-	counts, err := crowd.Gather[int](ctx, &c.Crowd, "cuts", c.Living(crowd.Relay))
-	for _, n := range counts {
-		total += n
-	}
-	return total, err
-}

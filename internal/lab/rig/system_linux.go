@@ -71,6 +71,16 @@ func SentBytes(name string) (sent int64) {
 	return sent
 }
 
+// UDPOverflows counts the packets that this network's UDP sockets have dropped for lack of room.
+func UDPOverflows() (dropped int64) {
+	text, _ := os.ReadFile("/proc/self/net/snmp")
+	for line := range strings.Lines(string(text)) {
+		var others int64
+		_, _ = fmt.Sscanf(line, "Udp: %d %d %d %d %d", &others, &others, &others, &others, &dropped)
+	}
+	return dropped
+}
+
 // Tethered makes a child that dies with this process, and that the terminal's Ctrl-C leaves to it.
 func Tethered() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

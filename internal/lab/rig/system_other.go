@@ -21,6 +21,9 @@ func LoadAverage() float64 { return 0 }
 // SentBytes is zero here.
 func SentBytes(string) int64 { return 0 }
 
+// UDPOverflows is zero here.
+func UDPOverflows() int64 { return 0 }
+
 // Tethered makes an ordinary child here.
 func Tethered() *syscall.SysProcAttr { return nil }
 
