@@ -209,11 +209,12 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 	results, pending := make(chan error, len(routes)), 0
 	problem = errNoRelay
 	// A callee that is merely slow must not send its callers on to every relay, each a new connection.
-	for {
-		wait := 2 * hedge
-		if len(routes) > 0 && depth > 0 && budget > 0 {
+	var last attempted
+	for linger := false; ; {
+		wait, more := 2*hedge, len(routes) > 0 && depth > 0 && budget > 0
+		if more && !linger {
 			next := routes[0]
-			routes, wait = routes[1:], hedge
+			routes, wait, last = routes[1:], hedge, attempted{next.route, next.progress()}
 			if !next.troubled {
 				budget--
 			}
@@ -229,7 +230,7 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 		}
 		select {
 		case err := <-results:
-			if pending--; err == nil {
+			if pending, linger = pending-1, false; err == nil {
 				return nil
 			}
 			if errors.Is(err, relay.ErrAbsent) {
@@ -240,15 +241,32 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 			}
 			problem = worse(problem, err)
 		case <-p.up.overdue(wait):
-			if wait > hedge {
+			if !more {
 				return worse(problem, errStalled)
 			}
+			linger = !linger && len(routes) > 0 && last.isAdvancing() && routes[0].progress() == 0
 		case <-answered:
 			return nil
 		case <-p.up.ctx.Done():
 			return errSuspended
 		}
 	}
+}
+
+// attempted is a route, and its progress when it was tried.
+type attempted struct {
+	route
+	before uint64
+}
+
+// isAdvancing reports whether the relay has been heard since. Such a call gets longer before a new connection is made beside it.
+func (a attempted) isAdvancing() bool { return a.progress() > a.before }
+
+func (r route) progress() uint64 {
+	if r.isDirect() {
+		return 0
+	}
+	return r.station.progress()
 }
 
 // worse picks the more telling of two reasons: that a relay failed says more than that another lacks the device.

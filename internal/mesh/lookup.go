@@ -19,6 +19,9 @@ const firstAsked = 2
 // wideLookups is how rarely a lookup that has found records asks one relay more, in case those were out of date.
 const wideLookups = 8
 
+// connectedPatience is how long relays that are in use have to answer, before a connection is made to ask another.
+const connectedPatience = time.Second
+
 type lookupAnswer struct {
 	filings []rendezvous.Filing
 	err     error
@@ -47,7 +50,11 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 			go func() { answers <- st.find(ctx, tags) }()
 		}
 	}
-	if connected = min(connected, firstAsked); connected == 0 || (rand.N(wideLookups) == 0 && up.allowance() < hedge) {
+	patience := hedge
+	if connected > 0 {
+		patience = connectedPatience
+	}
+	if connected = min(connected, firstAsked); connected == 0 || (rand.N(wideLookups) == 0 && up.isCalm()) {
 		connected++
 	}
 	var failures []error
@@ -62,7 +69,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 			if pending == 0 {
 				ask(1)
 			}
-		case <-up.overdue(hedge):
+		case <-up.overdue(patience):
 			ask(1)
 		}
 	}
@@ -70,6 +77,18 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 		return nil
 	}
 	return errors.Join(append(failures, ctx.Err())...)
+}
+
+// isCalm reports whether there is neither overload nor a relay that has just gone silent, which would explain why storage is slow.
+func (up *uplink) isCalm() bool {
+	up.mu.Lock()
+	defer up.mu.Unlock()
+	for _, st := range up.stations {
+		if st.silent {
+			return false
+		}
+	}
+	return up.allowance() < hedge
 }
 
 // connectedFirst returns the relays' stations: those with a sound connection or soon to have one, and then the rest in random order.

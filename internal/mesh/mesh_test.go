@@ -401,7 +401,7 @@ func TestSilentStrangersDoNotHoldUpMembers(t *testing.T) {
 		var strangers []*relay.Client
 		for i := range 20 {
 			up := startDevice(t, fmt.Sprint("stranger", i), relayedOnly).awake.Load()
-			client, err := relay.Dial(t.Context(), up.endpoint, relays[0].address, 1, false)
+			client, err := relay.Dial(t.Context(), up.endpoint, relays[0].address, relay.Visit{Instance: 1})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -256,3 +256,63 @@ func TestStarvedDeviceIsSlowToHangUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAllSessionsLeaveASilentRelayWithTheFirst(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 2)
+		wires := []*wire{startWire(t, relays[0]), startWire(t, relays[1])}
+		far := []string{wires[0].address, wires[1].address}
+		phone := startDevice(t, "phone", relayedOnly).join(far, false, "x", "y").awaitHomes(t, 1)
+		for _, name := range []string{"x", "y"} {
+			hub := startHub(t, name, addresses, "phone")
+			phone.awake.Load().directory.noteHub(hub.id, true)
+			phone.reach(t, hub.id, time.Second)
+		}
+		time.Sleep(time.Second)
+		wires[place("phone", far, 0)].silence(true)
+		phone.reach(t, idOf("x"), time.Second)
+		phone.awake.Load().slowness.raise(crowdAllowance)
+		phone.reach(t, idOf("y"), hedge)
+	})
+}
+
+func TestCallThatIsAdvancingMakesNoSecondConnection(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		relays, addresses := startRelays(t, 3)
+		var far []string
+		for _, r := range relays {
+			far = append(far, startWire(t, r).set(func(w *wire) { w.delay = hedge / 3 }).address)
+		}
+		callee := startDevice(t, "callee", relayedOnly).join(addresses, false, "caller").awaitHomes(t, 1)
+		caller := startDevice(t, "caller", relayedOnly).join(far, false, "callee")
+		caller.reach(t, callee.id, time.Second)
+		needed := int64(2)
+		if place("caller", far, 0) == place("callee", far, 0) {
+			needed = 1
+		}
+		if dials := caller.metrics.relayDials.Load(); dials != needed {
+			t.Errorf("%d dials where %d were needed", dials, needed)
+		}
+	})
+}
+
+func TestRelayThatPausesKeepsItsCircuits(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		wires, addresses := startWires(t, 2)
+		a, b := pair(t, addresses, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		for _, d := range []*device{a, b} {
+			d.join(addresses, true, "a", "b").awaitHomes(t, 2)
+		}
+		paused, before := wires[place("b", addresses, 0)], a.metrics.relayDials.Load()
+		paused.silence(true)
+		a.reach(t, b.id, 2*time.Second)
+		a.awake.Load().beat(time.Now())
+		time.Sleep(2 * stallProbe.dead)
+		paused.silence(false)
+		a.awaitHomes(t, 2)
+		if dials := a.metrics.relayDials.Load() - before; dials != 0 {
+			t.Errorf("%d dials", dials)
+		}
+	})
+}

@@ -128,7 +128,8 @@ func (s *session) watchSilence(next *earliest) {
 		}
 	}
 	due, grace := s.inquiry.began.Add(half), relayedGrace
-	if s.stream.Conn().Received() != s.inquiry.received {
+	firstHopWorks := s.stream.Conn().Received() != s.inquiry.received
+	if firstHopWorks {
 		due = due.Add(queuePatience)
 	}
 	if s.route.isDirect() {
@@ -139,18 +140,23 @@ func (s *session) watchSilence(next *earliest) {
 	case next.reached(due.Add(grace)):
 		s.end()
 	case !s.suspect && !s.finishing:
-		s.stalled(next.now)
+		s.stalled(next.now, firstHopWorks)
 	}
 }
 
 // stalled doubts all that shares the session's route, and looks for another way at once.
-func (s *session) stalled(now time.Time) {
+func (s *session) stalled(now time.Time, firstHopWorks bool) {
 	p := s.peer
 	p.up.metrics.stalls.Add(1)
 	wasCurrent := p.current[s.class] == s
 	s.doubtRoute(now, nil)
 	if !s.route.isDirect() && s.class != bulk {
 		s.route.station.suspect()
+		// One verdict serves for all its sessions, which would otherwise each wait out an allowance that the move itself
+		// may raise. A hub has thousands to lose by a wrong one, and waits for the relay's own ping.
+		if !firstHopWorks && !p.up.hub.Load() {
+			s.route.station.giveUpOn(s.stream.Conn())
+		}
 	}
 	if p.choose(); wasCurrent && p.current[s.class] == nil {
 		p.problem = errStalled

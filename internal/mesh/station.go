@@ -32,7 +32,7 @@ var (
 )
 
 const (
-	// stalledRelay is when a relay that acknowledges packets but answers nothing is given up.
+	// stalledRelay is when any relay that has not answered is given up.
 	stalledRelay = 12 * time.Second
 	// hangUpAllowances is how many more times the allowance is waited before a connection is given up.
 	hangUpAllowances = 4
@@ -181,7 +181,7 @@ func (st *station) queueUp(reserve bool) (*relay.Client, error) {
 	up := st.up
 	for try, began := 1, time.Now(); ; try++ {
 		dialled := time.Now()
-		client, err := relay.Dial(up.ctx, up.endpoint, st.address, up.instance, reserve)
+		client, err := relay.Dial(up.ctx, up.endpoint, st.address, relay.Visit{Instance: up.instance, Reserve: reserve, Pressing: up.isPressed()})
 		if err == nil && client.OverUDP() {
 			up.noteAnswer(time.Since(dialled))
 		}
@@ -296,7 +296,35 @@ func (st *station) watch(next *earliest) {
 	if quiet {
 		patience = st.probe.silent
 	}
-	if next.reached(due.Add(patience)) && !st.silent {
+	if next.reached(due.Add(patience)) {
+		st.fallSilent()
+	}
+	// Others are in use by then, so hanging up gains little, and on a relay that was only slow it costs every session.
+	// It is urgent only if none of them answers, when a new connection may be what the device needs.
+	due = due.Add(hangUpAllowances * st.up.allowance())
+	lone := st.othersAnswered(st.pingedAt)
+	if (next.reached(due.Add(st.probe.dead)) && quiet && !lone) || next.reached(due.Add(stalledRelay)) {
+		st.hangUp(relay.CodeSilent)
+		st.fail(errSilent)
+		if st.lone = lone; !lone {
+			st.failedAt = time.Time{} // a new connection may well work at once
+		}
+	}
+}
+
+// giveUpOn is called when a session has found its connection to this relay silent.
+func (st *station) giveUpOn(conn leg.Conn) {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	if st.client != nil && st.client.Conn == conn && st.awaited > st.standing.Answered {
+		st.fallSilent()
+		st.up.kick()
+	}
+}
+
+// fallSilent has other relays used in this one's place, until it answers its ping.
+func (st *station) fallSilent() {
+	if !st.silent {
 		st.silent = true
 		go st.up.eachSession(func(s *session) {
 			if s.route.station == st {
@@ -304,15 +332,16 @@ func (st *station) watch(next *earliest) {
 			}
 		})
 	}
-	// Others are in use by then, so hanging up gains little, and on a relay that was only slow it costs every session.
-	due = due.Add(hangUpAllowances * st.up.allowance())
-	if (next.reached(due.Add(st.probe.dead)) && quiet) || next.reached(due.Add(stalledRelay)) {
-		st.hangUp(relay.CodeSilent)
-		st.fail(errSilent)
-		if st.lone = st.othersAnswered(st.pingedAt); !st.lone {
-			st.failedAt = time.Time{} // a new connection may well work at once
-		}
+}
+
+// progress is the connection's count of what has arrived, or 0 if there is no connection to wait on.
+func (st *station) progress() uint64 {
+	st.up.mu.Lock()
+	defer st.up.mu.Unlock()
+	if st.client == nil || st.isTroubled() {
+		return 0
 	}
+	return st.client.Received()
 }
 
 // stationEvents ignores a connection that its station has given up.

@@ -30,6 +30,8 @@ const (
 	frozen = 30 * time.Second
 	// farewell is how long queued messages get to leave on the way down.
 	farewell = 250 * time.Millisecond
+	// pressingUrgency is what two or three urgent messages a second add up to.
+	pressingUrgency = 40
 )
 
 // uplink is all of a Mesh that exists only while it is awake.
@@ -45,6 +47,9 @@ type uplink struct {
 
 	slowness fading
 	twins    atomic.Uint64 // numbers the messages that are sent twice
+
+	// urgency counts the urgent messages sent, and halves at each heartbeat.
+	urgency atomic.Int64
 
 	hub       atomic.Bool
 	crowdedAt time.Time // when it last had a hub's number of sessions; only run touches it
@@ -146,6 +151,7 @@ func (e *earliest) reached(t time.Time) bool {
 }
 
 func (up *uplink) beat(now time.Time) {
+	up.urgency.Add(-up.urgency.Load() / 2)
 	up.mu.Lock()
 	up.beats++
 	for _, st := range up.stations {
@@ -177,6 +183,7 @@ func (up *uplink) doubtEverything() {
 func (up *uplink) send(to ids.Device, lane link.Lane, message []byte) bool {
 	if lane == link.Urgent {
 		up.spare.live.Store(true)
+		up.urgency.Add(1)
 	}
 	for {
 		p := up.findPeer(to)
@@ -190,6 +197,11 @@ func (up *uplink) send(to ids.Device, lane link.Lane, message []byte) bool {
 			return queued
 		}
 	}
+}
+
+// isPressed reports whether this device should pass a crowd at a relay's door, because others wait on it or it is in constant use.
+func (up *uplink) isPressed() bool {
+	return up.directory.stored() > 0 || up.urgency.Load() >= pressingUrgency
 }
 
 // findPeer returns nil if there is no such peer, or no uplink.

@@ -56,16 +56,25 @@ type Client struct {
 	reserve  bool
 }
 
+// Visit says who is calling at a relay, and for what.
+type Visit struct {
+	// Instance tells one run of a device from another.
+	Instance uint64
+	Reserve  bool
+	// Pressing asks to be let in ahead of a crowd.
+	Pressing bool
+}
+
 // Dial connects and sends the pass as request 1, with a reservation if asked. The client is usable at once,
 // before the relay has answered. The caller must call Serve.
-func Dial(ctx context.Context, from *leg.Endpoint, to Address, instance uint64, reserve bool) (*Client, error) {
-	conn, err := from.Dial(ctx, leg.Target{HostPort: to.HostPort, Key: to.Key, Name: to.Pass.knock()})
+func Dial(ctx context.Context, from *leg.Endpoint, to Address, v Visit) (*Client, error) {
+	conn, err := from.Dial(ctx, leg.Target{HostPort: to.HostPort, Key: to.Key, Name: to.Pass.knock(v.Pressing)})
 	if err != nil {
 		return nil, explainDial(err)
 	}
 	c := &Client{Conn: conn, sequence: 1, asked: make(chan struct{}, 1)}
 	if c.control, err = conn.Open(); err == nil {
-		hello := &relaypb.Request{Sequence: 1, Pass: to.Pass[:], Instance: instance, Reserve: reserve}
+		hello := &relaypb.Request{Sequence: 1, Pass: to.Pass[:], Instance: v.Instance, Reserve: v.Reserve}
 		_, err = c.control.Write(leg.AppendMessage(leg.Propose(ControlProtocol), hello))
 	}
 	if err != nil {

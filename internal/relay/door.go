@@ -26,20 +26,25 @@ const (
 	doorWait = 100 * time.Millisecond
 	// Callers that don't knock, such as other libp2p clients, have a door of their own that is this much narrower.
 	strangersShare = 0.25
+	// This much of the pace may go to callers that can't wait, ahead of the rest.
+	pressingShare = 1.0 / 16
 )
 
 // knock is the TLS server name by which a caller shows that it has the pass, before any work is spent on it.
-func (p Pass) knock() string {
+func (p Pass) knock(pressing bool) string {
 	sum := sha256.Sum256(append([]byte("strandline knock"), p[:]...))
+	if pressing {
+		return ids.Encoding.EncodeToString(sum[len(p) : 2*len(p)])
+	}
 	return ids.Encoding.EncodeToString(sum[:len(p)])
 }
 
 // door paces handshakes, which no shaper sees, so that a crowd gets in quickly without harming those inside.
 // The rest are turned down for the price of one small packet, and come again.
 type door struct {
-	knock              []byte
-	members, strangers *rate.Limiter
-	strained           *rate.Limiter
+	knock, pressingKnock []byte
+	members, strangers   *rate.Limiter
+	strained, pressing   *rate.Limiter
 }
 
 func newDoor(pass Pass, bandwidth int64) *door {
@@ -49,10 +54,12 @@ func newDoor(pass Pass, bandwidth int64) *door {
 	}
 	burst := max(int(perSecond*doorBurst.Seconds()), connectionsPerDevice)
 	return &door{
-		knock:     []byte(pass.knock()),
-		members:   rate.NewLimiter(rate.Limit(perSecond), burst),
-		strained:  rate.NewLimiter(rate.Limit(max(arrivalsPerCore*runtime.NumCPU()/strainedCost, leastStrained)), leastStrained/4),
-		strangers: rate.NewLimiter(rate.Limit(perSecond*strangersShare), burst),
+		knock:         []byte(pass.knock(false)),
+		pressingKnock: []byte(pass.knock(true)),
+		pressing:      rate.NewLimiter(rate.Limit(perSecond*pressingShare), burst),
+		members:       rate.NewLimiter(rate.Limit(perSecond), burst),
+		strained:      rate.NewLimiter(rate.Limit(max(arrivalsPerCore*runtime.NumCPU()/strainedCost, leastStrained)), leastStrained/4),
+		strangers:     rate.NewLimiter(rate.Limit(perSecond*strangersShare), burst),
 	}
 }
 
@@ -64,8 +71,13 @@ func runQueue() time.Duration {
 }
 
 func (d *door) admit(name string) bool {
+	pressing := subtle.ConstantTimeCompare([]byte(name), d.pressingKnock) == 1
+	if pressing && d.pressing.Allow() {
+		d.members.Reserve()
+		return true
+	}
 	pace := d.strangers
-	if subtle.ConstantTimeCompare([]byte(name), d.knock) == 1 {
+	if pressing || subtle.ConstantTimeCompare([]byte(name), d.knock) == 1 {
 		pace = d.members
 	}
 	if runQueue() > longQueue && !d.strained.Allow() {

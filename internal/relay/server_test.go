@@ -80,7 +80,7 @@ func (v *visitor) Circuit(_ ids.Device, s leg.Stream) {
 
 func visit(t testing.TB, to Address, n int, reserve bool) *visitor {
 	e, id := endpoint(t, n)
-	v := &visitor{must(Dial(t.Context(), e, to, ids.Nonce(), reserve)), id, make(chan Standing, 16), make(chan error, 1)}
+	v := &visitor{must(Dial(t.Context(), e, to, Visit{Instance: ids.Nonce(), Reserve: reserve})), id, make(chan Standing, 16), make(chan error, 1)}
 	go func() { v.ended <- v.Serve(v) }()
 	return v
 }
