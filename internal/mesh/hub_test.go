@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,5 +72,21 @@ func TestStorageIsAHubOnlyWhileItHasACrowd(t *testing.T) {
 		if homes := len(storage.homes()); homes != 2 {
 			t.Errorf("%d reservations an hour after the crowd", homes)
 		}
+	})
+}
+
+func TestHubsLeaveASilentRelayBeforeAnElection(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const electionTimeout = 400 * time.Millisecond
+		wires, addresses := startWires(t, 3)
+		for _, w := range wires {
+			w.set(func(w *wire) { w.delay = 10 * time.Millisecond })
+		}
+		x, y := startHub(t, "x", addresses, "y"), startHub(t, "y", addresses, "x")
+		x.waits(t, y, time.Second)
+		for i, address := range addresses {
+			wires[i].silence(strings.HasPrefix(address, x.Path(y.id).Via))
+		}
+		x.reach(t, y.id, electionTimeout)
 	})
 }

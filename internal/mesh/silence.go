@@ -20,6 +20,8 @@ const (
 	bulkPatience = 5 * time.Second
 	// queuePatience is added while the first hop works.
 	queuePatience = 1500 * time.Millisecond
+	// hopSlack covers a late acknowledgement on the first hop.
+	hopSlack = 40 * time.Millisecond
 	// servedQuiet is how long storage lets a device that it serves go unheard before it pings. Each answer is four packets.
 	servedQuiet = 20 * time.Second
 	// A peer that proves to have been slow, not gone, gets that much more patience for a while.
@@ -45,17 +47,31 @@ func (s *session) patience() time.Duration {
 		return bulkPatience
 	}
 	patience := livePatience + 3*min(s.roundTrip, time.Second)
-	if p := s.peer; p.slowness > 0 && time.Since(p.slowAt) < slownessMemory {
-		patience += p.slowness
+	if s.peer.isSlow() {
+		patience += s.peer.slowness
 	}
 	return patience
+}
+
+func (p *peer) isSlow() bool { return p.slowness > 0 && time.Since(p.slowAt) < slownessMemory }
+
+// stages returns how long an answer may take before the first hop is asked, and how long that may then stay silent.
+// A hub's way to another voter is left before Raft's 400 ms are up, since it is already connected to every other relay.
+func (s *session) stages() (toInquire, toLeave time.Duration) {
+	half := s.patience() / 2
+	if !s.storage || s.class == bulk || s.route.isDirect() || !s.peer.up.hub.Load() || s.peer.isSlow() {
+		return half, half
+	}
+	hop := s.stream.Conn().RoundTrip()
+	return min(ackDelay+hopSlack+2*hop, half), min(hopSlack+2*hop, half)
 }
 
 // expectAnswer notes a ping.
 func (s *session) expectAnswer(now time.Time) {
 	if s.owed.IsZero() {
 		s.owed = now
-		s.arm(now.Add(s.patience() / 2))
+		toInquire, _ := s.stages()
+		s.arm(now.Add(toInquire))
 	}
 }
 
@@ -117,9 +133,10 @@ func (s *session) doubtRoute(now time.Time, working *session) {
 }
 
 func (s *session) watchSilence(next *earliest) {
-	half := (s.patience() + s.peer.up.allowance()) / 2
+	toInquire, toLeave := s.stages()
+	allowance := s.peer.up.allowance() / 2
 	if s.inquiry.began.IsZero() {
-		if !next.reached(s.owed.Add(half)) {
+		if !next.reached(s.owed.Add(toInquire + allowance)) {
 			return
 		}
 		s.inquiry = inquiry{next.now, s.stream.Conn().Received()}
@@ -127,10 +144,10 @@ func (s *session) watchSilence(next *earliest) {
 			s.route.station.check()
 		}
 	}
-	due, grace := s.inquiry.began.Add(half), relayedGrace
+	due, grace := s.inquiry.began.Add(toLeave+allowance), relayedGrace
 	firstHopWorks := s.stream.Conn().Received() != s.inquiry.received
 	if firstHopWorks {
-		due = due.Add(queuePatience)
+		due = s.inquiry.began.Add(s.patience()/2 + allowance + queuePatience)
 	}
 	if s.route.isDirect() {
 		grace = directGrace
