@@ -55,7 +55,7 @@ func (st *station) testEcho() {
 	}(st.client)
 	go func(client *relay.Client) {
 		defer stop()
-		for pings := 0; task.Sleep(ctx, overtakingGap) && st.overtake(client, &pings); {
+		for pings := 0; task.Sleep(ctx, overtakingGap+st.up.allowance()) && st.overtake(client, &pings); {
 		}
 	}(st.client)
 }

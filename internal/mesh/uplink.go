@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,12 +110,15 @@ func (up *uplink) run() {
 	for planned := last; ; {
 		select {
 		case <-timer.C:
-			up.noteLag(time.Since(planned))
 		case <-up.kicked:
 		case <-up.ctx.Done():
 			return
 		}
+		// A timer's goroutine jumps the scheduler's queue, in which those that read packets wait.
+		late, yielded := max(time.Since(planned), 0), time.Now()
+		runtime.Gosched()
 		now := time.Now()
+		up.noteLag(late + now.Sub(yielded))
 		if slept(last, now) {
 			up.doubtEverything()
 		}
