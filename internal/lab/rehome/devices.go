@@ -89,6 +89,8 @@ func (s Scenario) playDevices(ctx context.Context, p *crowd.Part) error {
 	reporting.Go(func() error { return reportVitals(ctx, p, start) })
 	load.SleepUntil(ctx, after.From.Add(-time.Second))
 	reporting.Go(func() error { return crowd.Report(ctx, p, "comebacks", watch(ctx, p, after.From)) })
+	// A device that went to sleep sooner might cut a circuit while a relay's clock is still counting.
+	load.SleepUntil(ctx, after.To.Add(time.Second))
 	return reporting.Wait()
 }
 
