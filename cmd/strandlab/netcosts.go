@@ -13,6 +13,7 @@ func relayCostCommand() *cobra.Command {
 	cmd := scenario("relay-cost", "Fills one relay on loopback with reservations and circuits, and measures it", c.Run)
 	cmd.Flags().IntVar(&c.Devices, "devices", wholeCrowdedRelay, "reservations; each takes a socket and about 0.5 MB in this process")
 	cmd.Flags().IntVar(&c.CircuitsEach, "circuits-each", 2, "circuits that each device opens")
+	cmd.Flags().IntVar(&c.Extras, "extras", 0, "further reservations, made afterwards by other processes")
 	cmd.Args = positive("devices", "circuits-each")
 	return cmd
 }
