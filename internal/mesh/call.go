@@ -152,6 +152,28 @@ type search struct {
 	depth, budget int
 }
 
+func (s *search) hasMore() bool { return len(s.routes) > 0 && s.depth > 0 && s.budget > 0 }
+
+func (s *search) needsNewConnection() bool { return s.hasMore() && s.routes[0].progress() == 0 }
+
+func (s *search) take() candidate {
+	next := s.routes[0]
+	if s.routes = s.routes[1:]; !next.troubled {
+		s.budget--
+	}
+	return next
+}
+
+// note takes the failure of a route.
+func (s *search) note(err error) {
+	if errors.Is(err, relay.ErrAbsent) {
+		s.depth--
+	}
+	if isDenial(err) {
+		s.budget++
+	}
+}
+
 func (p *peer) plan(c class) search {
 	relays, pools := p.up.directory.whereabouts(p.id)
 	shortcuts := p.up.directory.shortcuts(p.id)
@@ -205,19 +227,15 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 		return errCallsSpent
 	}
 	plan := p.plan(c)
-	routes, depth, budget := plan.routes, plan.depth, plan.budget
-	results, pending := make(chan error, len(routes)), 0
+	results, pending := make(chan error, len(plan.routes)), 0
 	problem = errNoRelay
 	// A callee that is merely slow must not send its callers on to every relay, each a new connection.
 	var last attempted
 	for linger := false; ; {
-		wait, more := 2*hedge, len(routes) > 0 && depth > 0 && budget > 0
+		wait, more := 2*hedge, plan.hasMore()
 		if more && !linger {
-			next := routes[0]
-			routes, wait, last = routes[1:], hedge, attempted{next.route, next.progress()}
-			if !next.troubled {
-				budget--
-			}
+			next := plan.take()
+			wait, last = hedge, attempted{next.route, next.progress()}
 			if !p.startAttempt(c, next.route, results) {
 				problem = errStalled
 				continue
@@ -233,18 +251,13 @@ func (p *peer) round(c class, answered chan struct{}) (problem error) {
 			if pending, linger = pending-1, false; err == nil {
 				return nil
 			}
-			if errors.Is(err, relay.ErrAbsent) {
-				depth--
-			}
-			if isDenial(err) {
-				budget++
-			}
+			plan.note(err)
 			problem = worse(problem, err)
 		case <-p.up.overdue(wait):
 			if !more {
 				return worse(problem, errStalled)
 			}
-			linger = !linger && len(routes) > 0 && last.isAdvancing() && routes[0].progress() == 0
+			linger = !linger && last.isAdvancing() && plan.needsNewConnection()
 		case <-answered:
 			return nil
 		case <-p.up.ctx.Done():

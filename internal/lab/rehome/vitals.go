@@ -103,12 +103,12 @@ func relayCounts(p *crowd.Part) map[string]int {
 	for _, family := range families {
 		name, counter := strings.CutSuffix(strings.TrimPrefix(family.GetName(), "strandline_relay_"), "_total")
 		for _, m := range family.GetMetric() {
-			labelled := name
+			labelled := []string{name}
 			for _, label := range m.GetLabel() {
-				labelled += "." + label.GetValue()
+				labelled = append(labelled, label.GetValue())
 			}
 			if counter && !strings.HasSuffix(name, "bytes") {
-				counts[labelled] = int(m.GetCounter().GetValue())
+				counts[strings.Join(labelled, ".")] = int(m.GetCounter().GetValue())
 			}
 		}
 	}
