@@ -16,6 +16,8 @@ const (
 	maxQueuedJobs  = 4096 // for one member
 	maxMemberBytes = 64 << 20
 	maxTotalBytes  = 256 << 20
+	// maxDropped is more resends than the longest transaction draws.
+	maxDropped = 100
 	// bytesPerMillisecond converts the size of a transaction into the leader's time, so that one budget covers both.
 	bytesPerMillisecond = 64 << 10
 )
@@ -26,6 +28,8 @@ type job struct {
 	submit *wire.Submit
 	tx     *wire.Transaction
 	line   *line
+	// dropped counts the later copies for which it stands.
+	dropped int
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
 	tried *trial
 	// maxPages is the size to which it may bring the strand.
@@ -67,7 +71,7 @@ type line struct {
 type queue struct {
 	lines   map[string]*line
 	waiting []*line // those with jobs
-	queued  map[jobID]struct{}
+	queued  map[jobID]*job
 	bytes   int
 	// clock is what the member last served had spent. Nobody saves up credit by staying away.
 	clock time.Duration
@@ -75,11 +79,12 @@ type queue struct {
 	only *line
 }
 
-func newQueue() queue { return queue{lines: map[string]*line{}, queued: map[jobID]struct{}{}} }
+func newQueue() queue { return queue{lines: map[string]*line{}, queued: map[jobID]*job{}} }
 
 // add drops a job whose earlier copy is still waiting, or a long transaction would have everyone's resends fill their lines.
 func (q *queue) add(member string, j *job) error {
-	if _, waiting := q.queued[j.id()]; waiting {
+	if earlier := q.queued[j.id()]; earlier != nil {
+		earlier.dropped = min(earlier.dropped+1, maxDropped)
 		return nil
 	}
 	l := q.lineOf(member)
@@ -110,7 +115,7 @@ func (q *queue) enter(j *job) {
 		l.spent = max(l.spent, q.clock)
 		q.waiting = append(q.waiting, l)
 	}
-	q.queued[j.id()] = struct{}{}
+	q.queued[j.id()] = j
 	l.bytes += j.size()
 	q.bytes += j.size()
 }

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"testing"
 
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -21,5 +23,19 @@ func TestResendsDontFillAMembersLineDuringALongTransaction(t *testing.T) {
 	send(q.next().tx) // its verdict may have been lost
 	if waiting := len(q.drain()); waiting != payments+1 {
 		t.Errorf("%d jobs wait, for %d payments and one cancellation", waiting, payments)
+	}
+}
+
+// A device knows that a transaction can't commit only once each copy that it sent has been refused.
+func TestARefusalAnswersTheCopiesThatWereDropped(t *testing.T) {
+	refusals := 0
+	s := New(Options{Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) { refusals += len(e.GetVerdicts().GetVerdicts()) }})
+	for range 3 {
+		if err := s.queue.add("ada", &job{submit: &wire.Submit{Incarnation: 1}, tx: &wire.Transaction{Sequence: 1}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.refuse(s.queue.next(), ErrNotLeading); refusals != 3 {
+		t.Errorf("three copies got %d refusals", refusals)
 	}
 }

@@ -170,7 +170,7 @@ func Refuse(send wire.Sender, to ids.Device, m *wire.Submit, txs []*wire.Transac
 }
 
 func (s *Sequencer) refuse(j *job, reason error) {
-	Refuse(s.Send, j.from, j.submit, []*wire.Transaction{j.tx}, reason)
+	Refuse(s.Send, j.from, j.submit, slices.Repeat([]*wire.Transaction{j.tx}, 1+j.dropped), reason)
 }
 
 // serve runs the sequencer until it is idle or stopped.
