@@ -144,6 +144,10 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, inner
 	switch action {
 	case sqlite3.AUTH_READ:
 		p.reads = addName(p.reads, caps.Fold(name))
+	case sqlite3.AUTH_CREATE_VTABLE:
+		if strings.EqualFold(detail, "fts5") {
+			p.searchTable = name
+		}
 	case sqlite3.AUTH_FUNCTION:
 		p.asksChanges = p.asksChanges || detail == "changes"
 		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil

@@ -46,6 +46,13 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if err := c.execute(p, args, &c.out); err != nil {
 		return err
 	}
+	if p.searchTable != "" {
+		// FTS5 would otherwise keep the words of deleted rows, in their order, for every later member to read.
+		name := sqlite3.QuoteIdentifier(p.searchTable)
+		if err := c.exec("INSERT INTO main." + name + "(" + name + ", rank) VALUES('secure-delete', 1)"); err != nil {
+			return err
+		}
+	}
 	if p.analyze {
 		// New statistics change query plans. Moving the schema cookie makes every connection load them.
 		return c.exec(`CREATE VIEW strand_private_analyzed AS SELECT 1; DROP VIEW strand_private_analyzed`)

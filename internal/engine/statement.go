@@ -28,6 +28,7 @@ type prepared struct {
 	setsRowID     bool     // an UPDATE of the hidden row id
 	asksChanges   bool     // it calls changes(), perhaps in a trigger
 	inexact       bool     // it calls a function whose last bit depends on the processor
+	searchTable   string   // the FTS5 table that it creates
 	target        *table   // of an INSERT, once it has been looked up
 	scanned       []string // see tablesScanned
 
