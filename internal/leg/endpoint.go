@@ -92,6 +92,8 @@ type Gate struct {
 	Room func() bool
 	// Name, if set, must approve the TLS server name before the caller sees this endpoint's key. It may block briefly.
 	Name func(string) bool
+	// Known, if set, picks out the names of callers that may come in numbers. Of the rest, few are let in by QUIC until [Vouch].
+	Known func(string) bool
 	// Crowds says that many callers may come at once.
 	Crowds bool
 	// Accept takes each connection, on a goroutine of its own.
@@ -109,6 +111,7 @@ type Endpoint struct {
 	quic       *quic.Transport
 	tcp        net.Listener
 	handshakes atomic.Int32
+	strangers  atomic.Int32
 	headStart  atomic.Int64
 }
 

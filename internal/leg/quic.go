@@ -48,6 +48,9 @@ func quicConfig() *quic.Config {
 type arrival struct {
 	peer     func() (ids.Device, error)
 	finished func()
+	// seat takes a stranger's place, and vouch frees it.
+	seat  func() error
+	vouch func()
 }
 
 type arrivalKey struct{}
@@ -64,6 +67,7 @@ func (e *Endpoint) serveQUIC() error {
 				return nil, errBusy
 			}
 			a := &arrival{finished: sync.OnceFunc(func() { e.handshakes.Add(-1) })}
+			a.seat = func() (err error) { a.vouch, err = e.seatStranger(ctx); return err }
 			context.AfterFunc(ctx, a.finished)
 			return context.WithValue(ctx, arrivalKey{}, a), nil
 		},
@@ -91,7 +95,13 @@ func (e *Endpoint) greetQUIC(hello *tls.ClientHelloInfo) (config *tls.Config, er
 	if err := e.checkName(hello); err != nil {
 		return nil, err
 	}
-	config, hello.Context().Value(arrivalKey{}).(*arrival).peer = e.identity.config("")
+	a := hello.Context().Value(arrivalKey{}).(*arrival)
+	if e.gate.Known != nil && !e.gate.Known(hello.ServerName) {
+		if err := a.seat(); err != nil {
+			return nil, err
+		}
+	}
+	config, a.peer = e.identity.config("")
 	return config, nil
 }
 

@@ -70,6 +70,10 @@ func runQueue() time.Duration {
 	return time.Since(began)
 }
 
+func (d *door) knows(name string) bool {
+	return subtle.ConstantTimeCompare([]byte(name), d.knock)|subtle.ConstantTimeCompare([]byte(name), d.pressingKnock) == 1
+}
+
 func (d *door) admit(name string) bool {
 	pressing := subtle.ConstantTimeCompare([]byte(name), d.pressingKnock) == 1
 	if pressing && d.pressing.Allow() {
@@ -77,7 +81,7 @@ func (d *door) admit(name string) bool {
 		return true
 	}
 	pace := d.strangers
-	if pressing || subtle.ConstantTimeCompare([]byte(name), d.knock) == 1 {
+	if d.knows(name) {
 		pace = d.members
 	}
 	if runQueue() > longQueue && !d.strained.Allow() {

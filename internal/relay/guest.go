@@ -161,6 +161,7 @@ func (g *guest) serveControl(s leg.Stream) error {
 	g.mu.Lock()
 	g.control = s
 	g.mu.Unlock()
+	leg.Vouch(g.conn)
 	close(g.admitted)
 	for notice := (&relaypb.Notice{Instance: g.server.instance}); ; notice.Reset() {
 		notice.Sequence = request.GetSequence()

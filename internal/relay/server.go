@@ -113,7 +113,7 @@ func (s *Server) listen(c Config) error {
 		port.Sent = new(atomic.Int64)
 		s.shaper = shaper.New(s.ctx, float64(c.Bandwidth), port.Sent)
 	}
-	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Name: s.admit, Crowds: true, Accept: s.serve}); err != nil {
+	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Name: s.admit, Known: s.door.knows, Crowds: true, Accept: s.serve}); err != nil {
 		return err
 	}
 	if s.address.HostPort, err = announced(c.Announce, s.endpoint.Local()); err != nil {
