@@ -250,6 +250,11 @@ var stories = []struct {
 	{"rollback vouches for a transfer that failed", Provisional, func(s *story, flawed bool) {
 		s.look("a", 0, s.fail(failure.NoQuorum, 1).Transfer).RolledBack = flawed
 	}},
+	{"rollback vouches for an old state", FreshRead, func(s *story, flawed bool) {
+		s.read("c", Fresh, 0)
+		s.pay(1)
+		s.look("b", 0).RolledBack = flawed
+	}},
 	{"one-shot conflicts across a restart", Answered, func(s *story, flawed bool) {
 		s.fault("a", Down, time.Minute)
 		s.fail(pick(flawed, failure.Conflict, NoReply), 1)

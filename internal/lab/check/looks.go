@@ -33,12 +33,17 @@ func (c *checker) checkLooks() {
 		case whole:
 			shown := c.heldAt(op.Position, func(m model) bool { return m.leadsTo(op, asked) })
 			c.expect(shown, Provisional, "a provisional state is not the one at its position plus the device's own transactions", op)
-			if seq := op.State.Seq; op.RolledBack {
-				cameTrue := 0 <= seq && seq < int64(len(c.states)) && c.states[seq].state() == op.State
-				c.expect(cameTrue, Provisional, "a rollback succeeded, though the state that it rested on never came to be", op)
+			if op.RolledBack {
+				c.expect(c.cameTrue(op), Provisional, "a rollback succeeded, though the state that it rested on never came to be", op)
 			}
 		}
 	}
+}
+
+// cameTrue reports whether the strand was ever in the state that a look showed.
+func (c *checker) cameTrue(look *Op) bool {
+	seq := look.State.Seq
+	return 0 <= seq && seq < int64(len(c.states)) && c.states[seq].state() == look.State
 }
 
 // leadsTo reports whether the end of a look's Tail, all asked of its node, turns m into the state that it showed.

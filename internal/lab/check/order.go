@@ -81,6 +81,8 @@ func (c *checker) events() (events []*event) {
 			}
 		case op.Kind == Decline && op.succeeded():
 			e.saw = op.Saw
+		case op.Kind == Look && op.RolledBack && c.cameTrue(op):
+			e.from, e.to, e.promise = op.State.Seq, op.State.Seq, FreshRead
 		case op.Kind == Look && op.succeeded() && op.Level == Fresh:
 			e.to, e.from = c.seqsAt(op.Position)
 			e.promise = FreshRead

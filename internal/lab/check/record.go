@@ -114,7 +114,7 @@ type Op struct {
 	State State `json:"state,omitzero"`
 	// Tail lists the ids of the transfers that end a Look's State, as far back as they are the device's own.
 	Tail []int64 `json:"tail,omitempty"`
-	// RolledBack says that a Look's transaction then ended with a rollback that reported no error.
+	// RolledBack says that a Look's transaction then ended with a rollback that reported no error, and so vouched for it.
 	RolledBack bool `json:"rolled_back,omitempty"`
 	// LabelledStale, LacksOwnWrites and Provisional are what the reply said of itself.
 	LabelledStale  bool `json:"stale,omitempty"`
