@@ -91,6 +91,7 @@ var kinds = []kind{
 	{"roam", phoneLane, true, (*fault).roam},
 	{"outlast", outlastLane, false, (*fault).outlast},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
+	{"recover", aloneLane, false, (*fault).recoverStrand},
 	{"rollback", aloneLane, true, (*fault).rollBack},
 	{"blackout", aloneLane, true, (*fault).blackout},
 }

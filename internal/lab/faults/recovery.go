@@ -1,0 +1,68 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/lab/netlab"
+)
+
+// recoverStrand destroys a majority of the voters under load, has the admin recover, and adds storage again.
+// They die one after the other, with a commit before the last, so a survivor holds every acknowledged commit and none may be lost.
+func (f *fault) recoverStrand() error {
+	admin, doomed := f.admin(), len(f.lasting(devnet.Storage))/2+1
+	for i := range doomed {
+		u := f.newUser(admin.node)
+		if !f.await(f.ctx, check.Converges, admin.name+" to commit", func(context.Context) error { return failureOf(u.oneShot()) }) {
+			return nil
+		}
+		victim := f.aim(devnet.Storage)
+		if i == doomed-1 {
+			victim = cmp.Or(f.leader(f.ctx), victim)
+		}
+		if err := f.destroy(victim); err != nil {
+			return err
+		}
+	}
+	recovered := f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
+		recovery, err := admin.strand.Recover(ctx)
+		f.note("from position %d, or %v", recovery.Adopted, err)
+		return err
+	})
+	for _, m := range f.lasting(devnet.Storage) {
+		recovered = recovered && f.grant(m, "storage")
+	}
+	// The admin's device was the only storage. Lasting voters take its place.
+	if !recovered || !f.grant(admin, "admin") {
+		return nil
+	}
+	for i := 0; i < doomed && !f.breached.Load() && f.ctx.Err() == nil; i++ {
+		if err := f.addVoter(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// destroy ends a machine and its disk in the middle of their work. With root it falls silent first, so that a leader
+// acknowledges commits to its own users which its followers have stored, and will never hear the end of.
+func (f *fault) destroy(m *machine) error {
+	f.note("%s", m.name)
+	if f.wait(0, pollInterval); f.bed != nil {
+		f.bed.Host(m.process).Cut(netlab.Outbound)
+		sleep(f.ctx, pollInterval)
+	}
+	f.giveUp(m)
+	m.down.Store(true)
+	return errors.Join(m.process.Kill(), f.retire(m))
+}
+
+func (f *fault) grant(m *machine, can string) bool {
+	return f.await(f.ctx, check.Converges, m.name+" to be granted "+can, func(ctx context.Context) error {
+		_, err := f.admin().strand.Grant(ctx, m.device, can)
+		return err
+	})
+}
