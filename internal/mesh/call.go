@@ -176,7 +176,7 @@ func (s *search) note(err error) {
 
 func (p *peer) plan(c class) search {
 	relays, pools := p.up.directory.whereabouts(p.id)
-	shortcuts := p.up.directory.shortcuts(p.id)
+	shortcuts := p.up.directory.shortcuts(p.id, p.up.hub.Load())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var routes []candidate

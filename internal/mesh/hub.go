@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto/subtle"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
@@ -41,14 +42,21 @@ func (d *directory) noteHub(device ids.Device, hub bool) {
 }
 
 // shortcuts returns this device's own order of the relays that it shares with a hub, or nil for any other device.
-func (d *directory) shortcuts(device ids.Device) []relay.Address {
+// Two hubs have an order of their own, or all of a server's Raft traffic would cross its home.
+func (d *directory) shortcuts(device ids.Device, selfIsHub bool) []relay.Address {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if _, hub := d.hubs[device]; !hub {
 		return nil
 	}
 	ties := d.ties[device]
-	return ties[len(ties)-1].pool.homes
+	latest := ties[len(ties)-1]
+	if !selfIsHub || latest.storing == 0 {
+		return latest.pool.homes
+	}
+	var pair ids.Device
+	subtle.XORBytes(pair[:], d.self[:], device[:])
+	return latest.pool.rank(pair)
 }
 
 // usable returns the first few of these relays that work, which is where this device has its home or soon will.

@@ -90,3 +90,20 @@ func TestHubsLeaveASilentRelayBeforeAnElection(t *testing.T) {
 		x.reach(t, y.id, electionTimeout)
 	})
 }
+
+func TestHubReachesOtherHubsThroughManyRelays(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 4)
+		names := numberedNames(20)
+		x, used := startHub(t, "x", addresses, names...), map[string]bool{}
+		for _, name := range names {
+			other := startHub(t, name, addresses, "x")
+			x.awake.Load().directory.noteHub(other.id, true)
+			x.reach(t, other.id, hedge/2)
+			used[x.Path(other.id).Via] = true
+		}
+		if len(used) == 1 {
+			t.Errorf("all went by %v", used)
+		}
+	})
+}
