@@ -10,8 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -74,11 +77,15 @@ func (f *plainFile) runScript(script io.Reader) error {
 	if err := errors.Join(f.exec(`PRAGMA synchronous=OFF; PRAGMA journal_mode=MEMORY`), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
 		return err
 	}
-	chunks := bufio.NewScanner(script)
+	chunks := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
 	chunks.Buffer(make([]byte, 1<<20), math.MaxInt32)
 	chunks.Split(splitWholeStatements)
 	for line := 1; chunks.Scan(); {
-		for rest := chunks.Text(); rest != ""; {
+		rest := chunks.Text()
+		if err := checkComments(rest); err != nil {
+			return err
+		}
+		for rest != "" {
 			s := cutStatement(rest)
 			if err := f.runStatement(rest[s.start:s.end]); err != nil {
 				return fmt.Errorf("line %d: %w", line+strings.Count(rest[:s.start], "\n"), err)
@@ -94,7 +101,7 @@ func (f *plainFile) runScript(script io.Reader) error {
 
 func (f *plainFile) runStatement(sql string) error {
 	switch {
-	case strings.IndexByte(sql, 0) >= 0:
+	case strings.IndexByte(sql, 0) >= 0 || !utf8.ValidString(sql):
 		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
 	case strings.EqualFold(sql, "vacuum"): // it attaches a file, and changes no data
 		return nil

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -67,6 +68,10 @@ func TestImportDatabase(t *testing.T) {
 func TestImportScript(t *testing.T) {
 	importStrand(t, writeFile(t, "")).want(`SELECT count(*) FROM sqlite_schema`, "0")
 
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("-- by PowerShell\r\nCREATE TABLE t AS SELECT 'Zoë'")
+	must(t, err)
+	importStrand(t, writeFile(t, utf16)).want(`SELECT * FROM t`, "Zoë")
+
 	// The rows outgrow the buffer that the script is read through. The virtual table is spelled as the sqlite3 shell dumps it.
 	dump := byteOrderMark + "PRAGMA page_size=1024; PRAGMA journal_mode=WAL; PRAGMA foreign_keys=OFF;\r\nBEGIN TRANSACTION;\r\n" + wallet +
 		"CREATE TABLE t(v CHECK(require(v != '', 'empty')));\n" + strings.Repeat("INSERT INTO t VALUES('a;"+strings.Repeat("b", 998)+"');\r\n", 1500) +
@@ -80,8 +85,10 @@ func TestImportScript(t *testing.T) {
 func TestImportExplainsBadInput(t *testing.T) {
 	outside := filepath.Join(t.TempDir(), "outside.db")
 	for contents, want := range map[string]failure.Error{
-		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);":                {Code: failure.SQL, Message: "line 3: no such table"},
-		"BEGIN; CREATE TABLE t(v);":                                     {Code: failure.Invalid, Message: "cut short"},
+		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);":        {Code: failure.SQL, Message: "line 3: no such table"},
+		"BEGIN; CREATE TABLE t(v);":                             {Code: failure.Invalid, Message: "cut short"},
+		"CREATE TABLE t(v);\nINSERT INTO t VALUES('Zo\xeb');":   {Code: failure.Invalid, Message: "line 2: it is neither"},
+		"CREATE TABLE t(v);\r-- rows\rINSERT INTO t VALUES(1);": {Code: failure.SQL, Message: "carriage return"},
 		"\x89PNG\x00\x00":                                               {Code: failure.Invalid, Message: "neither"},
 		sqliteMagic + strings.Repeat("x", 5000):                         {Code: failure.Invalid, Message: "not a database"},
 		"ATTACH '" + outside + "' AS o":                                 {Code: failure.SQL, Message: "ATTACH"},

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -107,6 +108,9 @@ func (l *lexer) pragma() (name, value string, hasValue bool) {
 
 // Split cuts a script into statements, without their semicolons. Triggers are kept whole.
 func Split(script string) ([]string, error) {
+	if err := checkComments(script); err != nil {
+		return nil, err
+	}
 	var statements []string
 	for rest := script; ; {
 		s := cutStatement(rest)
@@ -119,6 +123,22 @@ func Split(script string) ([]string, error) {
 		}
 		statements, rest = append(statements, rest[s.start:s.end]), rest[s.next:]
 	}
+}
+
+var commentPastItsLine = regexp.MustCompile(`--[^\r\n]*\r[ \t\r]*\S`)
+
+// checkComments refuses a script that would be cut short without a word: to SQLite only a line feed ends a comment.
+func checkComments(script string) error {
+	if !commentPastItsLine.MatchString(script) {
+		return nil
+	}
+	for l := (lexer{text: script}); l.end < len(script); {
+		gap := l.end
+		if l.next(); commentPastItsLine.MatchString(script[gap:l.start]) {
+			return failure.New(failure.SQL, "a comment ends in a bare carriage return, which would hide the lines after it: save the script with Unix or Windows line ends")
+		}
+	}
+	return nil
 }
 
 // Complete reports whether text ends with a whole statement and its semicolon, as a shell needs to know.

@@ -56,3 +56,16 @@ func TestClassify(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitRefusesACommentThatSwallowsLines(t *testing.T) {
+	for script, swallows := range map[string]bool{
+		"SELECT 1;\r-- next\r\r  SELECT 2;":   true,
+		"DELETE FROM t -- some\rWHERE a":      true,
+		"SELECT 1; -- next\r\nSELECT 2;":      false,
+		"SELECT 1;\rSELECT '--\rx'; -- end\r": false,
+	} {
+		if _, err := Split(script); (err != nil) != swallows {
+			t.Errorf("%q: %v", script, err)
+		}
+	}
+}
