@@ -94,6 +94,40 @@ These were planted with seed 7 at 600 requests a second, for 12 to 50 s:
 
 The audit also runs `PRAGMA integrity_check` on every replica. No planted bug has shown that one failing.
 
+## A third reading
+
+The record still knew one way to state a payment's condition, members who could all write, and no `recover`, host, `export` or `database/sql`.
+
+| Promised, and unchecked | Now |
+|---|---|
+| `require`, triggers, and a `CHECK` on who writes | A payment's id picks its form. The view's trigger refuses half of the overdrafts itself, and leaves half to the `CHECK`. The ledger's rows are signed |
+| Row counts and errors are answers, and are validated | One transaction goes by a conditional debit's count, and one by whether the trigger failed. A quarter send each write in its own request, and a guarded one asks again after a conflict |
+| A member with only `insert:` on a view can do no more | `teller`. Its writes around the view, and its `OR IGNORE`, are recorded as *trespasses* |
+| Hosts keep the same promises, and write nothing | `host` leaves one among the lasting voters, where it leads and meets every other fault |
+| An export is one snapshot, in an ordinary file | Plain SQLite reads it, and it is judged as a read |
+| `database/sql` | Phones use it with deadlines that race. It gives commits no position, so those are left out of `stamp`; its reads ask `strand_position()` |
+| `recover` loses nothing within reach | The voters die one after another with a commit between, so a survivor holds everything and the checker excuses no loss |
+
+Planted with seed 7, at 600 requests a second, for 15 to 40 s. The last two are the product as it was before its fix.
+
+| Planted bug | Faults | Caught by |
+|---|---|---|
+| Row counts aren't validated | `flap` | `serializable` 1,618, `no_overspend` 383 |
+| The driver's `Commit` reports an unknown outcome as its context's error | `flap` | `refusal_final` 5 |
+| `strand_position()` is one too low | `flap` | `stamp` 86 |
+| `OR IGNORE` needs no `write` | `teller` | `capability` 96 |
+| A host may write | `host` | `capability` 225 |
+| An export keeps the private tables | `export` | `snapshot` 2 |
+| An export is stamped when it ends | `export` | `stamp` 14 |
+| A crash forgets own commits without saying so | `boot-offline`, `power-cut`, `kill` | `own_writes` 11 |
+| Only a provisional rollback is validated | `recover` | `fresh_read` 7 |
+| A recovery takes only what survivors have applied | `recover` | `snapshot` 4 |
+
+The last got through four recoveries at first. A killed leader's notice of its commits is already on the wire, so the follower had applied everything. The leader now falls silent first.
+
+**The change to the full disk** (a3ac3d9) was reviewed late. Its diagnosis holds, and so does its claim that no backup can meet a filler. But it synced the whole file system, which also saved
+anything that the node had failed to sync, and so hid that from a power cut just afterwards. It now syncs only the folder.
+
 ## Real bugs
 
 | Bug | Found by |
@@ -112,6 +146,8 @@ The audit also runs `PRAGMA integrity_check` on every replica. No planted bug ha
 | A live query that was woken during a slow sync showed the old state, and then waited for another change | `live_query`, once, in a run that was aimed at a planted bug. A hung disk repeats it every time |
 | A request waited over 30 s for a replica that kept advancing behind a slow link | `bloat` on the mobile profile |
 | **A copy could starve.** Catch-up yields when round trips rise, and took crowded cores for a queue: 8 kB in 23 s, while requests were answered. A first fix, for jitter, was not enough. It now has a floor | Four runs, three of them on the mobile profile. A scripted test had failed for the same reason and been given more patience, which was undone |
+| **`recover` lost acknowledged commits that were within reach,** in three ways: a surviving voter had stored one but not applied it; a deposed leader's longer log beat a later term; and a voter that had joined while the admin slept was never asked | Reading, while working out what the `recover` fault could demand. Each was then shown by a test on a virtual clock |
+| The client's JSON calls could use a connection that had died in a restart, after that was mended for Hrana | Reading `net/http`, which never repeats a `POST`; then a test that holds its reader back |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
 | Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
@@ -154,7 +190,7 @@ The rest have the further checks, and four cores, often shared with a second run
 | acfc9dd | 11004, crowded | 8, cut short | 37,367 | 37 | A starved copy, on a voter |
 | acfc9dd | 11013, as 11009, crowded | 8, cut short | 34,338 | 52 | A starved copy |
 | 06c2de3 | 12001 | 6 of 30 | | | Stopped for the next fix, and not judged |
-| 06c2de3 with the floor | 11004, crowded | 8 | 83,489 | 143 | **One dropped connection, not fixed**: see below |
+| 06c2de3 with the floor | 11004, crowded | 8 | 83,489 | 143 | One dropped connection: see below |
 | 06c2de3 with the floor | 11013, crowded | 8 | 65,690 | 209 | Nothing |
 | 16590f6 | 11004, crowded | 8 | 86,386 | 163 | Nothing |
 | 16590f6 | 11013, crowded | 8 | 70,998 | 225 | Nothing |
@@ -165,10 +201,11 @@ The rest have the further checks, and four cores, often shared with a second run
 Between those last two commits only the HTTP client's pool changed. Faults are counted with those that only change the load.
 At 16590f6, ten failovers on broadband (`--seed 12002 --duration 0`) took 943 ms at the median and 1,672 ms at worst.
 
-The dropped connection was a stale read that reached a voter as it was paused for 12 s, and got no reply when it woke. The API allows 10 s for a request's headers,
-which probably ran out meanwhile. It was seen once, and the cause is not confirmed. The clean run of that seed at 16590f6 is of the same code, and so clears nothing.
+The dropped connection was a stale read that reached a voter as it was paused for 12 s, and got no reply when it woke. The API allowed 10 s for a request's headers,
+which probably ran out meanwhile. It was seen once. The clean run of that seed at 16590f6 is of the same code, and so clears nothing.
 A scripted test later had a read reset 10.04 s after its node started, with no fault near, which fits a spare connection meeting the same limit. A new connection now gets the five minutes that an idle one does.
-Neither failure was reproduced, so this is the likely cure and no more.
+Both were reproduced afterwards. Of ten requests sent on new connections to a node paused for 12 s, six were reset under the old limit and none under the new.
+`TestASpareConnectionLastsAsLongAsAnIdleOne` fails under the old one.
 
 In seed 9107 a device's disk stayed full to the end, so after a restore it never caught up. The first diagnosis blamed a backup taken during `full-disk`, and left the rig's filler
 out of backups. That can't happen: both faults claim the node. The record shows the disk full for a minute before the backup. The rig had deleted its filler without a sync,
