@@ -57,7 +57,7 @@ Found and left:
 
 | What | Why |
 |---|---|
-| quic-go makes every stream below the highest that it sees (`streams_map_incoming.go:142`). One byte on stream 32,768 cost an endpoint 51 MB, before any pass | The limit can't be raised after the handshake, and a server needs thousands of circuits. Closing sooner wouldn't bound connections that strike together. It is in the security model |
+| quic-go makes every stream below the highest that it sees (`streams_map_incoming.go:142`). One byte on stream 32,768 cost an endpoint 51 MB, before any pass | The limit can't be raised after the handshake, and a server needs thousands of circuits. Closing sooner wouldn't bound connections that strike together. Counting them does: callers without the knock now share four places from their hello until they show the pass. Demanding the knock on QUIC would have shut out other libp2p clients |
 | An `UPDATE` runs only the checks that name a changed column. A trigger's own `INSERT … SELECT *` still takes the shortcut | We called the first SQLite's meaning of `CHECK`, and the second the schema's own doing. That was wrong, and [both are now closed](checks.md) |
 | A subquery's sixth column of one name is renamed at random, so reading it always conflicts | It is loud, and the generator isn't reachable |
 | Hrana calls an unexpected named argument an error, and here it is ignored | A batch's statements may share their arguments |
@@ -89,6 +89,24 @@ and the wait for an answer starts when that stops shrinking.
 
 **The race detector.** Go 1.26 fires a bubble's timers in one context of the detector (`runtime/time.go:1190`), which crashes if two threads do so at once.
 Eight packages still ran such tests on several cores, one of them with 43 nodes. All now go through `bubble.Test`, and the linter refuses the direct call.
+
+## The manual's own warnings
+
+Each "where it ends" and each warning was read again with one question: can a default give a wrong answer, lose data or leak? Several had been written down instead of fixed:
+[checks that SQLite skips](checks.md), [own commits after a crash](own-commits.md), [a leader short of room](exactly-once.md#a-machines-trouble-is-no-verdict),
+[`no_quorum` in a crowd](final-refusals.md#five-seconds-in-a-crowd-too), [a free rollback](contention.md), and these. Each has a test that failed before.
+
+| Finding | Now |
+|---|---|
+| Every later member was given the words of deleted messages in an FTS5 index, and deleted values among `ANALYZE`'s samples | New FTS5 tables get `secure-delete`. `ANALYZE` runs with a limit that it never reaches, which stops the sampling and keeps the counts |
+| A script in Windows-1252 was imported with broken text. With bare carriage returns, its first comment hid all the rest, in a migration too | Refused, with the reason. UTF-16 is imported |
+| A repeat under a key was told "nothing was changed", though its first attempt had committed | The error says whom it speaks for |
+
+| Left | Why |
+|---|---|
+| After a sole voter's clock has run ahead, an expired invitation works again for a while when real time catches up | That can't be told from a slow clock being put right, which must not kill fresh links ([shares](shares.md)). An idle strand records nothing in between |
+| All writes wait while a large index is built | It costs time and no answer. The sort is bound by the processor: 1.2 million rows took 1.0, 1.1 to 1.3 and 1.9 s with caches of 1, 4 and 64 MB. [Costs](costs.md#what-bounds-the-wait) has the design that would hide it |
+| Imported rows aren't checked against foreign keys | SQLite doesn't enforce them by default, so many sound files would be refused |
 
 ## The design
 

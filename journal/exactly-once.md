@@ -28,3 +28,14 @@ at which position its device joined, so what was sent before a removal stays rej
 
 One slow transaction pins its incarnation's window. Rather than refuse the device's other work, the device starts a new
 incarnation when the window is full.
+
+## A machine's trouble is no verdict
+
+A leader with no room for a large sort's temporary files rejected the transaction as `too_large`, for good. That was deliberate: the only other path was a fault, which ends the tenure, and any member can ask for a large sort.
+But it cost a queued write for something that another voter, or the same one a minute later, would have committed. Android has no usable `TMPDIR` by default, so there it was not even rare.
+Reading the same code found two more: a failed read of such a file, and the system refusing SQLite memory, were both verdicts of `sql`.
+
+There was a third path already, the refusal, which records nothing. By itself it would leave an outbox stuck behind one write for as long as that leader led. So temporary files also fall back to the data folder,
+and a leader that is still short passes the lead on, at most once a minute in case all are. The data folder is not the first choice, or a full or hung disk would stop large stale reads, and a member could fill the disk that holds the log.
+
+A review then found that one refusal didn't end a direct call: resends of a long transaction are dropped at the leader, and the device counts copies. A refusal now answers those too.

@@ -44,3 +44,19 @@ outside the first flight, so `Submit` is never accepted from one.
 - With two live copies of one device, verdicts went to the other copy while probes were answered, so a payment waited
   out the five minutes allowed for a migration. The leader now says when it is busy with long work, and otherwise a
   device gives up after 15 s.
+
+## Five seconds, in a crowd too
+
+To get a returning crowd's first payments through, a search had been allowed 9 s while a relay made its device wait ([overload](overload.md)). That bought a benchmark with a promise.
+An application can't plan around "5 s, or 10", and from inside the line a crowd with no majority behind it looks like any other.
+
+| Option | Why not, or why |
+|---|---|
+| Answer `overloaded` in time | Truer, since no voter has been asked. But an application that queues its write on `no_quorum` would need a second case, and a lost majority would not be `no_quorum` within 5 s |
+| Give up at 4 s as usual | Wastes a fifth of what is allowed. `nat --crowd` gives each payment one call and 5 s |
+| **Search until 4.6 s, say why, and leave the dial running** | The dial belongs to the relay's station and not to the call, so the next try finds the device where it was |
+
+`storm`'s phones now repeat a first payment that was refused, timed from their return as before. That is looser in one way: such a phone used to count as a laggard. So `first_refusals` stands beside `can_pay_s`.
+
+**A join** took 24 s to fail, because voters that are [busy with a crowd of joiners](large-rosters.md) are as silent as absent ones. But usually a relay has said outright that they are not there, and a join now believes that at 4 s.
+It still waits out silence: with one try, 190 of 1,800 joiners got in.

@@ -84,7 +84,7 @@ With all of the above but this section, one run of each on real machines still c
 In `rehome` at 6,000 payments a second, 12% were answered after the fault, devices sent 664 Mbit/s, and relay machines dropped packets at their sockets. The small runs had hidden three things, we think:
 
 - They cap only what relays send. On links capped both ways, 5,000 hellos of 1,280 bytes, repeated every 450 ms, take a third of the way in. The door now sets aside half as much again for each arrival, and retries are sparser.
-  A payment that waits its turn there goes on for 9 s rather than 4.
+  A payment that waited its turn there went on for 9 s rather than 4, [which was undone](final-refusals.md#five-seconds-in-a-crowd-too).
 - A dial to a silent relay is about twelve full packets. Scaled from the small run, 15,000 devices send it 200 Mbit/s. One that was silent while another answered is now left for 20 s.
 - The door went by the number of cores, whoever else was using them. It narrows while goroutines wait over 10 ms to run.
 

@@ -48,7 +48,7 @@ var hints = map[failure.Code]string{
 	failure.Conflict:       "Nothing was changed. Run the transaction again.",
 	failure.Forbidden:      "See who may do what with `strandline members NAME`. An admin can change that with `strandline grant`.",
 	failure.Removed:        "Your copy stays readable with `strandline sql NAME --stale`. To come back, ask a member for a new invitation.",
-	failure.NoQuorum:       "Nothing was changed. `strandline doctor` explains why. Meanwhile `strandline sql NAME` can read with --stale, and write with --queue.",
+	failure.NoQuorum:       "This attempt changed nothing. `strandline doctor` explains why. Meanwhile `strandline sql NAME` can read with --stale, and write with --queue.",
 	failure.UnknownOutcome: "Don't repeat it: it may have committed. `strandline outbox NAME` shows the outcome once it is known.",
 	failure.CatchingUp:     "`strandline status NAME` shows the progress. Meanwhile `strandline sql NAME --remote` can read.",
 	failure.InviteUsed:     "A link admits one device. Ask for a new one.",

@@ -33,7 +33,11 @@ type Receipt struct {
 // Submit sends a transaction to the leader and waits for its verdict.
 // Any error but unknown_outcome means that it has not committed and never will.
 func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
-	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
+	receipt, err := s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
+	if r.Key != "" && errors.Is(err, failure.NoQuorum) {
+		err = failure.New(failure.NoQuorum, "%v; an earlier attempt under this key, if there was one, may still have committed", err)
+	}
+	return receipt, err
 }
 
 func (r Request) transaction() *wire.Transaction {
