@@ -49,7 +49,8 @@ type Host interface {
 	Halt(Trouble, error)
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
-	// Heard returns when another storage member was last heard from, in any strand.
+	// Heard returns when another storage member was last heard from, in any strand. On a congested path it counts
+	// as heard for a while longer, so the time may be yet to come.
 	Heard(ids.Device) time.Time
 	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
 	Distance() time.Duration

@@ -23,8 +23,8 @@ const (
 
 // vigil is a follower's watch on its leader. It counts ticks, which a follower that is itself starved has fewer of.
 type vigil struct {
-	word       time.Time // when the leader's node was last heard
-	silent     int       // since then
+	looked     time.Time // at the last tick
+	silent     int       // since the leader's node was heard
 	unheard    int       // since the leader spoke in this group
 	leaderless int
 }
@@ -59,9 +59,10 @@ func (g *Group) watchLeader() bool {
 	if g.role.Lead == raft.None {
 		return false
 	}
-	if word := g.Host.Heard(g.devices[g.role.Lead]); word.After(g.word) && g.unheard < vouchTicks {
-		g.word, g.silent = word, 0
+	if word := g.Host.Heard(g.devices[g.role.Lead]); !word.Before(g.looked) && g.unheard < vouchTicks {
+		g.silent = 0
 	}
+	g.looked = time.Now()
 	g.silent++
 	g.unheard++
 	if g.silent == nudgeTicks || g.unheard%ticksPerSecond == 0 {
@@ -87,8 +88,10 @@ func (g *Group) beforeStep(m *raftpb.Message) {
 	case kind != raftpb.MsgPreVote && kind != raftpb.MsgVote:
 	case m.GetFrom() == g.role.Lead:
 		_ = g.node.ForgetLeader() // it can't fail
+	case g.isLeader():
+		g.nudged(g.devices[m.GetFrom()])
 	case g.awake:
-	case g.isLeader() || g.role.Lead != raft.None && g.nodeHeard(g.role.Lead, electionTicks*tickEvery):
+	case g.role.Lead != raft.None && g.nodeHeard(g.role.Lead, electionTicks*tickEvery):
 		g.wake()
 	default:
 		_ = g.node.ForgetLeader()

@@ -35,6 +35,7 @@ type peer struct {
 	stamp *wire.Stamp // the highest seen from its present disk
 	clock time.Time   // what its clock said
 	at    time.Time   // when, by this node's monotonic clock
+	queue queue
 }
 
 // Witness is one node's record. It is safe for concurrent use.
@@ -171,16 +172,23 @@ func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, new
 	if news = finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter(); news {
 		p.stamp = stamp
 	}
-	p.clock, p.at = time.UnixMilli(stamp.GetTimeMs()), time.Now()
+	p.clock = time.UnixMilli(stamp.GetTimeMs())
+	if behind := w.now().Sub(p.clock); p.at.IsZero() {
+		p.queue.least = behind
+	} else {
+		p.queue.note(behind, time.Since(p.at))
+	}
+	p.at = time.Now()
 	return finding, news
 }
 
-// Heard returns when a peer's latest stamp came, or zero.
+// Heard returns when a peer's latest stamp came, or zero. While its stamps come late that is put off by a round trip
+// through such queues, since no shorter silence says anything.
 func (w *Witness) Heard(d ids.Device) time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if p := w.peers[d]; p != nil {
-		return p.at
+		return p.at.Add(2 * p.queue.wait)
 	}
 	return time.Time{}
 }
