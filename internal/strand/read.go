@@ -240,11 +240,12 @@ func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 	}
 }
 
-// stuck reports whether the replica is held up by a full disk or a long copy, rather than by a queue at the voters.
+// stuck reports whether the replica is held up by a full disk, a long copy or a metered network,
+// rather than by a queue at the voters.
 func (s *Strand) stuck() bool {
 	const shortCopy = 32 << 20 // bytes
 	p := s.copying.Load()
-	return s.replica.Full() || p != nil && p.Total > shortCopy
+	return s.replica.Full() || p != nil && (p.Total > shortCopy || s.device.Metered.Load())
 }
 
 // WaitReady returns once the device has a copy of the strand that it can read.
