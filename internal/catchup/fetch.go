@@ -21,6 +21,8 @@ const (
 	firstPatience, maxPatience = 2 * time.Second, 8 * time.Second
 	// askNextAfter is how long one storage member has to make an offer before the next is asked as well.
 	askNextAfter = 400 * time.Millisecond
+	// lagsPerOffer allows for opening a circuit, for the request and for a long reply.
+	lagsPerOffer = 4
 	// A storage member that fails is left alone for a time that doubles from firstPause to maxPause.
 	firstPause, maxPause = 100 * time.Millisecond, 10 * time.Second
 	// A peer that fails is left alone for longer, since there are others.
@@ -49,6 +51,8 @@ type Options struct {
 	Referred func([]ids.Device)
 	// Failed, which may be nil, is called when a storage member has failed, since Trusted may then be out of date.
 	Failed func()
+	// Lag, which may be nil, is how long storage members have lately taken to answer anything.
+	Lag func() time.Duration
 	// AtLeast is the lowest acceptable Mark.Index.
 	AtLeast uint64
 	// Replica, which may be nil, lets Fetch use the log: after the pages, and instead of them where that is less.
@@ -68,6 +72,9 @@ func (o *Options) complete() {
 	}
 	if o.Failed == nil {
 		o.Failed = func() {}
+	}
+	if o.Lag == nil {
+		o.Lag = func() time.Duration { return 0 }
 	}
 	if o.Progress == nil {
 		o.Progress = func(Progress) {}
@@ -216,14 +223,16 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	patience := f.patience
+	// An offer may hold a whole strand, so asking twice adds much to the work of members that are only slow.
+	slack := lagsPerOffer * max(f.Lag()-askNextAfter/2, 0)
+	patience := f.patience + slack
 	answers := make(chan answer, len(donors))
 	for asked, answered := 0, 0; answered < len(donors); {
 		var next <-chan time.Time
 		if asked < len(donors) {
 			donor := donors[asked]
 			asked++
-			next = time.After(askNextAfter + leeway(f.recordOf(donor).jitter))
+			next = time.After(askNextAfter + slack + leeway(f.recordOf(donor).jitter))
 			calls.Go(func() {
 				began := time.Now()
 				reply, err := f.call(ctx, donor, request, patience)

@@ -59,6 +59,7 @@ type session struct {
 	wake      chan struct{} // rouses the writer
 	filter    *twinFilter
 	mirroring mirroring
+	hauling   bool // it has sent a heavy record; belongs to the writer
 	outbound  bool
 	stranger  bool // counted among the strangers' sessions
 	storage   bool // the other end stores a strand of this device's

@@ -21,6 +21,8 @@ const (
 	shapingMemory = 5 * time.Second
 	// feedPatience bounds what the shaping adds to a feed's lag, however wrong the rate.
 	feedPatience = 250 * time.Millisecond
+	// timerSlack is how late a timer may fire on a processor with time to spare.
+	timerSlack = 2 * time.Millisecond
 	// The delays are read so many times in each step, on so many connections at most.
 	step, looksPerStep, maxWatched = 60 * time.Millisecond, 6, 16
 )
@@ -42,14 +44,16 @@ func (s *session) write(record []byte) error {
 			go up.shape()
 		}
 	}
-	if flow.Class == shaper.Bulk {
+	// A small strand's whole copy is one record. If a crowd's came too late they would all be asked for again.
+	opening := flow.Class == shaper.Bulk && !s.hauling
+	if s.hauling = s.hauling || len(record) >= heavyRecord; flow.Class == shaper.Bulk {
 		defer up.spare.bulkSent.Add(int64(len(record)))
 	}
 	limit := up.spare.shaper.Load()
 	var hurry <-chan struct{}
 	if flow.Class == shaper.Live {
 		limit = nil
-	} else if flow.Class == shaper.Feed && limit != nil {
+	} else if (flow.Class == shaper.Feed || opening) && limit != nil {
 		ctx, cancel := context.WithTimeout(up.ctx, feedPatience)
 		defer cancel()
 		hurry = ctx.Done()
@@ -124,10 +128,12 @@ func (up *uplink) watchQueue(ctx context.Context, e *evidence) {
 	for _, c := range conns[max(len(conns)-maxWatched, 0):] { // relays come last
 		received[c] = c.Received()
 	}
-	for look := 0; look < looksPerStep && task.Sleep(ctx, step/looksPerStep); look++ {
+	for look, slept := 0, time.Now(); look < looksPerStep && task.Sleep(ctx, step/looksPerStep); look, slept = look+1, time.Now() {
+		// Acknowledgements wait for a processor as this timer did, and no cut in the rate would cure that.
+		starved := lagFactor * max(time.Since(slept)-step/looksPerStep-timerSlack, 0)
 		for c, before := range received {
 			if received[c] = c.Received(); received[c] > before+1 { // or else its delay may be old news
-				e.add(c.Queueing())
+				e.add(max(c.Queueing()-starved, 0))
 			}
 		}
 	}

@@ -45,7 +45,7 @@ func (s *Strand) copyPages(ctx context.Context) error {
 	s.copying.Store(new(catchup.Progress))
 	defer s.copying.Store(nil)
 	err := s.fetch(ctx, catchup.Options{
-		Trusted: s.donors, Failed: s.probeSoon, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
+		Trusted: s.donors, Failed: s.probeSoon, Lag: s.courier.Lag, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
 	})
 	if err == nil {
 		s.mustCopy.Store(false)
