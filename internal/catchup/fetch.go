@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -262,7 +263,7 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 // whomToAsk lists the storage members to ask for an offer now. A receiver that a new peer can help needn't wait for a seat.
 func (f *fetch) whomToAsk() (donors []ids.Device) {
 	trusted := f.Trusted()
-	helped := f.way != byLog && len(f.available(f.Untrusted())) > 0
+	helped := f.hasPeer()
 	if helped && !f.helped {
 		for _, d := range trusted {
 			if r := f.recordOf(d); r.queueing {
@@ -308,13 +309,16 @@ func (f *fetch) pause(ctx context.Context, cause error) {
 		donors := f.Trusted()
 		if len(donors) == 0 {
 			wait = firstPause
+		} else if !slices.ContainsFunc(donors, func(d ids.Device) bool { return !f.recordOf(d).queueing }) {
+			wait = maxReturnIn // listing donors may probe them, and a crowd that came together would do so together
 		}
 		for _, d := range donors {
 			wait = min(wait, time.Until(f.recordOf(d).notBefore))
 		}
 	}
-	select {
-	case <-time.After(wait):
-	case <-ctx.Done():
+	for wait > 0 && task.Sleep(ctx, min(wait, lookAgainEvery)) && f.hasPeer() == f.helped {
+		wait -= lookAgainEvery
 	}
 }
+
+func (f *fetch) hasPeer() bool { return f.way != byLog && len(f.available(f.Untrusted())) > 0 }
