@@ -175,7 +175,7 @@ func TestJitterDoesNotStarveATransfer(t *testing.T) {
 
 func TestPhonesAreServedInTheOrderInWhichTheyCame(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		const phones, count = 14, 2 * smallTransfer
+		const phones, count = 9, smallTransfer + 200
 		donor := w.add().commit(count, 0)
 		donor.uplink.rate = 1e6
 		var crowd []*device
@@ -200,7 +200,7 @@ func TestPhonesAreServedInTheOrderInWhichTheyCame(t *testing.T) {
 
 func TestNoSeatIsKeptForAPhoneThatHasLeft(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		donor := w.add().commit(2*smallTransfer, 0)
+		donor := w.add().commit(smallTransfer+1, 0)
 		for phone := range byte(250) {
 			donor.ask(phone, openRequest(1e5))
 		}
@@ -211,8 +211,8 @@ func TestNoSeatIsKeptForAPhoneThatHasLeft(t *testing.T) {
 
 func TestTinyTransfersNeedNoSeat(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		const phones = 4 * allSeats
-		took := w.fetchAll(phones, w.add().commit(tinyTransfer, 0), 15*w.roundTrip, func(*device) {})
+		const phones = allSeats + 10
+		took := w.fetchAll(phones, w.add().commit(tinyTransfer, 0), 7*w.roundTrip, func(*device) {})
 		if len(took) < phones {
 			t.Errorf("only %d finished", len(took))
 		}

@@ -28,6 +28,12 @@ func (d *device) ask(from byte, r *catchuppb.Request) *catchuppb.Reply {
 	return reply
 }
 
+func (d *device) pins() int {
+	d.donor.mu.Lock()
+	defer d.donor.mu.Unlock()
+	return len(d.donor.pins[strand])
+}
+
 func openRequest(remaining uint32) *catchuppb.Request {
 	return &catchuppb.Request{Remaining: remaining, Kind: &catchuppb.Request_Open{Open: &catchuppb.Open{}}}
 }
@@ -67,7 +73,7 @@ func TestPinsAreSharedAndReleased(t *testing.T) {
 		for phone := range byte(100) {
 			donor.commit(10, 1).ask(phone, openRequest(0))
 		}
-		if pins := len(donor.donor.pins[strand]); pins != sharePinsFrom {
+		if pins := donor.pins(); pins != sharePinsFrom {
 			t.Errorf("100 receivers hold %d pins", pins)
 		}
 		donor.donor.Drop(strand, ids.Device{0xff, 0})
@@ -176,8 +182,8 @@ func TestFinishedJoinersDontKeepOthersFromAPin(t *testing.T) {
 		for phone := range byte(3 * maxPins) {
 			open := openRequest(0)
 			open.GetOpen().AtLeast = donor.commit(10, 1).mark().Index
-			if reply := donor.ask(phone, open); reply.GetOffer() == nil || len(donor.donor.pins[strand]) > maxPins {
-				t.Fatalf("phone %d got %v, with %d pins", phone, reply, len(donor.donor.pins[strand]))
+			if reply := donor.ask(phone, open); reply.GetOffer() == nil || donor.pins() > maxPins {
+				t.Fatalf("phone %d got %v, with %d pins", phone, reply, donor.pins())
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
