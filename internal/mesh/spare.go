@@ -141,15 +141,21 @@ func (up *uplink) watchQueue(ctx context.Context, e *evidence) {
 
 const (
 	// queueTarget is a small part of what a busy strand may lose, since a payment crosses three such links.
+	// Anything lower is within the noise of busy processors.
 	queueTarget = 3 * time.Millisecond
-	// The rate creeps up, and climbs once it has met no queue for climbAfter steps.
-	creep, climb, climbAfter = 1.01, 1.05, 25
-	minCut, maxCut           = 0.03, 0.3
+	// A queue is to drain in drainTime, and one that stands lowers the estimate by leastCut and its share of forgetTime.
+	drainTime, forgetTime = 4 * step, 20 * step
+	leastCut, maxCut      = 0.005, 0.3
+	// Without one the estimate creeps up, since a rate 1% too high adds 10 ms to the queue in a second.
+	// After climbAfter steps it has likely been too low, and grows ever faster.
+	creep, climbAfter, boldness, maxClimb = 0.002, 10, 1.2, 0.05
 	// The rate stays above this share of the most that the link has carried lately, since a delay that is no queue
 	// here, such as a radio's or a starved processor's, doesn't go away however far it falls.
 	leastShare = 0.6
-	// peakDecay halves that most in about ten seconds.
+	// peakDecay halves that most in about ten seconds, but not while it is all that holds the rate up.
 	peakDecay = 0.996
+	// The link may really have shrunk. So when a queue has stood there for pauseAfter steps, bulk pauses for one.
+	pauseAfter = 32
 	// These are in bytes a second. Bulk always has leastSpare, and on a link that lacks it the receiver's window yields.
 	unlimited, leastSpare = 1e12, 128 << 10
 )
@@ -161,34 +167,53 @@ type observation struct {
 	held       bool    // by the shaper
 }
 
-// linkRate is the highest rate known to leave no queue standing.
+// linkRate estimates what a link can carry.
 type linkRate struct {
-	rate, mean, peak float64
-	others           float64       // the mean of all but bulk
-	cutAt            time.Duration // the queue that the last step cut for
-	calm             int           // steps since the last cut
+	estimate, rate float64
+	mean, peak     float64
+	others         float64       // the mean of all but bulk
+	excess         time.Duration // of the last queue over the target
+	calm           int           // steps since there was any
+	stuck          int           // steps for which it has stood at the least rate
 }
 
-func newLinkRate() linkRate { return linkRate{rate: unlimited} }
+func newLinkRate() linkRate { return linkRate{estimate: unlimited, rate: unlimited} }
 
+// steer returns the rate for the next step.
 func (l *linkRate) steer(o observation) float64 {
 	l.mean += (o.sent - l.mean) / 4
 	l.others += (o.sent - o.bulk - l.others) / 16
-	l.peak = max(l.peak*peakDecay, l.mean)
-	switch {
-	case o.queued == unknown:
-	case o.queued > queueTarget && o.queued < l.cutAt*3/2 && l.calm == 0:
-		l.cutAt = 0 // the last cut has had no time to show yet
-	case o.queued > queueTarget:
-		cut := min(minCut+float64(o.queued)/float64(4*step), maxCut)
-		l.rate, l.calm = min(l.rate, max(o.sent, l.mean))*(1-cut), 0
-		l.cutAt = o.queued
-	case !o.held:
-	case l.calm < climbAfter:
-		l.rate, l.calm = l.rate*creep, l.calm+1
-	default:
-		l.rate *= climb
+	if l.estimate > l.peak*leastShare*(1+maxClimb) {
+		l.peak *= peakDecay
 	}
-	l.rate = max(l.rate, l.peak*leastShare, max(l.others, 0)+leastSpare)
+	l.peak = max(l.peak, l.mean)
+	if o.queued == unknown {
+		return l.rate
+	}
+	excess := max(o.queued-queueTarget, 0)
+	if excess == 0 && l.stuck >= pauseAfter {
+		l.peak = l.mean // the pause cured it
+	}
+	switch standing := min(excess, l.excess); {
+	case standing > 0:
+		if carried := max(o.sent, l.mean); standing > queueTarget || l.estimate > l.peak*(1+2*maxClimb) {
+			l.estimate = min(l.estimate, carried)
+		}
+		l.estimate *= 1 - min(leastCut+float64(standing)/float64(forgetTime), maxCut)
+		l.calm = 0
+	case excess == 0 && o.held:
+		l.estimate *= 1 + min(creep*math.Pow(boldness, float64(max(l.calm-climbAfter, 0))), maxClimb)
+		l.calm++
+	}
+	paused := max(l.others, 0) + leastSpare
+	least := max(l.peak*leastShare, paused)
+	if l.stuck++; excess == 0 || l.estimate > least || l.stuck > pauseAfter+1 {
+		l.stuck = 0
+	}
+	l.excess, l.estimate = excess, max(l.estimate, least)
+	l.rate = max(l.estimate*(1-min(float64(excess)/float64(drainTime), maxCut)), least)
+	if l.stuck == pauseAfter {
+		l.rate = paused
+	}
 	return l.rate
 }
