@@ -7,7 +7,8 @@ import (
 
 // Appointments spreads a crowd over time. It is not safe for concurrent use.
 type Appointments struct {
-	// Appointments are Gap apart. Once they reach Horizon ahead, further ones are fitted in evenly between the others.
+	// Appointments are Gap apart. Once they reach Horizon ahead, further ones are fitted in evenly between the others,
+	// except in the first sixth of it, when such a crowd is still arriving.
 	Gap, Horizon time.Duration
 
 	free     time.Time
@@ -21,7 +22,7 @@ func (a *Appointments) Next(earliest time.Time) time.Time {
 		a.free = earliest.Add(wait + a.Gap)
 		return earliest.Add(wait)
 	}
-	return earliest.Add(time.Duration(a.fittedIn.Next() * float64(a.Horizon)))
+	return earliest.Add(a.Horizon/6 + time.Duration(a.fittedIn.Next()*float64(a.Horizon*5/6)))
 }
 
 // Spread gives fractions that cover the interval from 0 to 1 evenly, however many there turn out to be.
