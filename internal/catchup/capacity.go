@@ -12,7 +12,7 @@ const (
 	// The pause after a trial that failed doubles with each in a row.
 	firstTrialPause, lastTrialPause = 10 * time.Second, 40 * time.Second
 	// Added seats must each carry this share of what the others did, without taking it from them.
-	worthwhile = 0.3
+	worthwhile = 0.1
 	// A rate that has just grown by more than this is no yardstick, since it may go on growing by itself.
 	steadyWithin = 1.2
 )
@@ -57,7 +57,8 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 	}
 	if c.trial = 0; wanted && !now.Before(c.notBefore) && (passed || c.rate <= before*steadyWithin) {
 		c.proven, c.taken = c.limit(), max(c.limit(), taken)
-		if c.trial = min(c.taken+c.taken/2, allSeats); passed {
+		// One newcomer alone might come through a relay that is full, and would be the first in line again next time.
+		if c.trial = min(c.taken+max(c.taken/2, 2), allSeats); passed {
 			c.trial = min(2*c.taken, allSeats)
 		}
 	}
