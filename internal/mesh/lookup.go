@@ -22,12 +22,17 @@ const wideLookups = 8
 // connectedPatience is how long relays that are in use have to answer, before a connection is made to ask another.
 const connectedPatience = time.Second
 
+// lookupAllowances is how many allowances pass between an overloaded device's lookups.
+const lookupAllowances = 4
+
+var errLookLater = errors.New("the relays are slow or one has just failed; look again shortly")
+
 type lookupAnswer struct {
 	filings []rendezvous.Filing
 	err     error
 }
 
-// Lookup implements [link.Network]. It fails only if no relay answered.
+// Lookup implements [link.Network]. It fails only if no relay answered, or none should be asked now.
 //
 // Every relay should hold every record, and devices look when storage is slow to answer, which is the worst time for
 // each to make a dozen connections. So it asks connected relays first, and others in turn only until one has
@@ -36,6 +41,9 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 	up := m.awake.Load()
 	if up == nil {
 		return errSuspended
+	}
+	if !up.mayLookUp() {
+		return errLookLater
 	}
 	unasked, connected := up.connectedFirst(m.directory.parse(relays))
 	if len(unasked) == 0 {
@@ -54,7 +62,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 	if connected > 0 {
 		patience = connectedPatience
 	}
-	if connected = min(connected, firstAsked); connected == 0 || (rand.N(wideLookups) == 0 && up.isCalm()) {
+	if connected = min(connected, firstAsked); connected == 0 || (rand.N(wideLookups) == 0 && up.allowance() < hedge) {
 		connected++
 	}
 	var failures []error
@@ -79,16 +87,21 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 	return errors.Join(append(failures, ctx.Err())...)
 }
 
-// isCalm reports whether there is neither overload nor a relay that has just gone silent, which would explain why storage is slow.
-func (up *uplink) isCalm() bool {
+// mayLookUp is false while the network itself explains why storage is slow: a relay has just gone silent, or there is
+// overload, which a lookup from every waiting device every two seconds would deepen.
+func (up *uplink) mayLookUp() bool {
 	up.mu.Lock()
 	defer up.mu.Unlock()
 	for _, st := range up.stations {
-		if st.silent {
+		if st.silent && time.Since(st.silentAt) < connectedPatience {
 			return false
 		}
 	}
-	return up.allowance() < hedge
+	if allowance := up.allowance(); allowance > connectedPatience && time.Since(up.lookedUp) < lookupAllowances*allowance {
+		return false
+	}
+	up.lookedUp = time.Now()
+	return true
 }
 
 // connectedFirst returns the relays' stations: those with a sound connection or soon to have one, and then the rest in random order.

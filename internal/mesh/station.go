@@ -74,12 +74,12 @@ type station struct {
 	stretch float64 // the random factor on this failure's backoff
 
 	// The ping that is waiting for its answer, if awaited is beyond standing.Answered.
-	awaited               uint64
-	pingedAt              time.Time
-	received              uint64
-	probe                 probe
-	silent                bool
-	answeredAt, crowdedAt time.Time
+	awaited                         uint64
+	pingedAt                        time.Time
+	received                        uint64
+	probe                           probe
+	silent                          bool
+	answeredAt, crowdedAt, silentAt time.Time
 
 	leaveAt time.Time
 	leaving atomic.Bool
@@ -325,7 +325,7 @@ func (st *station) giveUpOn(conn leg.Conn) {
 // fallSilent has other relays used in this one's place, until it answers its ping.
 func (st *station) fallSilent() {
 	if !st.silent {
-		st.silent = true
+		st.silent, st.silentAt = true, time.Now()
 		go st.up.eachSession(func(s *session) {
 			if s.route.station == st {
 				s.doubt(time.Now())

@@ -66,6 +66,7 @@ type uplink struct {
 
 	mu       sync.Mutex // also guards every station
 	beats    int
+	lookedUp time.Time
 	stations map[relay.Address]*station
 	tokens   map[string]struct{} // of the punches in progress
 	directs  map[leg.Conn]struct{}
