@@ -316,3 +316,49 @@ func TestRelayThatPausesKeepsItsCircuits(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadedDeviceSeldomLooksUp(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false).awaitHomes(t, 1)
+		asked := 0
+		for range 30 {
+			phone.awake.Load().slowness.raise(crowdAllowance)
+			if phone.Lookup(t.Context(), [32]byte{}, addresses, nil) == nil {
+				asked++
+			}
+			time.Sleep(time.Second)
+		}
+		if asked != 2 {
+			t.Errorf("%d lookups in half a minute", asked)
+		}
+	})
+}
+
+func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startRelay(t, relay.Config{})
+		addresses, names := []string{r.Address()}, numberedNames(64)
+		x, y := startHub(t, "x", addresses, append(names, "y")...), startHub(t, "y", addresses, append(names, "x")...)
+		var crowd []*device
+		for _, name := range names {
+			d := startDevice(t, name, relayedOnly).join(addresses, false, "x", "y")
+			d.reach(t, x.id, time.Second)
+			d.reach(t, y.id, time.Second)
+			crowd = append(crowd, d)
+		}
+		x.reach(t, y.id, time.Second)
+		capUplink(t, r.address.HostPort, 250_000)
+		for _, d := range crowd {
+			d.Send(y.id, link.Urgent, make([]byte, 30_000))
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		x.Send(y.id, link.Urgent, make([]byte, 20_000))
+		for y.next(t).from != x.id {
+		}
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -95,8 +95,8 @@ func (p *peer) newSession(r route, stream leg.Stream, h *handshake, c class, the
 
 func (s *session) start() {
 	up := s.peer.up
-	if s.class == live && s.storage && up.directory.storesFor(s.peer.id) {
-		// It carries the heartbeats of thousands of strands, and an equal share with each of a crowd of devices is too little.
+	if (s.class == live || s.class == steady && up.hub.Load()) && s.storage && up.directory.storesFor(s.peer.id) {
+		// It carries the consensus of thousands of strands, and an equal share with each of a crowd of devices is too little.
 		s.stream.Overtake()
 	} else {
 		s.stream.Yield(s.class.rank(s.serving))

@@ -19,6 +19,9 @@ const (
 	voucherLifetime = time.Hour
 	// lingerTimeout is how long a circuit may stay open in one direction only.
 	lingerTimeout = time.Minute
+	// A connection with hubCircuits is a server's. What two servers say to each other is the consensus of many strands,
+	// and goes first: with an equal share among a crowd's circuits, they could elect no leader to satisfy the crowd.
+	hubCircuits = 32
 )
 
 func statusMessage(status circuitpb.Status) *circuitpb.HopMessage {
@@ -91,6 +94,13 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, class shaper.Class) er
 		return conclude(caller, statusMessage(status))
 	}
 	defer done()
+	for _, end := range []*guest{g, target} {
+		end.circuits.Add(1)
+		defer end.circuits.Add(-1)
+	}
+	betweenHubs := func() bool {
+		return class == shaper.Live && min(g.circuits.Load(), target.circuits.Load()) >= hubCircuits
+	}
 	callee, err := ring(target.conn, g.device)
 	if err != nil {
 		return conclude(caller, statusMessage(circuitpb.Status_CONNECTION_FAILED))
@@ -99,7 +109,7 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, class shaper.Class) er
 	setDeadline(caller, time.Time{})
 	outbound := make(chan error, 1)
 	go func() {
-		outbound <- g.server.forward(callee, caller, shaper.Flow{From: g.device, To: to, Class: class})
+		outbound <- g.server.forward(callee, caller, shaper.Flow{From: g.device, To: to, Class: class}, betweenHubs)
 	}()
 	var inbound error
 	if err := awaitConsent(callee); err != nil {
@@ -110,7 +120,7 @@ func (g *guest) connect(caller leg.Stream, to ids.Device, class shaper.Class) er
 	} else {
 		g.server.metrics.opened.Inc()
 		_ = leg.WriteMessage(caller, statusMessage(circuitpb.Status_OK)) // forwarding meets the same failure
-		inbound = g.server.forward(caller, callee, shaper.Flow{From: to, To: g.device, Class: class})
+		inbound = g.server.forward(caller, callee, shaper.Flow{From: to, To: g.device, Class: class}, betweenHubs)
 	}
 	for _, err := range []error{<-outbound, inbound} {
 		if leg.IsCut(err) {
@@ -148,9 +158,14 @@ func awaitConsent(callee leg.Stream) error {
 }
 
 // forward copies one direction of a circuit. A clean end is passed on, and a failure ends both directions.
-func (s *Server) forward(to, from leg.Stream, f shaper.Flow) error {
+func (s *Server) forward(to, from leg.Stream, f shaper.Flow, betweenHubs func() bool) error {
 	to.Yield(f.Class)
+	overtaking := false
 	err := leg.Pump(from, func(b []byte) error {
+		if !overtaking && betweenHubs() {
+			overtaking = true
+			to.Overtake()
+		}
 		s.metrics.forwarded[f.Class].Add(float64(len(b)))
 		return s.shaper.Send(to, b, f, nil)
 	})

@@ -44,6 +44,7 @@ type guest struct {
 	device ids.Device
 	pace   *rate.Limiter
 
+	circuits atomic.Int32 // that begin or end here
 	greeted  atomic.Bool
 	admitted chan struct{} // closed once the pass has been shown
 	gone     chan struct{}
