@@ -103,11 +103,11 @@ func statement(strand ids.Strand, c *wire.Council) []byte {
 	b := append([]byte("strandline council 1\x00"), strand[:]...)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, c.GetEpoch()), c.GetNumber())
 	b = binary.BigEndian.AppendUint64(b, c.GetAdopted())
-	if c.GetAdopted() != 0 {
-		b = binary.BigEndian.AppendUint64(b, c.GetAdoptedTerm())
-	}
 	for _, d := range c.GetDevices() {
 		b = append(append(b, byte(len(d))), d...)
+	}
+	if term := c.GetAdoptedTerm(); term != 0 {
+		b = append(binary.BigEndian.AppendUint64([]byte("strandline recovery 1\x00"), term), b...)
 	}
 	return b
 }

@@ -109,3 +109,28 @@ func TestRecoveryFromADeposedLeadersLogLeavesACopyOfWhatItLacks(t *testing.T) {
 		c.converge(0, admin, phone)
 	})
 }
+
+func TestRecoveryAsksAVoterThatJoinedWhileTheAdminSlept(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		leader, phone, admin := c.devices[0], c.devices[1], c.join("admin")
+		admin.stop()
+		newcomer := c.join("write,storage")
+		c.awaitVoters(2, leader, newcomer)
+		if c.leader() != leader {
+			c.Fatal("the founder doesn't lead")
+		}
+		leader.mustExec("UPDATE t SET pad = 0")
+		phone.wantCount(strand.Fresh, 0)
+		cut := time.Now().Add(oneWay)
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return oneWay, from == leader.id && time.Now().After(cut)
+		})
+		leader.mustExec(increment)
+		leader.crash()
+		c.net.SetFate(healthy)
+		admin.start()
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		admin.wantCount(strand.Fresh, 1)
+	})
+}

@@ -1,6 +1,7 @@
 package strand
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -152,7 +153,7 @@ func (s *Strand) keepAbandoned(ctx context.Context) error {
 	}
 	path := filepath.Join(s.device.Dir, fmt.Sprintf("abandoned-%s-%d.sqlite", s.id, head.Position))
 	// The recovery may have gone on from a deposed leader's log, which is long but lacks the later terms.
-	if head.Index <= m.GetAdopted() && head.Term <= m.GetAdoptedTerm() || m.GetAbandonedCopy() == path {
+	if head.Index <= m.GetAdopted() && head.Term <= cmp.Or(m.GetAdoptedTerm(), head.Term) || m.GetAbandonedCopy() == path {
 		return nil
 	}
 	_ = os.Remove(path) // an earlier attempt may have left half of it

@@ -10,7 +10,6 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -41,7 +40,10 @@ func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 }
 
 // noteRoster passes the roster on to the membership and the network.
-func (s *Strand) noteRoster(state *replica.State) {
+func (s *Strand) noteRoster() {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	state := s.replica.State()
 	r, voters := state.Roster, s.courier.Voters()
 	if r != nil && council.Compare(state.Council(), voters) >= 0 {
 		me := r.Devices[s.device.Self]

@@ -44,8 +44,7 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	defer s.steward.Kick()
 	defer s.exclusive.Unlock()
 	s.dropRole()
-	answers := s.survey(ctx)
-	unvouched, err := s.adoptCommitted(ctx, answers)
+	answers, unvouched, err := s.adoptCommitted(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}

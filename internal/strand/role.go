@@ -70,8 +70,8 @@ func (s *Strand) adjust() {
 	if s.ctx.Err() != nil {
 		return
 	}
+	s.noteRoster()
 	state := s.replica.State()
-	s.noteRoster(state)
 	switch m := s.membership.Load(); {
 	case m.GetRemoved():
 	case m.GetJoinedAt() == 0:

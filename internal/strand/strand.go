@@ -91,6 +91,8 @@ type Strand struct {
 	redeeming atomic.Int32
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
 	exclusive task.LongLock
+	// noting is held while the roster is passed on.
+	noting task.LongLock
 	// outage is the latest error of a chain that found no quorum.
 	outage atomic.Pointer[failure.Error]
 	// acknowledged is the log index of this device's latest commit.
@@ -126,7 +128,7 @@ func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error 
 // Open loads a strand. Nothing happens until Start.
 func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s := &Strand{device: d, id: id, log: d.Logger.With("strand", m.GetName()), askers: map[ids.Device]asker{}, direct: newNumbering()}
-	s.exclusive = task.NewLongLock()
+	s.exclusive, s.noting = task.NewLongLock(), task.NewLongLock()
 	s.membership.Store(m)
 	s.acknowledged.Store(m.GetAcknowledged())
 	s.forgetful.Store(m.GetForgetful())

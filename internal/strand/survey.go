@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -32,24 +33,30 @@ const (
 	entriesTime, entriesBytes = 10 * time.Minute, 16 << 20
 )
 
-// progress is how far a replica has applied.
+// progress is how far a device's replica has applied.
 type progress struct {
-	device roster.Device
+	device ids.Device
 	index  uint64
 }
 
-// survey lists the other replicas within reach, the furthest first, and among equals storage first.
-func (s *Strand) survey(ctx context.Context) []progress {
+// holders lists the other devices that are known to have a replica, the voters first.
+func (s *Strand) holders() []ids.Device {
+	list := council.Devices(s.courier.Voters())
+	for _, d := range s.replica.State().Roster.Active(func(d roster.Device) bool { return !slices.Contains(list, d.ID) }) {
+		list = append(list, d.ID)
+	}
+	return slices.DeleteFunc(list, func(d ids.Device) bool { return d == s.device.Self })
+}
+
+// survey lists the devices that answer, the furthest first, and equals in the order given.
+func (s *Strand) survey(ctx context.Context, devices []ids.Device) []progress {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
-	storageFirst := slices.Concat(
-		s.replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.device.Self && d.Storage }),
-		s.replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.device.Self && !d.Storage }))
-	answers := make([]progress, len(storageFirst))
+	answers := make([]progress, len(devices))
 	var asking sync.WaitGroup
-	for i, d := range storageFirst {
+	for i, d := range devices {
 		asking.Go(func() {
-			reply, _ := s.device.Call(ctx, d.ID, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil) // silence counts as 0
+			reply, _ := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil) // silence counts as 0
 			answers[i] = progress{d, reply.GetIndex()}
 		})
 	}
@@ -58,21 +65,33 @@ func (s *Strand) survey(ctx context.Context) []progress {
 	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 })
 }
 
-// adoptCommitted brings the replica up to the furthest within reach. It names that one's member, unless it is this one or stores the strand.
-func (s *Strand) adoptCommitted(ctx context.Context, answers []progress) (unvouched string, err error) {
-	state := s.replica.State()
-	if len(answers) == 0 || answers[0].index <= state.Index {
-		return "", nil
-	}
-	best := answers[0]
-	if !best.device.Storage && best.device.Member != s.Member() {
-		unvouched = state.Roster.Members[best.device.Member].Name
-	}
+// adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
+// It names the member whose replica it copied, if that is another member and the device doesn't store the strand.
+func (s *Strand) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
 	defer s.copying.Store(nil)
-	if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best.device.ID} }, AtLeast: best.index}); err != nil {
-		return "", err
+	for {
+		asked := s.holders()
+		answers = s.survey(ctx, asked)
+		state := s.replica.State()
+		if len(answers) == 0 || answers[0].index <= state.Index {
+			return answers, unvouched, nil
+		}
+		best := answers[0]
+		if d := state.Roster.Devices[best.device]; !d.Storage && !council.Has(s.courier.Voters(), best.device) && d.Member != s.Member() {
+			unvouched = state.Roster.Members[d.Member].Name
+		}
+		if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best.device} }, AtLeast: best.index}); err != nil {
+			return nil, "", err
+		}
+		if err := s.replica.Reload(); err != nil {
+			return nil, "", err
+		}
+		// The copy may name devices that joined since this one last heard, and they may hold more.
+		s.noteRoster()
+		if !slices.ContainsFunc(s.holders(), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
+			return answers, unvouched, nil
+		}
 	}
-	return unvouched, s.replica.Reload()
 }
 
 // adoptStored continues the draft with the best log within reach.
@@ -80,15 +99,15 @@ func (s *Strand) adoptStored(ctx context.Context, draft *replica.Draft, answers 
 	own := s.replica.Log().State()
 	best, end := s.device.Self, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
 	for _, a := range answers {
-		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device.ID[:]) }) {
+		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
 			continue
 		}
-		reply, err := s.askSurvivor(ctx, a.device.ID, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: endOf(draft)}})
+		reply, err := s.askSurvivor(ctx, a.device, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: endOf(draft)}})
 		if err != nil {
 			return err
 		}
 		if cmp.Or(cmp.Compare(reply.GetTerm(), end.GetTerm()), cmp.Compare(reply.GetIndex(), end.GetIndex())) > 0 {
-			best, end = a.device.ID, reply
+			best, end = a.device, reply
 		}
 	}
 	if best == s.device.Self {
