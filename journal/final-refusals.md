@@ -60,3 +60,7 @@ An application can't plan around "5 s, or 10", and from inside the line a crowd 
 
 **A join** took 24 s to fail, because voters that are [busy with a crowd of joiners](large-rosters.md) are as silent as absent ones. But usually a relay has said outright that they are not there, and a join now believes that at 4 s.
 It still waits out silence: with one try, 190 of 1,800 joiners got in.
+
+**A contended device** broke the 5 s in another way, which `strandlab faults --duration 90s --seed 7301` found at fa8975c: a suspended phone answered after 10.3 s. Its last chain had its verdicts but not its commits,
+and the next chain waited up to 12 s for those. The transactions in line began to look for a majority only afterwards. A wait that passes 250 ms now asks for read indexes, and their `no_quorum` is the whole line's.
+Simply ending the wait early would turn chains off whenever the feed lags, which is when they are needed.

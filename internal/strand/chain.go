@@ -13,6 +13,8 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -212,5 +214,24 @@ func (s *Strand) sendChain(c *chain) error {
 	if c.err != nil {
 		return c.err
 	}
-	return s.WaitApplied(s.ctx, index)
+	return s.awaitRound(index)
+}
+
+// awaitRound waits for the replica to reach a committed index. Whoever is in line is owed a prompt no_quorum if the
+// majority has gone meanwhile, and would otherwise begin to look for it only after this wait.
+func (s *Strand) awaitRound(index uint64) error {
+	const late = 250 * time.Millisecond
+	ctx, stop := context.WithCancelCause(s.ctx)
+	defer stop(nil)
+	s.spawn(func() {
+		for began := time.Now(); task.Sleep(ctx, late); {
+			if _, err := s.readIndex(ctx); err != nil {
+				stop(err)
+			} else if time.Since(began) > courier.GiveUpAfter {
+				stop(replica.ErrCopying)
+			}
+		}
+	})
+	s.need(index)
+	return s.replica.Wait(ctx, index)
 }
