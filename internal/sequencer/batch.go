@@ -104,6 +104,8 @@ func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
 		return 0, true
 	case h.round.left > 0: // a round in one entry reaches its devices soonest
 		return maxSpacing - time.Since(h.open.opened), true
+	case busy && h.open.count < h.backlog/2: // the queue is the wait, and fewer batches shorten it
+		return maxSpacing/2 - time.Since(h.open.opened), true
 	case busy:
 		return max(spacing, minSpacing/2) - time.Since(h.open.opened), true
 	case flying == 0 || spacing < minSpacing && flying < 2:

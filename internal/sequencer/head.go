@@ -48,6 +48,7 @@ type head struct {
 
 	round   round
 	open    *batch
+	backlog int // jobs that were waiting when the last began
 	lastCut time.Time
 	cuts    chan *batch
 	piped   chan struct{}
@@ -92,7 +93,7 @@ func (h *head) runNext() (bool, error) {
 	h.mu.Lock()
 	j, began := h.queue.next(), time.Now()
 	if j != nil {
-		h.working = began
+		h.working, h.backlog = began, len(h.queue.queued)
 	}
 	h.mu.Unlock()
 	if j == nil {
