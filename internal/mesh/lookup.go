@@ -22,7 +22,7 @@ const wideLookups = 8
 // connectedPatience is how long relays that are in use have to answer, before a connection is made to ask another.
 const connectedPatience = time.Second
 
-// lookupAllowances is how many allowances pass between an overloaded device's lookups.
+// lookupAllowances is how many allowances pass between an overloaded device's lookups of one secret.
 const lookupAllowances = 4
 
 var errLookLater = errors.New("the relays are slow or one has just failed; look again shortly")
@@ -42,7 +42,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 	if up == nil {
 		return errSuspended
 	}
-	if !up.mayLookUp() {
+	if !up.mayLookUp(secret) {
 		return errLookLater
 	}
 	unasked, connected := up.connectedFirst(m.directory.parse(relays))
@@ -89,7 +89,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 
 // mayLookUp is false while the network itself explains why storage is slow: a relay has just gone silent, or there is
 // overload, which a lookup from every waiting device every two seconds would deepen.
-func (up *uplink) mayLookUp() bool {
+func (up *uplink) mayLookUp(secret [32]byte) bool {
 	up.mu.Lock()
 	defer up.mu.Unlock()
 	for _, st := range up.stations {
@@ -97,10 +97,13 @@ func (up *uplink) mayLookUp() bool {
 			return false
 		}
 	}
-	if allowance := up.allowance(); allowance > connectedPatience && time.Since(up.lookedUp) < lookupAllowances*allowance {
+	allowance := up.allowance()
+	if allowance <= connectedPatience {
+		clear(up.lookedUp)
+	} else if time.Since(up.lookedUp[secret]) < lookupAllowances*allowance {
 		return false
 	}
-	up.lookedUp = time.Now()
+	up.lookedUp[secret] = time.Now()
 	return true
 }
 

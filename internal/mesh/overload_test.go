@@ -321,15 +321,17 @@ func TestOverloadedDeviceSeldomLooksUp(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		_, addresses := startRelays(t, 1)
 		phone := startDevice(t, "phone", relayedOnly).join(addresses, false).awaitHomes(t, 1)
-		asked := 0
+		var asked [2]int
 		for range 30 {
 			phone.awake.Load().slowness.raise(crowdAllowance)
-			if phone.Lookup(t.Context(), [32]byte{}, addresses, nil) == nil {
-				asked++
+			for secret := range asked {
+				if phone.Lookup(t.Context(), [32]byte{byte(secret)}, addresses, nil) == nil {
+					asked[secret]++
+				}
 			}
 			time.Sleep(time.Second)
 		}
-		if asked != 2 {
+		if asked != [2]int{2, 2} {
 			t.Errorf("%d lookups in half a minute", asked)
 		}
 	})

@@ -66,7 +66,7 @@ type uplink struct {
 
 	mu       sync.Mutex // also guards every station
 	beats    int
-	lookedUp time.Time
+	lookedUp map[[32]byte]time.Time // by secret
 	stations map[relay.Address]*station
 	tokens   map[string]struct{} // of the punches in progress
 	directs  map[leg.Conn]struct{}
@@ -82,6 +82,7 @@ func newUplink(m *Mesh, port leg.Port) (up *uplink, err error) {
 		strangerCalls: rate.NewLimiter(strangerCallsPerSecond, strangerCallBurst),
 		peers:         map[ids.Device]*peer{},
 		stations:      map[relay.Address]*station{},
+		lookedUp:      map[[32]byte]time.Time{},
 		tokens:        map[string]struct{}{},
 		directs:       map[leg.Conn]struct{}{},
 	}

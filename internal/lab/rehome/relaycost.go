@@ -173,7 +173,10 @@ func (d *bareDevice) reserve(ctx context.Context, host, relay string) (err error
 	}
 	// Storage keeps its idle circuits open.
 	d.SetCircle(ids.Strand{1}, link.Circle{Relays: []string{relay}, Peers: d.peers, Storage: true})
-	return await(ctx, "a reservation", func() bool { return d.Relays(ids.Strand{})[0].Reserved })
+	if err := await(ctx, "a reservation", func() bool { return d.Relays(ids.Strand{})[0].Reserved }); err != nil {
+		return fmt.Errorf("%w: %+v", err, d.Relays(ids.Strand{}))
+	}
+	return nil
 }
 
 func (d *bareDevice) call(ctx context.Context, circuits int) error {
