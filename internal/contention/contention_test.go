@@ -62,10 +62,20 @@ func TestTheLongestWaiterGoesFirst(t *testing.T) {
 		l.waits(0)
 		l.run(want, 1)
 	}
-	turns := slices.DeleteFunc([]byte("abcde"), func(d byte) bool { return !l.HasTurn(ids.Device{d}) })
-	if string(turns) != "de" {
+	if turns := l.turns("abcde"); turns != "d" {
 		t.Errorf("after one turn was used, %s have turns", turns)
 	}
+	l.arrive(100*ms, "abcde")
+	for _, d := range l.Start() { // e wins out of turn, with a chain that has grown
+		l.Ran(ids.Device{d}, shortChain*growth, d < 'd')
+	}
+	if l.Finish(l.now); l.turns("abcde") != "abc" {
+		t.Errorf("after two long chains won, %s have turns", l.turns("abcde"))
+	}
+}
+
+func (l *leader) turns(devices string) string {
+	return string(slices.DeleteFunc([]byte(devices), func(d byte) bool { return !l.HasTurn(ids.Device{d}) }))
 }
 
 func TestARoundWaitsOnlySoLong(t *testing.T) {
@@ -178,6 +188,38 @@ func TestAdmission(t *testing.T) {
 		}
 		if g.Closed() || <-line[30] != 0 {
 			t.Error("a slow application is still being chained")
+		}
+	})
+}
+
+func TestChainsGrowWhileTheyWinOutOfTurn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := closedGate()
+		defer g.Open()
+		for range 100 {
+			wait(t, g, time.Minute)
+		}
+		for _, round := range []struct{ length, conflicts int }{{2, 0}, {8, 0}, {32, 0}, {32, 1}, {2, 0}} {
+			if n := admit(g); n != round.length {
+				t.Fatalf("%d were admitted, want %d", n, round.length)
+			}
+			g.Answered(round.conflicts, false)
+		}
+	})
+}
+
+func TestAShortChainPassesOverItsOwnLosers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := closedGate()
+		defer g.Open()
+		wait(t, g, time.Minute)
+		time.Sleep(2 * longWait)
+		untried := wait(t, g, time.Minute)
+		time.Sleep(ms)
+		g.Answered(1, false)
+		wait(t, g, time.Minute)
+		if admit(g); <-untried != 1 {
+			t.Error("the retry went before one that had not been tried")
 		}
 	})
 }

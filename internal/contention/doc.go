@@ -17,8 +17,10 @@ import "time"
 const (
 	// MaxChain is the most transactions that a device sends when it has the turn.
 	MaxChain = 64
-	// shortChain is the most that it sends otherwise. Those often lose, and running more would be wasted.
+	// shortChain is the most that it sends otherwise, after a loss. Those often lose, and running more would be wasted.
 	shortChain = 2
+	// Each win out of turn shows that few others touch its data, and multiplies that length, up to maxGrown.
+	growth, maxGrown = 4, 32
 	// MaxChainBytes bounds the programs of a chain together.
 	MaxChainBytes = 256 << 10
 	// MaxChainPages ends a chain whose transactions have written this many, which the device holds in memory.

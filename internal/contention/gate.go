@@ -42,6 +42,8 @@ type Gate[T any] struct {
 	waiting     []waiter[T]
 	trip        time.Duration // from the start of a chain to its answer, smoothed
 	began       time.Time     // of the latest chain
+	answered    time.Time
+	grown       int // the length allowed out of turn, if over shortChain
 	turn        bool
 	retries     int // expected, from the last chain's conflicts
 	stragglers  int
@@ -182,7 +184,7 @@ func (g *Gate[T]) begin(now time.Time) int {
 	if g.began, g.doomed = now, 0; g.turn {
 		return MaxChain
 	}
-	return shortChain
+	return max(g.grown, shortChain)
 }
 
 func (g *Gate[T]) next(suits func(Claim) bool, oldest, linger bool) waiter[T] {
@@ -209,8 +211,14 @@ func (g *Gate[T]) take(suits func(Claim) bool, oldest bool) (taken waiter[T], ex
 	if i < 0 {
 		return taken, g.retries > 0
 	}
-	if last := len(g.waiting) - 1; !oldest && time.Since(g.waiting[i].since) > longWait && fits(g.waiting[last]) {
-		i = last
+	if !oldest && time.Since(g.waiting[i].since) > longWait {
+		for newest, w := range slices.Backward(g.waiting) {
+			// Those that came since the last answer are mostly its losers, which would be likely to lose again.
+			if fits(w) && (g.turn || w.since.Before(g.answered)) {
+				i = newest
+				break
+			}
+		}
 	}
 	taken = g.waiting[i]
 	g.waiting = slices.Delete(g.waiting, i, i+1)
@@ -232,10 +240,15 @@ func (g *Gate[T]) Left(inTime bool) {
 func (g *Gate[T]) Answered(conflicts int, turn bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.retries, g.turn = conflicts, turn
-	if conflicts > g.doomed { // other devices contend too, so a doomed link may wait many rounds for its next chance
-		g.overlap = max(g.overlap-1, 0)
+	switch {
+	case conflicts > g.doomed: // other devices contend too, so a doomed link may wait many rounds for its next chance
+		g.grown, g.overlap = 0, max(g.overlap-1, 0)
+	case g.turn:
+		g.grown = shortChain * growth
+	default:
+		g.grown = min(max(g.grown, shortChain)*growth, maxGrown)
 	}
+	g.retries, g.turn, g.answered = conflicts, turn, time.Now()
 	g.trip += (min(time.Since(g.began), maxPatience) - g.trip) / 4
 }
 

@@ -152,10 +152,10 @@ func (r *Rounds[T]) Finish(now time.Time) {
 		if p.lost && p.turn && i == 0 {
 			p.wasted++
 		}
-		if !p.lost && p.turn {
+		if !p.lost && (p.turn || p.sent > shortChain) {
 			turnsUsed++
 		}
-		p.awaited = p.lost || !p.turn && p.sent >= shortChain
+		p.awaited = p.lost || !p.turn && p.sent == shortChain
 		p.answered, p.arrived = now, time.Time{}
 		switch starving := p.wasted >= maxWastedTurns; {
 		case starving && p.awaited && !now.Before(r.nextHush):
@@ -165,10 +165,11 @@ func (r *Rounds[T]) Finish(now time.Time) {
 			p.ticket, p.wasted = r.nextTicket(), 0
 		}
 	}
-	// Offering twice the turns that were just used finds how many chains fit in a round, at the cost of as many again.
+	// Offering more turns than were just used finds how many chains fit in a round. But where only one fits, a second
+	// is all waste, and often comes too late for its round. Chains that grow out of turn show when there is room again.
 	slices.SortFunc(r.running, byTicket)
 	for i, p := range r.running {
-		p.turn = i < max(2*turnsUsed, 2)
+		p.turn = i < max(2*turnsUsed-1, 1)
 	}
 	r.running = nil
 	maps.DeleteFunc(r.places, func(_ ids.Device, p *place) bool { return p.arrived.IsZero() && now.Sub(p.answered) > forgetAfter })
