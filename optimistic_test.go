@@ -187,6 +187,32 @@ func TestNoEndingHidesThatPendingWritesFailed(t *testing.T) {
 	}
 }
 
+func TestACallerThatGivesUpDoesNotSpoilItsChain(t *testing.T) {
+	// The chain leaves after 10 ms.
+	for _, patience := range []time.Duration{5 * time.Millisecond, 15 * time.Millisecond} {
+		t.Run(patience.String(), func(t *testing.T) {
+			onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+				conflictOften(b, device, 11)
+				first := must(device.Begin(b.Context(), strandline.Chained()))
+				must(first.Exec("UPDATE flag SET n = ?", flagIn(first)+1))
+				ctx, cancel := context.WithTimeout(b.Context(), patience)
+				defer cancel()
+				gaveUp := make(chan error, 1)
+				time.AfterFunc(time.Millisecond, func() { gaveUp <- errOf(first.Commit(ctx)) })
+				second := must(device.Begin(b.Context(), strandline.Chained()))
+				must(second.Exec("UPDATE flag SET n = ?", flagIn(second)+1))
+				time.Sleep(9 * time.Millisecond)
+				if _, err := second.Commit(b.Context()); err != nil {
+					b.Errorf("the second got %v", err)
+				}
+				if err := <-gaveUp; !errors.Is(err, strandline.ErrUnknownOutcome) {
+					b.Errorf("the first got %v", err)
+				}
+			})
+		})
+	}
+}
+
 func TestAChainNeverGoesBehindWhatItsDeviceHasShown(t *testing.T) {
 	onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
 		conflictOften(b, device, 11)

@@ -63,6 +63,8 @@ type Courier struct {
 	clock   atomic.Pointer[reading]
 	fed     atomic.Pointer[time.Time]
 	changed task.Signal // of the route
+	// chaining is held while a chain is being delivered.
+	chaining task.LongLock
 
 	mu          sync.Mutex
 	answers     map[ids.Device]answer
@@ -91,7 +93,7 @@ type reading struct{ leader, local time.Time }
 // New returns a courier that knows no leader yet.
 func New(o Options) *Courier {
 	return &Courier{
-		Options: o, born: time.Now(), mark: ids.Nonce(), answers: map[ids.Device]answer{},
+		Options: o, born: time.Now(), mark: ids.Nonce(), chaining: task.NewLongLock(), answers: map[ids.Device]answer{},
 		parcels: map[parcelID]*parcel{}, reads: map[uint64]*indexRequest{},
 	}
 }

@@ -3,6 +3,7 @@ package courier
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -67,11 +68,12 @@ type Delivery struct {
 	submit  *wire.Submit
 	parcels []parcel
 	signal  chan struct{}
+	left    chan struct{}
 }
 
 // Prepare returns a delivery. The caller must Collect each of its transactions, once.
 func (c *Courier) Prepare(m *wire.Submit) *Delivery {
-	d := &Delivery{c, m, make([]parcel, len(m.GetTransactions())), make(chan struct{}, 1)}
+	d := &Delivery{c, m, make([]parcel, len(m.GetTransactions())), make(chan struct{}, 1), make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, tx := range m.GetTransactions() {
@@ -83,8 +85,18 @@ func (c *Courier) Prepare(m *wire.Submit) *Delivery {
 
 // Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
 func (d *Delivery) Run(ctx context.Context) error {
+	if d.submit.GetChain() {
+		d.courier.chaining.Lock()
+		defer d.courier.chaining.Unlock()
+	} else if slices.ContainsFunc(d.submit.GetTransactions(), (*wire.Transaction).GetCancel) {
+		// If it overtook a chain and cancelled a link, all the later ones would conflict.
+		d.courier.chaining.Lock()
+		d.courier.chaining.Unlock() //nolint:staticcheck // it only waits
+	}
+	left := sync.OnceFunc(func() { close(d.left) })
 	send := func(to ids.Device) (a attempt) {
 		size := d.courier.sendParcels(to, d.submit, d.parcels)
+		left()
 		if a.allowance = time.Duration(size) * time.Second / slowLinkBytesPerS; size > maxUrgentBytes {
 			a.unsent = d.courier.Unsent(to, link.Steady)
 		}
@@ -95,6 +107,9 @@ func (d *Delivery) Run(ctx context.Context) error {
 	}
 	return d.courier.insist(ctx, d.signal, send, func() (bool, error) { return progress(d.parcels) })
 }
+
+// Left returns a channel that is closed once Run has first sent the transactions.
+func (d *Delivery) Left() <-chan struct{} { return d.left }
 
 // Collect returns what has become of transaction i, which is not sent again.
 func (d *Delivery) Collect(i int) Answer {

@@ -69,6 +69,11 @@ func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, e
 		undelivered = c.err
 	case <-ctx.Done():
 		undelivered = context.Cause(ctx)
+		// Later links have built on this one. Were it withdrawn as the chain leaves, they would all conflict.
+		select {
+		case <-c.delivery.Left():
+		case <-time.After(contention.PlaceTime):
+		}
 	}
 	return s.conclude(idIn(c.submit, p.index), c.delivery.Collect(p.index), undelivered, settle)
 }
