@@ -105,7 +105,7 @@ func (h *hammer) run(ctx context.Context, env rig.Env) (r hammerResult, err erro
 		return r, err
 	}
 	// The first device only watches.
-	payers, replicas := bed.DBs(bed.Processes(devnet.Device)[1:]...), bed.DBs(bed.Nodes()...)
+	payers, replicas := bed.Applications(bed.Processes(devnet.Device)[1:]...), bed.DBs(bed.Nodes()...)
 	if h.via == "go" {
 		if payers, err = bed.Embed(ctx, h.members); err != nil {
 			return r, err

@@ -78,7 +78,15 @@ func Open(dir string) (*Client, error) {
 // New returns a client for the node at address. Any path is ignored, so a strand's URL will do.
 func New(address, token string) *Client {
 	host, _, _ := strings.Cut(strings.TrimPrefix(address, "http://"), "/") // a bad address fails in the first request
-	return &Client{url: "http://" + host, token: token, pool: pool{address: host}}
+	return &Client{url: "http://" + host, token: token, pool: pool{address: host, dial: dial}}
+}
+
+// Dialer has the form of [net.Dialer.DialContext].
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Through returns a client of the same node that makes its own connections, but for streams of events, with dial.
+func (c *Client) Through(dial Dialer) *Client {
+	return &Client{url: c.url, token: c.token, pool: pool{address: c.pool.address, dial: dial}}
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {

@@ -37,6 +37,7 @@ func (c *conn) exchange(ctx context.Context, request []byte) (response *http.Res
 // pool keeps the idle connections to one node.
 type pool struct {
 	address string
+	dial    Dialer
 
 	mu   sync.Mutex
 	idle []*conn // the most recently used is last
@@ -72,7 +73,7 @@ func (p *pool) get(ctx context.Context) (*conn, error) {
 		}
 		_ = c.Close()
 	}
-	c, err := dial(ctx, "tcp", p.address)
+	c, err := p.dial(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}

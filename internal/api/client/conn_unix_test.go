@@ -18,7 +18,7 @@ func TestAConnectionThatDiedBeforeItWasReturnedIsNotUsed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	p := pool{address: listener.Addr().String()}
+	p := pool{address: listener.Addr().String(), dial: dial}
 	dead, err := p.get(t.Context())
 	if err != nil {
 		t.Fatal(err)

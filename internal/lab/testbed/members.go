@@ -25,6 +25,19 @@ func (b *Bed) DBs(nodes ...*devnet.Process) []load.DB {
 	return dbs
 }
 
+// Applications is DBs from inside each node's own host, as on a real device. The forwarder that DBs goes through
+// adds a hop to each request, which matters where requests wait for each other.
+func (b *Bed) Applications(nodes ...*devnet.Process) []load.DB {
+	if b.Lab == nil {
+		return b.DBs(nodes...)
+	}
+	dbs := make([]load.DB, len(nodes))
+	for i, p := range nodes {
+		dbs[i] = load.HTTP{DB: p.Client().Through(b.Host(p).DialContext).DB(b.Strand(), client.Fresh)}
+	}
+	return dbs
+}
+
 // Embed starts devices inside this process, each a new member of the strand, and reaches them through the Go API.
 // They share one NAT, so unless the bed is bare the process must have been through netlab.Isolate. Call it once.
 func (b *Bed) Embed(ctx context.Context, count int) ([]load.DB, error) {
