@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -128,15 +129,19 @@ func (up *uplink) watchQueue(ctx context.Context, e *evidence) {
 	for _, c := range conns[max(len(conns)-maxWatched, 0):] { // relays come last
 		received[c] = c.Received()
 	}
+	var late [looksPerStep]time.Duration
 	for look, slept := 0, time.Now(); look < looksPerStep && task.Sleep(ctx, step/looksPerStep); look, slept = look+1, time.Now() {
-		// Acknowledgements wait for a processor as this timer did, and no cut in the rate would cure that.
-		starved := lagFactor * max(time.Since(slept)-step/looksPerStep-timerSlack, 0)
+		late[look] = max(time.Since(slept)-step/looksPerStep-timerSlack, 0)
 		for c, before := range received {
 			if received[c] = c.Received(); received[c] > before+1 { // or else its delay may be old news
-				e.add(max(c.Queueing()-starved, 0))
+				e.add(c.Queueing())
 			}
 		}
 	}
+	// Acknowledgements wait for a processor as these timers did, and no cut in the rate would cure that.
+	// One late timer excuses nothing, since the least delay is that of another moment.
+	slices.Sort(late[:])
+	e.least = max(e.least-lagFactor*late[looksPerStep/2], 0)
 }
 
 const (
