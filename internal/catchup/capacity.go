@@ -13,6 +13,8 @@ const (
 	firstTrialPause, lastTrialPause = 10 * time.Second, 40 * time.Second
 	// Added seats must each carry this share of what the others did, without taking it from them.
 	worthwhile = 0.1
+	// If they raise the rate by ample, the seats are doubled at once. A smaller gain may go on growing by itself.
+	ample = 1.4
 	// A rate that has just grown by more than this is no yardstick, since it may go on growing by itself.
 	steadyWithin = 1.2
 )
@@ -42,23 +44,24 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 	if enough = allSeats; elapsed < trialTime {
 		return enough
 	}
-	before, wanted, passed, added := c.rate, c.wanted, false, c.most-c.taken
+	before, wanted, hungry, added := c.rate, c.wanted, false, c.most-c.taken
 	c.began, c.rate, c.pages, c.most, c.wanted = now, float64(c.pages)/elapsed.Seconds(), 0, 0, false
 	switch {
 	case elapsed > firstTrialPause:
 		c.proven, c.failures, c.notBefore = 0, 0, now // that was another crowd
 	case c.trial == 0 || added <= 0:
 	case c.rate > before*(1+worthwhile*float64(added)/float64(c.taken)):
-		c.proven, c.failures, passed = c.taken+added, 0, true
+		c.proven, c.failures, hungry = c.taken+added, 0, c.rate > before*ample
 	default:
-		// From now on one seat fewer, or chance would only ever add them.
-		enough, c.proven, c.failures = c.proven, c.proven-1, c.failures+1
+		// Fewer seats from now on, or chance would only ever add them. Where the least were too few, they would be again.
+		c.proven = min(c.proven, max(c.proven*3/4, leastSeats+1))
+		enough, c.failures = c.proven, c.failures+1
 		c.notBefore = now.Add(task.Backoff(c.failures, firstTrialPause, lastTrialPause))
 	}
-	if c.trial = 0; wanted && !now.Before(c.notBefore) && (passed || c.rate <= before*steadyWithin) {
+	if c.trial = 0; wanted && !now.Before(c.notBefore) && (hungry || c.rate <= before*steadyWithin) {
 		c.proven, c.taken = c.limit(), max(c.limit(), taken)
 		// One newcomer alone might come through a relay that is full, and would be the first in line again next time.
-		if c.trial = min(c.taken+max(c.taken/2, 2), allSeats); passed {
+		if c.trial = min(c.taken+max(c.taken/2, 2), allSeats); hungry {
 			c.trial = min(2*c.taken, allSeats)
 		}
 	}
