@@ -188,7 +188,9 @@ func (p *peer) plan(c class) search {
 	}
 	p.up.mu.Lock()
 	defer p.up.mu.Unlock()
-	if s := p.current[live]; s != nil && c != live && c != mirror && !s.route.isDirect() {
+	// A live session may date from before the peer was a hub. Copies that followed those would all meet at its home.
+	spread := c == bulk && len(shortcuts) > 0 && p.up.station(shortcuts[0]).client != nil
+	if s := p.current[live]; s != nil && c != live && c != mirror && !s.route.isDirect() && !spread {
 		shortcuts = []relay.Address{s.route.station.address} // the peer was there a moment ago
 	}
 	shortcuts = p.up.usable(shortcuts)
