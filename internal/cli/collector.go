@@ -25,10 +25,26 @@ var ballast []byte //nolint:unused // being reachable is its use
 // tuneCollector lets 32 MB more garbage gather between collections. A node's live heap is small and its turnover high,
 // so by default it would collect several times a second. Raising GOGC would do that too, but multiply a big server's heap.
 func tuneCollector() {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+	if isCollectorSet() {
 		return
 	}
 	ballast = make([]byte, ballastBytes)
+	afterEachCollection(func() {
+		percent := 100
+		if live, _ := heapBytes(); live > largeHeap+ballastBytes {
+			percent = 50
+		}
+		debug.SetGCPercent(percent)
+	})
+}
+
+func isCollectorSet() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
+
+// returnMemoryWhenQuiet is for nodes. A full relay's pings alone would set it off every few seconds.
+func returnMemoryWhenQuiet() {
+	if isCollectorSet() {
+		return
+	}
 	rested := time.AfterFunc(restedAfter, debug.FreeOSMemory)
 	rested.Stop()
 	quiet := time.AfterFunc(quietAfter, func() {
@@ -36,14 +52,7 @@ func tuneCollector() {
 			rested.Reset(restedAfter)
 		}
 	})
-	afterEachCollection(func() {
-		percent := 100
-		if live, _ := heapBytes(); live > largeHeap+ballastBytes {
-			percent = 50
-		}
-		debug.SetGCPercent(percent)
-		quiet.Reset(quietAfter)
-	})
+	afterEachCollection(func() { quiet.Reset(quietAfter) })
 }
 
 func afterEachCollection(fn func()) {

@@ -71,6 +71,7 @@ func (a *app) runNode(ctx context.Context, o nodeOptions) (err error) {
 // serveNode runs the node until ctx ends.
 func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 	log, metrics := a.serverSetup(o.log)
+	returnMemoryWhenQuiet()
 	o.config.Listen, o.config.Logger, o.config.Metrics = string(o.listen), log, metrics
 	node, err := strandline.Open(o.config)
 	if err != nil {

@@ -20,6 +20,8 @@ const (
 	easyLooks           = 20
 	// collectAt is the percentage of the way to its goal at which Fit collects the heap. The runtime never starts before 70.
 	collectAt = 60
+	// collectEvery comes before the runtime's own two minutes.
+	collectEvery = 110 * time.Second
 )
 
 // Fit runs this process on as few threads as keep up, until ctx ends. It is for a process that is only a relay.
@@ -35,11 +37,13 @@ func Fit(ctx context.Context) {
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	fit := fitter{threads: 1, most: runtime.GOMAXPROCS(0)}
 	var before []uint64
-	for task.Sleep(ctx, fitEvery) {
+	for collected := time.Now(); task.Sleep(ctx, fitEvery); {
 		metrics.Read(samples)
 		waits := samples[0].Value.Float64Histogram()
 		// On a thread or two, a collection holds packets up for 100 ms and more. The number can't change once it has begun.
-		if live, used, goal := samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64(); used > live+(goal-live)/100*collectAt {
+		live, used, goal := samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
+		if used > live+(goal-live)/100*collectAt || time.Since(collected) > collectEvery {
+			collected = time.Now()
 			runtime.SetDefaultGOMAXPROCS()
 			runtime.GC()
 		}
