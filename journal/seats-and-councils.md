@@ -39,6 +39,23 @@ proves itself.
 That still let every device take a recovery from a voter that it knew, so one removed voter could capture a device that
 had slept through the removal. A device with a roster now believes only an admin: see [the audit](audit.md).
 
+## An emptied voter after a recovery
+
+Taking only a voter's word had a cost that nobody saw until fault runs included `recover` (`strandlab faults --duration 4m --seed 7302`, at 50f263f). The usual recovery is by an admin's phone, which never voted.
+From then on no ticket proved anything past it, so a voter whose disk was emptied knew only the lost voters, and never came back.
+
+| Option | Why not, or why |
+|---|---|
+| Believe any recovery while there is no roster | The first version, by which any member could feed the device a forged strand |
+| Name the admins in every council | A grant would become a change of council, and existing chains would still prove nothing |
+| **The device signs the recovery when it takes a seat, and the roster keeps that** | Its key is what it still has. Every voter of an epoch has either taken a seat in it or signed its first council |
+
+The first draft had the device add an ordinary signature to the recovery. Then a false recovery that captured one sleeping admin would have gained a real admin's signature, and captured everyone. The endorsement has its own prefix.
+A device without storage signs nothing, so after such a recovery an emptied one must join anew.
+
+The same run killed the voter just after its ticket came. The test of that found a second hole: when the councils don't fit one ticket, the device knew its sender only in memory, and no second ticket was sent.
+A device with no roster now answers an unknown voter with `Unknown` again.
+
 ## An admin that has left
 
 That left the ex-admin. It needed to send one message before the sleeper had caught up, and the sleeper was lost for good.

@@ -44,14 +44,6 @@ func identity(first *wire.Council) ids.Strand {
 	return ids.Strand(sum[:len(ids.Strand{})])
 }
 
-// FromIdentity returns the newest council that chain proves from a strand's id alone, or nil.
-func FromIdentity(strand ids.Strand, chain []*wire.Council) *wire.Council {
-	if len(chain) == 0 || identity(chain[0]) != strand {
-		return nil
-	}
-	return Advance(strand, chain[0], chain, func(_ ids.Device, votes bool) bool { return votes })
-}
-
 // Devices lists the voters.
 func Devices(c *wire.Council) []ids.Device {
 	devices := make([]ids.Device, 0, len(c.GetDevices()))

@@ -56,10 +56,38 @@ func TestChainIsProvedFromTheStrandsIDUpToItsFirstBreak(t *testing.T) {
 	strand, first := council.First(device(1))
 	second := signed(strand, council.New(0, 1, device(1), device(2)), 1)
 	chain := []*wire.Council{first, second, signed(strand, council.New(0, 2, device(2)), 2), signed(strand, council.New(0, 3, device(3)), 2)}
-	if got := council.FromIdentity(strand, chain); got != second {
+	if got := council.FromTicket(strand, chain, device(9), nil); got != second {
 		t.Error("proved", got)
 	}
-	if other, _ := council.First(device(1)); council.FromIdentity(other, chain) != nil || council.FromIdentity(strand, nil) != nil {
+	if other, _ := council.First(device(1)); council.FromTicket(other, chain, device(9), nil) != nil || council.FromTicket(strand, nil, device(9), nil) != nil {
 		t.Error("a chain passed for another strand's, or an empty one passed")
+	}
+}
+
+func TestATicketCrossesOnlyARecoveryThatItsHolderSigned(t *testing.T) {
+	strand, first := council.First(device(1))
+	recovery := council.New(1, 0, device(2))
+	recovery.Signatures = []*wire.Signature{council.Sign(key(2), strand, recovery)}
+	chain := []*wire.Council{first, recovery}
+	own, others := council.Endorse(key(3), strand, chain), council.Endorse(key(4), strand, chain)
+	for name, c := range map[string]struct {
+		endorsement []byte
+		epoch       uint64
+	}{"its own": {own, 1}, "another's": {others, 0}, "none": {nil, 0}} {
+		if got := council.FromTicket(strand, council.ForTicket(strand, chain, device(3), c.endorsement), device(3), c.endorsement); got == nil || got.GetEpoch() != c.epoch {
+			t.Errorf("with %s endorsement it believes %v", name, got)
+		}
+	}
+	ticket := council.ForTicket(strand, chain, device(3), own)
+	if council.FromTicket(strand, ticket, device(4), own) != nil || council.FromTicket(ids.Strand{1}, ticket, device(3), own) != nil {
+		t.Error("the ticket holds for another device or strand")
+	}
+	three := device(3)
+	recovery.Signatures = []*wire.Signature{{Device: three[:], Signature: own}}
+	if council.Advance(strand, first, chain, func(ids.Device, bool) bool { return true }) != first {
+		t.Error("an endorsement passes for a recovery's signature")
+	}
+	if ticket[0].Devices = council.New(1, 0, device(5)).GetDevices(); council.FromTicket(strand, ticket, device(3), own) != nil {
+		t.Error("the ticket holds for other voters")
 	}
 }

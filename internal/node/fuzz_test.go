@@ -18,7 +18,7 @@ import (
 func FuzzMessagesFromUntrustedDevices(f *testing.F) {
 	huge := uint64(1<<64 - 1)
 	voters := []*wire.Council{{Epoch: 1, Devices: [][]byte{make([]byte, 32), {1}}, Signatures: []*wire.Signature{{}}}}
-	transactions := []*wire.Transaction{{Sequence: 1, Program: []byte{1, 2}, Key: "k"}, {Sequence: 2, Op: roster.TakeSeat(5)}, {Sequence: huge, Cancel: true}}
+	transactions := []*wire.Transaction{{Sequence: 1, Program: []byte{1, 2}, Key: "k"}, {Sequence: 2, Op: roster.TakeSeat(5, nil)}, {Sequence: huge, Cancel: true}}
 	for _, e := range []*wire.Envelope{
 		{Body: &wire.Envelope_Probe{Probe: &wire.Probe{Epoch: huge}}},
 		{Body: &wire.Envelope_Standing{Standing: &wire.Standing{Term: 9, Leading: true, Voting: true, RemovedAt: huge, Councils: voters}}},

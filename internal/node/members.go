@@ -165,7 +165,7 @@ func (n *Node) drop(s *strand.Strand) error {
 
 // restore takes back a strand that this device joined before it lost its disk. Its own signature proves that it did.
 func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
-	voters := council.FromIdentity(id, t.GetCouncils())
+	voters := council.FromTicket(id, t.GetCouncils(), n.device.Self, t.GetEndorsement())
 	if voters == nil || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
 		return
 	}

@@ -105,7 +105,7 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	case *rosterpb.Op_RemoveRelay:
 		return nil, c.removeRelay(op.RemoveRelay)
 	case *rosterpb.Op_TakeSeat:
-		return nil, c.takeSeat(op.TakeSeat)
+		return nil, c.takeSeat(op.TakeSeat, m.GetEndorsement())
 	default:
 		return nil, errUnknownOp
 	}

@@ -117,9 +117,9 @@ func RemoveRelay(address string) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_RemoveRelay{RemoveRelay: text(address)}})
 }
 
-// TakeSeat announces the acting storage device's Raft id.
-func TakeSeat(seat uint64) []byte {
-	return encode(&rosterpb.Op{Change: &rosterpb.Op_TakeSeat{TakeSeat: seat}})
+// TakeSeat announces the acting storage device's Raft id, and its [Device.Endorsement] if it has one.
+func TakeSeat(seat uint64, endorsement []byte) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_TakeSeat{TakeSeat: seat}, Endorsement: endorsement})
 }
 
 func encode(op *rosterpb.Op) []byte {

@@ -54,6 +54,8 @@ type Device struct {
 	AddedBy string
 	// Consent is the device's own proof that it joined. See [CheckConsent].
 	Consent []byte
+	// Endorsement is its signature on the last recovery before it took its seat, by which it can believe that again.
+	Endorsement []byte
 	// Since is the position at which it joined or, if Removed, at which it was removed.
 	Since uint64
 	// LogFrom is the log index when it joined. Entries up to there may hold rows that were deleted before it came.

@@ -148,12 +148,12 @@ func TestAVoterIsDemotedBeforeItIsRemoved(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "admin")
 	w.is(w.do("root", Unseat(Self)), failure.Forbidden) // the last storage device
-	w.is(w.do("ada", TakeSeat(2)), failure.Forbidden)
+	w.is(w.do("ada", TakeSeat(2, nil)), failure.Forbidden)
 	w.ok(w.do("root", Grant("ada", caps.Of(caps.Storage))))
 	w.holds("ada", "admin,storage")
 	w.is(w.do("root", Unseat(Self)), failure.Overloaded) // ada holds no copy yet
-	w.is(w.do("ada", TakeSeat(1)), failure.Invalid)
-	w.ok(w.do("ada", TakeSeat(2)))
+	w.is(w.do("ada", TakeSeat(1, nil)), failure.Invalid)
+	w.ok(w.do("ada", TakeSeat(2, nil)))
 
 	w.seated[device("root")] = true
 	w.is(w.do("root", Remove(Self)), failure.Overloaded)
@@ -167,7 +167,7 @@ func TestAVoterIsDemotedBeforeItIsRemoved(t *testing.T) {
 func TestTheLastAdminStays(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "write,storage")
-	w.ok(w.do("ada", TakeSeat(2)))
+	w.ok(w.do("ada", TakeSeat(2, nil)))
 	for _, op := range [][]byte{Unseat(Self), Remove(Self), Remove(device("root").String()), Grant("root", caps.Of(caps.Write))} {
 		w.is(w.do("root", op), failure.Forbidden)
 	}
@@ -299,7 +299,7 @@ func TestRandomOpsKeepTheRules(t *testing.T) {
 			case 1:
 				err = w.redeem(actor, l)
 			default:
-				ops := [][]byte{Revoke(l.ID()), Grant(who, cans.Draw(rt, "can")), Unseat(who), Remove(who), TakeSeat(w.position + 1)}
+				ops := [][]byte{Revoke(l.ID()), Grant(who, cans.Draw(rt, "can")), Unseat(who), Remove(who), TakeSeat(w.position+1, nil)}
 				err = w.do(actor, rapid.SampledFrom(ops).Draw(rt, "op"))
 			}
 			w.check(before, device(actor), err)
@@ -311,7 +311,7 @@ func FuzzApply(f *testing.F) {
 	l := invite.Link{Strand: strand, Key: key("link 2")}
 	for _, op := range [][]byte{
 		Invite(Offer{Key: l.PublicKey(), Kind: NewDevice, Lifetime: time.Hour, For: "ada"}), Revoke(l.ID()), Redeem(l, key("eve"), "eve"),
-		Grant("ada", caps.MustParse("admin,storage")), Unseat("root"), Remove("ada"), AddRelay(relayAt(2)), RemoveRelay(relayAt(1)), TakeSeat(5),
+		Grant("ada", caps.MustParse("admin,storage")), Unseat("root"), Remove("ada"), AddRelay(relayAt(2)), RemoveRelay(relayAt(1)), TakeSeat(5, nil),
 	} {
 		f.Add(op)
 	}

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"crypto/ed25519"
 	"math"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 )
 
-func (c *change) takeSeat(seat uint64) error {
+func (c *change) takeSeat(seat uint64, endorsement []byte) error {
 	if err := need(c.holds, caps.Storage, "voting"); err != nil {
 		return err
 	}
@@ -18,7 +19,11 @@ func (c *change) takeSeat(seat uint64) error {
 	if seat == 0 || seat > math.MaxInt64 || len(taken) > 0 {
 		return failure.New(failure.Invalid, "seat %d is not available", seat)
 	}
-	return c.write(`UPDATE strand_private_devices SET seat = ?2 WHERE id = ?1`, c.Actor.String(), seat)
+	if len(endorsement) > ed25519.SignatureSize {
+		return errUnknownOp
+	}
+	signatures := slices.Concat(c.Devices[c.Actor].Consent, endorsement)
+	return c.write(`UPDATE strand_private_devices SET seat = ?2, consent = ?3 WHERE id = ?1`, c.Actor.String(), seat, signatures)
 }
 
 // dropStorage takes storage from t's devices, provided that another device is there to keep the strand.

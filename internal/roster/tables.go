@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -135,6 +136,9 @@ func (r *Roster) addDevice(w *row) {
 		ID: w.device(), Member: next[string](w), Storage: w.flag(), Seat: uint64(next[int64](w)), Removed: w.flag(),
 		Host: w.flag(), AddedBy: next[string](w), Consent: next[[]byte](w), Since: uint64(next[int64](w)), era: next[int64](w),
 		LogFrom: uint64(next[int64](w)),
+	}
+	if n := ed25519.SignatureSize; len(d.Consent) > n {
+		d.Consent, d.Endorsement = d.Consent[:n], d.Consent[n:]
 	}
 	r.Devices[d.ID] = d
 }

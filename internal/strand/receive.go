@@ -88,6 +88,10 @@ func (s *Strand) Knows(d ids.Device) bool { return s.replica.State().Admits(d) |
 func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 	if !s.isStorage(from) {
 		s.probeSoon() // it may have become a voter while this device was away
+		if s.replica.State().Roster == nil {
+			// A restart has cut the way back short, and the voters that this device knows may all be gone.
+			s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+		}
 		return
 	}
 	if s.device.Witness.Check(from, m.GetStamp()) == witness.RolledBack {
@@ -248,9 +252,10 @@ func (s *Strand) checkMember(d ids.Device) error {
 func (s *Strand) SendTicket(to ids.Device) {
 	if state := s.replica.State(); state.Admits(to) && s.voter.Load() != nil {
 		s.source.Unsubscribe(to)
+		d := state.Roster.Devices[to]
 		s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
-			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: council.Page(state.Config.GetCouncils()),
-			Consent: state.Roster.Devices[to].Consent, JoinedAt: state.Roster.Devices[to].Since,
+			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: council.ForTicket(s.id, state.Config.GetCouncils(), to, d.Endorsement),
+			Consent: d.Consent, Endorsement: d.Endorsement, JoinedAt: d.Since,
 		}}})
 	}
 }

@@ -247,7 +247,8 @@ func (s *Strand) takeSeat(ctx context.Context) error {
 	if seat == 0 {
 		return err
 	}
-	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.TakeSeat(seat)}, false)
+	endorsement := council.Endorse(s.device.Key, s.id, s.replica.State().Config.GetCouncils())
+	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.TakeSeat(seat, endorsement)}, false)
 	if err != nil {
 		return err
 	}

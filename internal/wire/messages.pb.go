@@ -2276,11 +2276,13 @@ type Ticket struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Relays []string               `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
-	// The councils from the first on, as many as fit.
+	// The councils from the first on, or from the last recovery if the device has endorsed or made it; as many as fit.
 	Councils []*Council `protobuf:"bytes,3,rep,name=councils,proto3" json:"councils,omitempty"`
 	// The device's own signature, made when it joined.
-	Consent       []byte `protobuf:"bytes,4,opt,name=consent,proto3" json:"consent,omitempty"`
-	JoinedAt      uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	Consent  []byte `protobuf:"bytes,4,opt,name=consent,proto3" json:"consent,omitempty"`
+	JoinedAt uint64 `protobuf:"varint,5,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	// The device's own signature of "strandline endorsement", NUL and a recovery's statement, made when it took its seat.
+	Endorsement   []byte `protobuf:"bytes,6,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2350,13 @@ func (x *Ticket) GetJoinedAt() uint64 {
 		return x.JoinedAt
 	}
 	return 0
+}
+
+func (x *Ticket) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
 }
 
 // Whereabouts is the rendezvous record of a storage member.
@@ -2573,13 +2582,14 @@ const file_messages_proto_rawDesc = "" +
 	"\twithin_ms\x18\x06 \x01(\rR\bwithinMs\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
 	"\aentries\x18\b \x03(\fR\aentries\"\t\n" +
-	"\aUnknown\"\xa1\x01\n" +
+	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06relays\x18\x02 \x03(\tR\x06relays\x124\n" +
 	"\bcouncils\x18\x03 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x18\n" +
 	"\aconsent\x18\x04 \x01(\fR\aconsent\x12\x1b\n" +
-	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\"%\n" +
+	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12 \n" +
+	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"%\n" +
 	"\vWhereabouts\x12\x16\n" +
 	"\x06relays\x18\x01 \x03(\tR\x06relaysB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 

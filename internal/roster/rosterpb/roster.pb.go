@@ -36,6 +36,7 @@ type Op struct {
 	//	*Op_RemoveRelay
 	//	*Op_TakeSeat
 	Change        isOp_Change `protobuf_oneof:"change"`
+	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *Op) GetTakeSeat() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Op) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
 }
 
 type isOp_Change interface {
@@ -669,7 +677,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xf5\x02\n" +
+	"\froster.proto\x12\x11strandline.roster\"\x97\x03\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -681,7 +689,8 @@ const file_roster_proto_rawDesc = "" +
 	"\tadd_relay\x18\b \x01(\tH\x00R\baddRelay\x12#\n" +
 	"\fremove_relay\x18\t \x01(\tH\x00R\vremoveRelay\x12\x1d\n" +
 	"\ttake_seat\x18\n" +
-	" \x01(\x04H\x00R\btakeSeatB\b\n" +
+	" \x01(\x04H\x00R\btakeSeat\x12 \n" +
+	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +

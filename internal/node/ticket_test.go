@@ -1,0 +1,90 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// emptyAndInterrupt leaves a voter only its key, and cuts its power again as soon as it has a ticket.
+func (d *device) emptyAndInterrupt(writer *device) {
+	d.Helper()
+	d.stop()
+	for _, name := range []string{"kv", "pages", "seal", "pulse"} {
+		d.must(d.fs.RemoveAll("/data/" + name))
+	}
+	id := d.id
+	d.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+		e := new(wire.Envelope)
+		return oneWay, wire.Unmarshal(message, e) != nil || to == id && e.GetStanding() != nil
+	})
+	d.start()
+	d.eventually("a ticket", func() bool {
+		_, _ = writer.exec("UPDATE t SET pad = random()")
+		return len(d.node.Strands()) > 0
+	})
+	d.crash()
+	d.net.SetFate(healthy)
+	d.start()
+}
+
+func (d *device) grant(target *device, can string) {
+	d.Helper()
+	d.eventually("a grant", func() bool { return d.op(roster.Grant(target.id.String(), caps.MustParse(can))) == nil })
+}
+
+// Nothing that follows from the strand's id shows that a device which never voted was an admin.
+func TestAnEmptiedVoterRejoinsAfterARecovery(t *testing.T) {
+	for name, victim := range map[string]int{"the recovering admin": 1, "a later voter": 3} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				admin, voters := c.join("admin"), []*device{c.join("write"), c.join("write")}
+				admin.mustExec(increment)
+				c.converge(1, admin)
+				c.devices[0].crash()
+				time.Sleep(time.Minute)
+				_, err := admin.strand().Recover(c.Context())
+				c.must(err)
+				for _, d := range voters {
+					admin.grant(d, "write,storage")
+				}
+				c.awaitVoters(3, c.devices[1:]...)
+
+				c.devices[victim].emptyAndInterrupt(c.devices[2])
+				c.devices[2].mustExec(increment)
+				c.converge(2, c.devices[victim])
+				c.awaitVoters(3, c.devices[1:]...)
+			})
+		})
+	}
+}
+
+// The ticket can't hold all the councils, and nobody in those that it does hold is left.
+func TestAnEmptiedVoterIsSentAnotherTicket(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, extra := c.devices[0], c.devices[1]
+		for range 100 {
+			founder.grant(extra, "write,storage")
+			c.awaitVoters(2, founder)
+			founder.grant(extra, "write")
+			c.awaitVoters(1, founder)
+		}
+		voters := []*device{c.join("admin,storage"), c.join("write,storage"), c.join("write,storage")}
+		c.awaitVoters(4, voters...)
+		voters[0].remove(founder)
+		c.awaitVoters(3, voters...)
+		founder.stop()
+		extra.stop()
+
+		voters[2].emptyAndInterrupt(voters[0])
+		voters[0].mustExec(increment)
+		c.converge(1, voters[2])
+		voters[2].wantCount(strand.Fresh, 1)
+	})
+}
