@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -38,7 +39,7 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	if err := s.checkRecoverable(ctx); err != nil {
 		return Recovery{}, err
 	}
-	if !s.exclusive.TryLock() {
+	if !s.exclusive.LockWithin(courier.GiveUpAfter) { // the steward holds it for moments, and a copy for long
 		return Recovery{}, replica.ErrCopying
 	}
 	defer s.steward.Kick()

@@ -1,5 +1,7 @@
 package task
 
+import "time"
+
 // LongLock is a mutex that may be held while waiting for the network. Waiting for a [sync.Mutex] stops the clock of
 // testing/synctest, so the holder's wait would never end there.
 type LongLock chan struct{}
@@ -22,3 +24,13 @@ func (l LongLock) TryLock() bool {
 
 // Unlock frees the lock, which the caller must hold.
 func (l LongLock) Unlock() { <-l }
+
+// LockWithin is Lock for at most d, and reports whether it succeeded.
+func (l LongLock) LockWithin(d time.Duration) bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	case <-time.After(d):
+		return false
+	}
+}
