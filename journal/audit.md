@@ -133,3 +133,35 @@ Left as they are:
 - The engine finds SQLite's clock by a symbol's name, and the store checks Pebble's blocks itself. Recheck both at each upgrade.
 
 What is still open to a dishonest member is in [the security model](../docs/security.md).
+
+## A third reading
+
+Another model that had written none of it followed the same two paths, read every change to the product since the review above, and used the command line, HTTP and Go from the manual alone.
+Each of these has a test that failed before.
+
+| Finding | How it showed | Now |
+|---|---|---|
+| **Statements behind a failed `BEGIN` committed one by one.** Clients send them in one pipeline, as `BEGIN` hardly fails in SQLite. Here it fails on a device that is still copying | `BEGIN`, a credit, an overdraft and `ROLLBACK` committed the credit | They fail until the transaction is ended (c124632). So do those behind a stray `SAVEPOINT` (509533d) |
+| **`Queue` said "closed" for a write that was in the outbox,** and that committed after a restart. Repeating it paid twice | Reading it against `Close` | `unknown_outcome`, with the id (5604248) |
+| A handle from before `Forget` or a new `Join` still queued writes, which nothing sent. `SyncOnce` outlived `Close` | Reading | Both fail (c9e53d1) |
+| `Commit` panicked after `Begin(Remote(), Chained())`, and a chained `Export` was stale | Combining the options | Fixed (8ab7812) |
+| An expiry past the year 9999 made the outbox's listing an empty 200. The longest timeout of `mobile` overflowed | Sloppy input | Fixed (ab22b82) |
+| `--key ""` ran without a key, and `export` to `-` made a file of that name | Sloppy input | Refused (0801448) |
+
+Both paths are still short. `deadcode` found nothing, and a search for repeated lines only generated code and imports.
+
+The work on overload that followed was read as it landed. These were caught before a release:
+
+| Finding | Now |
+|---|---|
+| The leader dropped a resent copy of a queued transaction, so one refusal left its device in doubt | Each copy is refused (9823745) |
+| A new field made earlier recoveries fail their signatures | They verify (9c98aa3) |
+| With two pumps, a feed's state was read outside its lock, and could have sent a commit past a removal | Read under it (0826de0) |
+| A read waited for a copy that a metered network was holding | It gives up soon (7c2c49c) |
+| An overloaded device had one turn to look up storage, which a strand's first secret always took. A sleeper may need the second | A turn for each (f8561b7) |
+
+| Left | Why |
+|---|---|
+| A remote `View` whose first query differs each time it runs retries until its context ends | It is loud, and commits nothing |
+| `BEGIN TRANSACTION name` is refused | SQLite ignores the name, and no client sends one |
+| On Windows the API's client dials for each request | It can't peek at an idle socket there. It costs only time |
