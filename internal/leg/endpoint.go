@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -174,6 +175,7 @@ func (e *Endpoint) bind(p Port) (err error) {
 	}
 	local.Port = int(e.Local().Port())
 	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: idleTimeout, Interval: 5 * time.Second, Count: 3}}
+	config.Control = func(_, _ string, socket syscall.RawConn) error { return socket.Control(disregardLoss) }
 	if e.tcp, err = config.Listen(context.Background(), "tcp", local.String()); err != nil {
 		_ = e.socket.Close()
 	}
@@ -217,6 +219,8 @@ type Target struct {
 	// Direct marks a call to a device, whose NAT mappings the connection holds open by itself.
 	// On one to a relay the caller must send something every 15 s or so.
 	Direct bool
+	// TCP rules QUIC out.
+	TCP bool
 }
 
 type dialed struct {
@@ -232,8 +236,13 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 		e.wait(ctx, dialTimeout, nil)
 		cancel()
 	}()
-	if e.simulated {
+	switch {
+	case e.simulated && to.TCP:
+		return nil, errors.ErrUnsupported
+	case e.simulated:
 		return e.dialQUIC(ctx, to)
+	case to.TCP:
+		return e.dialTCP(ctx, to)
 	}
 	results, quicFailed := make(chan dialed, 2), make(chan struct{})
 	go func() {

@@ -133,3 +133,8 @@ func (s *rawUDP) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
 	}
 	return int(count), nil
 }
+
+// disregardLoss asks for BBR on a TCP socket, and on those that it accepts. Where that isn't allowed the default stays.
+func disregardLoss(socket uintptr) {
+	_ = unix.SetsockoptString(int(socket), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}

@@ -3,3 +3,5 @@
 package leg
 
 func quicken(socket plainUDP) udpSocket { return socket }
+
+func disregardLoss(uintptr) {}

@@ -86,6 +86,7 @@ type peer struct {
 	served   bool        // this device was serving that run
 	calls    [classes]calling
 	punch    punching
+	detoured time.Time
 	slowness time.Duration
 	slowAt   time.Time
 	problem  error

@@ -102,6 +102,7 @@ type reader struct {
 	*session
 	partial      []byte // the start of a record
 	partialSince time.Time
+	unjudged     int // bytes since a detour was last considered
 	assembler
 }
 
@@ -120,6 +121,7 @@ func (r *reader) consume(b []byte) error {
 	// The session is chosen first, so that an answer goes back the way that its request came.
 	p.mu.Lock()
 	r.hear(time.Now(), r.pinged || r.isDawdling(), len(r.arrived))
+	r.considerDetour(len(b))
 	r.arrived = slices.DeleteFunc(r.arrived, func(a arrival) bool { return a.twin != 0 && !r.filter.isFirst(a.twin) })
 	p.mu.Unlock()
 	if r.skipped > 0 {

@@ -63,12 +63,14 @@ type Visit struct {
 	Reserve  bool
 	// Pressing asks to be let in ahead of a crowd.
 	Pressing bool
+	// TCP rules QUIC out.
+	TCP bool
 }
 
 // Dial connects and sends the pass as request 1, with a reservation if asked. The client is usable at once,
 // before the relay has answered. The caller must call Serve.
 func Dial(ctx context.Context, from *leg.Endpoint, to Address, v Visit) (*Client, error) {
-	conn, err := from.Dial(ctx, leg.Target{HostPort: to.HostPort, Key: to.Key, Name: to.Pass.knock(v.Pressing)})
+	conn, err := from.Dial(ctx, leg.Target{HostPort: to.HostPort, Key: to.Key, Name: to.Pass.knock(v.Pressing), TCP: v.TCP})
 	if err != nil {
 		return nil, explainDial(err)
 	}
