@@ -75,7 +75,7 @@ func TestDecodeReversesEncode(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			got, decoded, err := Decode(base, before, delta)
+			got, decoded, err := Decode(struct{ Source }{base}, before, delta) // which lends no pages, where base does
 			if sum := must(Sum(want)); err != nil || encoded != sum || decoded != sum || got.Count != c.Count {
 				t.Fatalf("checksums %x and %x, want %x; count %d, want %d; error %v", encoded, decoded, sum, got.Count, c.Count, err)
 			}
