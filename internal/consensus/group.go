@@ -372,8 +372,8 @@ func (g *Group) send(m *raftpb.Message) {
 		out.RestAt, lane = g.restAt(), link.Early
 	case raftpb.MsgAppResp:
 		// Raft answers the news of each commit with the acknowledgement that it has already sent.
-		// If that one was lost, the leader sends a heartbeat.
-		if !m.GetReject() && g.acknowledged == (mark{m.GetTerm(), m.GetIndex()}) {
+		// If that one was lost, the leader sends a heartbeat. One of no index is something else: it deposes an outdated leader.
+		if !m.GetReject() && m.GetIndex() > 0 && g.acknowledged == (mark{m.GetTerm(), m.GetIndex()}) {
 			return
 		}
 		if g.acknowledged = (mark{}); !m.GetReject() {

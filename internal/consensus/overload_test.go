@@ -115,3 +115,19 @@ func TestALostAcknowledgementIsRepeated(t *testing.T) {
 		})
 	})
 }
+
+func TestAVoterInALaterTermKeepsTellingTheLeader(t *testing.T) {
+	runTrio(t, func(t *testing.T, c *trio) {
+		leader, ahead := c.members[0], c.members[2]
+		term := leader.tenure().Term
+		c.lose.Store(int32(raftpb.MsgAppResp))
+		ahead.group.do(func() { // as after an election of its own that nobody heard of
+			_ = ahead.group.node.Step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), Term: new(term + 1)})
+		})
+		time.Sleep(4 * heartbeatTicks * tickEvery)
+		c.lose.Store(0)
+		if time.Sleep(4 * heartbeatTicks * tickEvery); leader.group.Status().Term == term {
+			t.Error("the leader never hears of the later term")
+		}
+	})
+}
