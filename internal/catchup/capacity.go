@@ -53,8 +53,8 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 	case c.rate > before*(1+worthwhile*float64(added)/float64(c.taken)):
 		c.proven, c.failures, hungry = c.taken+added, 0, c.rate > before*ample
 	default:
-		// Fewer seats from now on, or chance would only ever add them. Where the least were too few, they would be again.
-		c.proven = min(c.proven, max(c.proven*3/4, leastSeats+1))
+		// Fewer seats from now on, or chance would only ever add them.
+		c.proven = max(c.proven*3/4, leastSeats)
 		enough, c.failures = c.proven, c.failures+1
 		c.notBefore = now.Add(task.Backoff(c.failures, firstTrialPause, lastTrialPause))
 	}

@@ -8,8 +8,8 @@ import (
 
 const (
 	// A donor serves as few long transfers at once as fill its link, since with equal shares for all none would outrun
-	// a busy strand. With fewer than leastSeats the link would idle between one receiver and the next.
-	leastSeats, allSeats = 2, 48
+	// a busy strand. With fewer than leastSeats, too often all would meet other donors' transfers at relays that are full.
+	leastSeats, allSeats = 3, 48
 	seatTimeout          = 1500 * time.Millisecond
 	// Whoever had a seat this recently may take it again, so that the log can follow the pages without a second wait.
 	rejoinWithin = 30 * time.Second
