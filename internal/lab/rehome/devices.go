@@ -22,8 +22,9 @@ import (
 
 const (
 	poll = 100 * time.Millisecond
-	// wakeGap paces the devices' first connections, which are not what is measured.
-	wakeGap = 10 * time.Millisecond
+	// wakeGap paces the first connections of all devices together. In a stampede, many would settle on a second relay
+	// before the first had failed.
+	wakeGap = time.Millisecond
 )
 
 // comeback is what became of one device that was homed on the victim. Its times run from the failure.
@@ -31,8 +32,10 @@ type comeback struct {
 	Device              int
 	Home                string
 	Homed, Called, Back time.Duration
-	LostMembership      bool
-	Problem             string
+	// Dependent says that it had no connection to any other relay, and Busy that it is in the busy strand.
+	Dependent, Busy bool
+	LostMembership  bool
+	Problem         string
 }
 
 func network(s *crowd.Seat) link.Network { return node.Unwrap(s.Node.Node).Network() }
@@ -61,7 +64,7 @@ func (s Scenario) playDevices(ctx context.Context, p *crowd.Part) error {
 	for _, seat := range p.Seats {
 		release, _ := seat.Node.Hold()
 		defer release()
-		time.Sleep(wakeGap)
+		time.Sleep(wakeGap * time.Duration(max(p.Layout.DeviceParts, 10)))
 	}
 	homing, cancel := context.WithTimeout(ctx, promise)
 	defer cancel()
@@ -120,6 +123,9 @@ type watcher struct {
 
 func (w watcher) follow(ctx context.Context) comeback {
 	c := comeback{Device: w.seat.Node.Number, Homed: promise, Called: promise, Back: promise}
+	c.Busy, c.Dependent = w.seat.Index == busy, !slices.ContainsFunc(network(w.seat).Relays(ids.Strand{}), func(r link.RelayState) bool {
+		return r.RoundTrip > 0 && !strings.HasPrefix(w.part.Relays[victim], r.Address)
+	})
 	load.SleepUntil(ctx, w.failed)
 	if !until(ctx, func() bool { c.Home = home(w.seat, w.part.Relays[victim]); return c.Home != "" }) {
 		c.Problem = fmt.Sprintf("no new home: %+v", network(w.seat).Relays(ids.Strand{}))

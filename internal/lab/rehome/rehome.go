@@ -59,6 +59,9 @@ type Result struct {
 	// Devices counts those that were homed on the relay that failed.
 	Devices    int `json:"devices"`
 	AllDevices int `json:"all_devices"`
+	// Dependent counts those of them that had no connection to another relay, and BusyDependent the busy strand's among those.
+	Dependent     int `json:"dependent"`
+	BusyDependent int `json:"busy_dependent"`
 	// A device is back once it has a new home, a fellow member has called it there, and it has committed.
 	SlowestS float64 `json:"slowest_s"`
 	MedianS  float64 `json:"median_s"`
@@ -200,6 +203,12 @@ func (r *Result) judge(comebacks []comeback, survivors int) {
 		r.SlowestCommitS = max(r.SlowestCommitS, seconds(c.Back-c.Called))
 		if c.Home != "" {
 			taken[c.Home]++
+		}
+		if c.Dependent {
+			r.Dependent++
+		}
+		if c.Dependent && c.Busy {
+			r.BusyDependent++
 		}
 		if c.LostMembership {
 			r.LostMemberships++
