@@ -59,7 +59,7 @@ type session struct {
 	wake      chan struct{} // rouses the writer
 	filter    *twinFilter
 	mirroring mirroring
-	hauling   bool // it has sent a heavy record; belongs to the writer
+	hauled    int // bytes written, up to shortHaul; belongs to the writer
 	outbound  bool
 	stranger  bool // counted among the strangers' sessions
 	storage   bool // the other end stores a strand of this device's
@@ -98,8 +98,6 @@ func (s *session) start() {
 	if (s.class == live || s.class == steady && up.hub.Load()) && s.storage && up.directory.storesFor(s.peer.id) {
 		// It carries the consensus of thousands of strands, and an equal share with each of a crowd of devices is too little.
 		s.stream.Overtake()
-	} else {
-		s.stream.Yield(s.class.rank(s.serving))
 	}
 	s.route.retain()
 	up.metrics.sessions(s.route).Add(1)

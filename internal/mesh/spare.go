@@ -18,6 +18,9 @@ import (
 const (
 	// heavyRecord is the size of a bulk record that starts the shaping. Requests for pages are smaller.
 	heavyRecord = 4 << 10
+	// A stream that yields gets nothing at all while a crowd fills the connection. A read may be waiting for a short gap,
+	// so the first shortHaul bytes are held back only by the shaper.
+	shortHaul = 2 << 20
 	// shapingMemory is how long the shaping outlasts bulk, or live traffic.
 	shapingMemory = 5 * time.Second
 	// feedPatience bounds what the shaping adds to a feed's lag, however wrong the rate.
@@ -40,14 +43,19 @@ type spare struct {
 // write sends a record, as fast as there is room for its class.
 func (s *session) write(record []byte) error {
 	up, flow := s.peer.up, shaper.Flow{To: s.peer.id, Class: s.class.rank(s.serving)}
+	// A small strand's whole copy is one record. If a crowd's came too late they would all be asked for again.
+	opening := flow.Class == shaper.Bulk && s.hauled < heavyRecord
 	if flow.Class == shaper.Bulk && len(record) >= heavyRecord {
 		if up.spare.bulk.Store(true); !up.spare.shaping.Swap(true) {
 			go up.shape()
 		}
 	}
-	// A small strand's whole copy is one record. If a crowd's came too late they would all be asked for again.
-	opening := flow.Class == shaper.Bulk && !s.hauling
-	if s.hauling = s.hauling || len(record) >= heavyRecord; flow.Class == shaper.Bulk {
+	if flow.Class != shaper.Live && s.hauled < shortHaul {
+		if s.hauled += len(record); s.hauled >= shortHaul {
+			s.stream.Yield(flow.Class)
+		}
+	}
+	if flow.Class == shaper.Bulk {
 		defer up.spare.bulkSent.Add(int64(len(record)))
 	}
 	limit := up.spare.shaper.Load()
