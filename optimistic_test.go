@@ -119,6 +119,41 @@ func TestAGuardWaitsForTheWriteThatWouldFlipIt(t *testing.T) {
 	}
 }
 
+func TestOnlyAConcurrentApplicationStartsWithoutItsLastCommit(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		b.slowFeed.Store(true)
+		// begin follows some writes at once with a transaction that starts with query, and reports whether it lacks them.
+		begin := func(writes int, query string) (*strandline.Tx, bool) {
+			var writers sync.WaitGroup
+			for range writes {
+				writers.Go(func() { must(device.Exec(b.Context(), "UPDATE flag SET n = n + 1")) })
+			}
+			writers.Wait()
+			tx := must(device.Begin(b.Context(), strandline.Chained(), strandline.StartsWith(strandline.SQL(query))))
+			b.Cleanup(tx.Discard)
+			must(tx.Query(query))
+			return tx, tx.Stamp().LacksOwnWrites
+		}
+		const steady = "SELECT n >= 0 FROM flag"
+		if _, lacks := begin(1, steady); lacks {
+			b.Error("a sequential application did not see its last commit")
+		}
+		if _, lacks := begin(2, "SELECT n >= 3 FROM flag"); lacks {
+			b.Error("a guard did not see the commits that flipped it")
+		}
+		if _, lacks := begin(2, "SELECT n + 2 FROM flag"); lacks {
+			b.Error("a query that is no guard did not see the last commits")
+		}
+		tx, lacks := begin(2, steady)
+		if flagIn(tx); !lacks || !errors.Is(tx.Rollback(), strandline.ErrConflict) {
+			b.Error("a steady guard should start at once, and an old value read after it should conflict")
+		}
+		if _, lacks := begin(2, steady); lacks {
+			b.Error("the device went on starting early after that had cost a conflict")
+		}
+	})
+}
+
 // The audit checks that each decline was true at some moment of its own wait.
 func TestGuardsThatWaitedDeclineTruly(t *testing.T) {
 	simulate(t, uneven, load.Economy{Accounts: 12, Members: 8}, func(b *busyStrand) {

@@ -56,6 +56,8 @@ type busyStrand struct {
 	journal load.Journal
 	// silenced names a device whose messages are all lost.
 	silenced atomic.Pointer[string]
+	// slowFeed makes the feed 100 ms late.
+	slowFeed atomic.Bool
 	// overhear, if set, sees every message.
 	overhear atomic.Pointer[func(*wire.Envelope)]
 }
@@ -93,6 +95,9 @@ func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStra
 				(*overhear)(e)
 			}
 			delay := delays[from] + delays[to]
+			if e := new(wire.Envelope); b.slowFeed.Load() && wire.Unmarshal(message, e) == nil && e.GetFeed() != nil {
+				delay += 100 * time.Millisecond
+			}
 			if max(delays[from], delays[to]) > p.storage && random.Float64() < p.loss {
 				delay += 3 * p.device
 			}

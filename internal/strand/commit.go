@@ -36,9 +36,13 @@ func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bo
 		return s.confirm(ctx, r, request, asked)
 	})
 	conflict := errors.Is(err, failure.Conflict)
+	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
+	misread := conflict && !tx.IsGuard(failure.From(err).Statement)
 	if r.level >= Chained {
-		// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
-		s.gate.Note(conflict && !tx.IsGuard(failure.From(err).Statement))
+		s.gate.Note(misread)
+	}
+	if misread {
+		s.misread.Store(true)
 	}
 	if conflict {
 		s.conflicted.Store(true)

@@ -31,6 +31,9 @@ const (
 	// Retried is Chained, for a transaction that runs again by itself after a conflict.
 	// It doesn't wait for the device's own commits until a conflict has shown that they may matter.
 	Retried
+	// foreseen is Chained, for a transaction that starts with a guard which the device's own commits leave alone.
+	// It doesn't wait for them.
+	foreseen
 )
 
 // ownWritesWait is how long a read that isn't fresh waits for the device's own commits.
@@ -80,8 +83,8 @@ func (s *Strand) ReadFor(ctx context.Context, level Level, first engine.Statemen
 		}
 	}
 	// Update has no need to wait: it knows its retry for what it is, so a flip costs it no second round trip.
-	if (level == Optimistic || level == Chained) && first.SQL != "" && s.conflicted.Load() {
-		return s.readPastFlip(ctx, level, first)
+	if (level == Optimistic || level == Chained) && first.SQL != "" {
+		return s.readForGuard(ctx, level, first)
 	}
 	return s.read(ctx, level)
 }
@@ -149,7 +152,7 @@ func (s *Strand) prepareRead(ctx context.Context, level Level) error {
 
 func (s *Strand) awaitOwnCommits(ctx context.Context, level Level) {
 	own, wait := s.acknowledged.Load(), ownWritesWait
-	if s.replica.State().Index >= own || level == Retried && !s.conflicted.Load() {
+	if s.replica.State().Index >= own || level == foreseen || level == Retried && !s.conflicted.Load() {
 		return
 	}
 	if level >= Optimistic {

@@ -69,7 +69,7 @@ type Strand struct {
 	source   *feed.Source
 	outbox   *outbox.Outbox
 	direct   numbering
-	inFlight inFlight
+	pending  pending
 	gate     contention.Gate[*Reading]
 	chaining *task.Worker
 
@@ -103,6 +103,8 @@ type Strand struct {
 	saved atomic.Bool
 	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
 	conflicted atomic.Bool
+	// misread says that one of them conflicted on something other than a guard.
+	misread atomic.Bool
 
 	saving     sync.Mutex
 	membership atomic.Pointer[wire.Membership]

@@ -78,9 +78,14 @@ func (s *Strand) deliver(ctx context.Context, tx *wire.Transaction, settle bool)
 	if err != nil {
 		return Receipt{}, err
 	}
-	defer s.inFlight.add(tx)()
+	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
 	answers, err := s.courier.Deliver(ctx, m)
-	return s.conclude(idIn(m, 0), answers[0], err, settle)
+	receipt, err := s.conclude(idIn(m, 0), answers[0], err, settle)
+	if err == nil {
+		committedAt = receipt.Index
+	}
+	s.pending.settle(write, committedAt, s.replica.State().Index)
+	return receipt, err
 }
 
 func idIn(m *wire.Submit, i int) outbox.ID {
