@@ -50,6 +50,9 @@ Only the last was built. Its traps:
 **The third row taught most.** It should have helped, so we logged the age of stamps: up to 12 s, while devices got answers in one. QUIC serves streams in turn, and the stream that carries
 every strand's Raft messages had the share of one phone. With priority the worst was 3.8 s. Relays still treat it as any other circuit, since they can't tell who votes.
 
+**Priority cuts both ways.** With elections gone, the tries that still failed had waited 12 s for a few hundred kilobytes. The feed and catch-up yield to live streams, and QUIC's priorities are strict, so they got nothing
+while the crowd lasted. At `--scale 0.05` on 7 full cores, 158 tries in 22,906 failed so. Sparing catch-up's first 2 MB moved the failures to the feed (184). Sparing both left 54, and none failed twice (b86d1a7).
+
 ## Forming
 
 Joins had their own collapse: at `--scale 0.04` they fell to 80 a second and timed out after a minute, with twenty requests for pages each. A dump of one server's goroutines showed 856 waiting in the uplink's shaper.
@@ -74,6 +77,10 @@ Copying the roster at each join, another suspect, was 6% of a device's time at w
 
 The bare majority first raised the cold p99 from 232 ms to 420: after an election, the new leader could be the voter left out. Now any change of term asks the rest at once (78328db).
 A dead voter in that majority still costs each device about 200 ms, once.
+
+Dropping repeated acknowledgements had a bug that a simulated seed found within the hour. A voter in a later term deposes its leader with an acknowledgement of index 0, and that too was sent only once (ca7d447).
+
+Failover at peak was 0.74 s at the median and 0.98 s at worst afterwards, in ten trials at b86d1a7 (`faults --duration 0 --seed 611`).
 
 ## Not done
 

@@ -76,7 +76,7 @@ is left as quickly as before. Keeping to two relays took the connections made du
 
 Shunning a relay makes a wrong hang-up dear, and waiting longer for one cut the circuits dropped from 246 to 74. The margin to the minute is thin, and within the noise of these runs.
 
-Goodput is not flat: with a relay's death on top of twice the load, most payments still miss their 5 s. What is sent then is mostly probes, heartbeats and feeds, which nothing sheds.
+Goodput is not flat: with a relay's death on top of twice the load, most payments still miss their 5 s. What is sent then is mostly probes, heartbeats and feeds, which nothing sheds. [crowds.md](crowds.md) goes on from there.
 
 ## At full size
 

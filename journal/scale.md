@@ -32,11 +32,7 @@ Before the load, the lab brings every replica up to date: each process has 48 de
 | 0.1, on one 32-core machine | 619a215 | 1 | 4, 3 | 123–156 s | 1,100 | Failed three times in three: a copy unfinished |
 
 At full size that asks for some 30,000 wakings a second, by arithmetic, where the peak load has 2,000. Slowing the step would have given figures, but a crowd that waits its turn should be served, so the step stands and the product is at fault.
-The causes are not established. The errors suggest two:
-
-- **Elections.** Raft's timeouts are fixed, so when queues between servers pass 400 ms, groups lose their leaders and add votes and heartbeats to the queue. Stretching each node's clock by the slowness that it sees
-  was considered and not built: a slow leader's heartbeats would then outlast a quick follower's timeout. The leader would have to announce its period.
-- **Short catch-ups.** A member that joined early must fetch every later join, and a fresh read gives up after 4 s without progress, even while it waits for a seat.
+[crowds.md](crowds.md) has the causes, of which we had guessed one in four, and their cures.
 
 ### What the first runs changed
 
