@@ -109,7 +109,32 @@ libSQL's TypeScript client throws from `rollback()`, and Go's sends a plain `BEG
 
 Guards that flip are [another matter](guards.md).
 
+## A trace of every round
+
+`both` over HTTP committed 142 to 244 a second, and we had put that down to the client's two request cycles for each link. Letting a chain build for 200 ms instead of 100 gave 162 and 187 against 195.
+A line for each round then showed what else was lost. These are single runs of 12 to 14 s on six cores of a busy machine, so the counts are surer than the rates.
+
+| Step | Commits a second | Aborts a commit | The first chain's links that commit |
+|---|---|---|---|
+| Before | 147–212 | 2.7–2.9 | 28–32 of 40–44 |
+| Short chains pass over their own losers, and grow when they win | 207 | 2.9 | 31 of 41 |
+| The lab's client calls its node directly, not through a forwarder (`77fa8c4`) | 181–227 | 3.0–3.4 | 28 of 41 |
+| No second turn where only one fits (with the second row, `fde6ef4`) | 227 | 2.1 | 37 of 42 |
+| A link whose caller gave up is sent anyway | 248 | 2.1 | 36 of 42 |
+| And its cancellation waits for the chain (`8c106b6`) | 258 | 1.8 | 45 of 45 |
+
+- **The spare turn was worse than waste.** Its chain came too late for one round in four, was held for the next, and lost there.
+- **Chains broke at their eighth link.** That place goes to the oldest waiter, and an HTTP caller states no deadline. It gave up, the outbox sent its cancellation, that overtook the chain, and every later link had built on a payment that never was.
+- **The forwarder was a wrong guess.** Removing it made no difference that we could measure. It stays out because no device has one.
+- **Growth is for `payer`.** Two links a round are fewer than arrive on mobile, so even a device that nobody paid had to wait for a turn. In three pairs of runs side by side, 79–90% answered became 91–94%, and the median wait of 2.3–2.6 s became 1.8–1.9.
+
 ## What is left
 
-`both` over HTTP commits 178 to 244 a second, with the host's speed. A round is the winner's chain plus its round trip, and each link waits for two request cycles, 1.5 to 2.3 ms through
-the lab's forwarder. So about 45 links take 220 ms. Letting a chain build for 200 ms instead of 100 gave 162 and 187 against 195.
+**`both` is bound by one device a round.** A round is 120 ms plus the winner's chain, which is 10 ms through Go and 50 to 100 over HTTP, where the node's own share of each link is 0.3 ms.
+A turn comes every 40 rounds, which is 5 to 8 s, and payers give up after 5. So the median wait is over 2 s, and the rest go unanswered. Two long chains can't share a round, since each touches the popular accounts.
+Choosing each chain's payments by payee would let them, but the node learns the payee only by running the transaction.
+
+The same cycle sets the worst member's share. In 10 s a device has one turn or two, and an account at its limit commits three quarters of its payments, so a short run can give 0.45. The default 20 s evens that out.
+
+**`payer` on mobile is bound by the link.** A round's entry is 30 to 40 kB, and at 1% loss the congestion window takes two or three round trips to deliver it: it came 85 ms or more after the verdicts.
+More winners make larger entries and longer rounds, which went from 335 to 375 ms. Only a congestion controller that tolerates loss would change that, and quic-go's can't be replaced.

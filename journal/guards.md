@@ -41,24 +41,51 @@ A credit committed between the device's snapshot and the arrival of its question
 a bound on clocks or delays nobody can tell, so it must count. Flips of that kind left 0.6 to 0.8% of payments over 125 ms in three runs. The p99 therefore meets 125 ms only
 if under 0.3% are late for any other reason, and one stall of the disk in a run is enough to spoil that.
 
-**Over HTTP the first remedy is unsound.** The retry is a new `BEGIN`, and nothing shows that it belongs to the call that conflicted, so its decline needs its own read index.
-That put 0.65% of payments at 229 ms, and flips of both kinds put 1.7% over 125 ms. Above 1%, the p99 is two round trips: 200 ms on broadband and 340 on mobile before any loss.
-A batch with `require()` has neither wait.
+## Over HTTP
+
+**The first remedy is unsound there.** The retry is a new `BEGIN`, and nothing shows that it belongs to the call that conflicted, so its decline needs its own read index.
+The p99 was two round trips: 222 to 228 ms, and 404 to 473 on mobile.
+
+We took that for the whole difference. It was not. Real nodes on the virtual clock, driven as a libSQL client drives them, sorted 10,000 to 16,000 payments by what their guards said:
+
+| Share of all payments over 125 ms | `Update` | Stepwise | And waiting for the flip | And an unpaced feed (`c1ddbb5`) | And steady guards start at once (`34ab220`) |
+|---|---|---|---|---|---|
+| Waited for the device's last commit | 0 | 2.9% | 0 | 0 | 0 |
+| Yes, then no | 0 | 1.1% | 0.1% | under 0.1% | under 0.1% |
+| No, then yes | 0.6% | 0.6% | 0.6% | 0.5% | 0.5% |
+| Waited for a flip, but a credit came | | | 0.3% | 0.3% | 0.3% |
+| All | 0.65%, and 0.49% unpaced | 4.66% | 1.03% | 0.90% | 0.86% |
+
+1. **Don't say yes in the first place.** The device knows its own payments in flight. It rehearses them on its snapshot, and if they would flip the transaction's first query, `BEGIN` waits for them.
+   The read index is asked for at that moment, which is after the transaction began, so the decline that follows may use it. Only a committed state is shown, and a wrong forecast costs time alone.
+   `Update` doesn't do this: a third of those payments are rescued by a credit, and sending them blind costs it nothing.
+2. **`BEGIN IMMEDIATE` waited for the device's last commit**, which comes 30 ms after its verdict from a follower. The first cure moved any device that waited to the leader's feed, with no pacing.
+   That was enough on broadband. On mobile 2.4% of payments were still late for it: at 1% loss the feed is near what the link carries, and one wait in ten was over 80 ms. Pacing it again did not help.
+   So the same rehearsal now lets a transaction start at once if the device's commits leave its guard alone.
+3. **Not for everyone.** Its later statements may need that commit, and a program that makes one transaction after another may have no retry loop. So only an application whose writes overlap starts early, and only until that has cost one conflict.
+
+What is left is the credit in flight, which now catches the payments that wait as well as those that decline. The margin is 0.14% of payments on a machine that never stalls.
 
 ## At 4,000 a second
 
 Only 96% were answered. Flips come in bursts, 11 in 16 made a device contended, and in a chain its declines were judged at the head, where some credit had nearly always arrived.
 Counting the declines that followed as successes didn't stop that (97 to 98%). Now a changed 0 or 1 doesn't count as contention at all (99.5 and 99.95%).
 
-Four later runs, on a busier host and a later commit, answered 97.3 to 98.8%. A trace of one showed no chain. Every miss belonged to an account at its limit, whose payments took
-about 500 ms longer than others, which is the longest wait for a device's own commits. So the feed from the leader was behind. The likely cause is the fourth remedy above: each subscriber takes 1 MB/s,
-and the lab's 8 cores are nearly full. A device should leave the leader's feed when that lags. That is not built.
+Later runs answered either 99.4 to 99.9% or about 97%. Every miss belonged to an account at its limit, whose feed was seconds behind. We blamed the fourth remedy, which moves six devices to the leader.
+But a dump of each voter's subscribers showed about 28 of 41 on the leader before any had conflicted. Devices ranked voters by `maphash` of the two ids, and its AES version hashes the halves of a 64-byte key apart and XORs them.
+With 30,000 random devices, three voters came first 7,507, 7,530 and 14,963 times. Whether the leader was the unlucky one was decided anew in each run.
+
+The rank is now `xxh3`, and a device leaves the leader for 30 s if three entries in a row come 250 ms late (`0660aad`). `Update` also waits 100 ms for the device's own commits, not 500 at every attempt (`0826de0`).
 
 ## Weighed and not built
 
 - **Sending both outcomes.** `Update` would call its function a second time with the other answer, and the leader would commit whichever held. But applications take
   their results from variables that the last call set, and that might be the call that lost. A third call can't mend that, since ids and times differ in each. It would also show a state that never existed.
-- **Showing every transaction its device's pending payments.** It would cure the first direction over HTTP too, but make provisional reads usual rather than rare.
+- **Showing every transaction its device's pending payments.** It cures the first direction no sooner than waiting for them does, and would make provisional reads usual.
+- **Refusing a flipped guard at once**, without the quorum, and a read index in 60 ms for the retry. Those payments would take 120 ms plus every overhead, which is no margin.
+- **A follower that commits by itself.** With three voters it can, once it and the leader have synced, and its feed would be 20 ms ahead of the leader's rather than behind. That would halve the late flips.
+  But a fresh read could then show more than a later read index covers, so every fresh read would need a new rule.
+- **The direct acknowledgement below, for retries only.** Read indexes would have to cover just those few entries. It is the likeliest way to a real margin, and needs followers to vouch to devices.
 - **A follower acknowledges straight to the device**, for a floor of 80 ms. Fresh reads must then cover every proposed entry, which widens the 60 ms above to 100.
   By our estimate more declines would flip than the 20 ms would save. It would help batches, which meet their target without it.
 - **The device collects the read index from a majority itself**, in 60 ms. It would not have the leader's record of its peers' disks, so one that was rolled back could vouch for a deposed leader.
