@@ -364,3 +364,19 @@ func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
 		}
 	})
 }
+
+func TestStarvedDevicePunchesOnlyOnceItHasRecovered(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		a, b := pair(t, addresses, Options{})
+		for range 20 {
+			a.awake.Load().noteLag(hedge)
+			a.reach(t, b.id, time.Second)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if path := a.Path(b.id); path.Kind != link.Relayed {
+			t.Errorf("while starved: %+v", path)
+		}
+		eventually(t, 10*time.Second, "the path is direct", func() bool { return a.Path(b.id).Kind == link.Direct })
+	})
+}

@@ -63,6 +63,11 @@ func (p *peer) punchWhenDue(next *earliest) {
 		(state.messages < punchAfter && !eager) || !next.reached(state.notBefore) || !up.directory.knows(p.id) {
 		return
 	}
+	// A punch is several handshakes at each end, and nobody is waiting for it.
+	if allowance := up.allowance(); allowance > hedge {
+		next.reached(next.now.Add(allowance))
+		return
+	}
 	state.token, state.answers = make([]byte, tokenBytes), make(chan []netip.AddrPort, 1)
 	rand.Read(state.token)
 	go func(token []byte, answers chan []netip.AddrPort) {
