@@ -147,6 +147,9 @@ anything that the node had failed to sync, and so hid that from a power cut just
 | A request waited over 30 s for a replica that kept advancing behind a slow link | `bloat` on the mobile profile |
 | **A copy could starve.** Catch-up yields when round trips rise, and took crowded cores for a queue: 8 kB in 23 s, while requests were answered. A first fix, for jitter, was not enough. It now has a floor | Four runs, three of them on the mobile profile. A scripted test had failed for the same reason and been given more patience, which was undone |
 | **`recover` lost acknowledged commits that were within reach,** in three ways: a surviving voter had stored one but not applied it; a deposed leader's longer log beat a later term; and a voter that had joined while the admin slept was never asked | Reading, while working out what the `recover` fault could demand. Each was then shown by a test on a virtual clock |
+| A voter that was emptied after a recovery never rejoined | `recover` and then `emptied-disk`, in two runs of a few minutes |
+| A contended phone took 10 s to get `no_quorum`, waiting for its chain's round and then searching | `no-majority` |
+| A voter whose term was above the leader's was shut out for good, if one answer of its was lost. A new filter took Raft's repeats of that answer for duplicates | Seed 151 of the simulation. An earlier commit with the filter had passed the same seeds, since any change deals them anew |
 | The client's JSON calls could use a connection that had died in a restart, after that was mended for Hrana | Reading `net/http`, which never repeats a `POST`; then a test that holds its reader back |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
