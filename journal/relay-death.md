@@ -1,0 +1,88 @@
+# A relay's death at full load
+
+**The problem.** With 30,407 devices and 6,000 payments a second, [`rehome` missed four of its five targets](overload.md#at-full-size): 39 s for the slowest device, 4.5 s for the busy strand,
+2.7 cores at a survivor, and 19 circuits dropped. With the relay killed, 1,451 devices were not back in a minute. There would be one more chance on real machines, so the causes had to be found at a twentieth of the size.
+
+**The decision.** Make a packet cheaper, make only the connections that the move needs, and let consensus pass the crowd. Leave detection as slow as it is.
+[performance.md](../docs/performance.md#a-relays-death) has the results. The figures here are single runs on three to five cores of a busy machine, so trust the counts.
+
+## What a packet costs
+
+A scratch program gave one relay a survivor's mix: 1,400 devices, four hubs, and 5,500 messages a second of feeds, payments and Raft.
+We expected acknowledgements and QUIC. `perf` showed what pprof can't: a fifth of the time was Go's monitor thread, and a tenth more was waking it.
+Each ordinary system call wakes it if the process was idle, and it then polls every 20 µs.
+
+| Relay, steady | Cores | Median echo |
+|---|---|---|
+| Ordinary calls, one thread | 0.38–0.42 | 0.46–0.51 ms |
+| Raw `sendmsg` and `recvmmsg` (bb873dd), one thread | 0.21 | 0.30 ms |
+| The same on three threads | 0.37 | 0.45 ms |
+
+Raw writes also skip the socket's one write lock. The price is a file of unsafe code for Linux, and a node on one thread keeps the ordinary calls, since that monitor is what interrupts a long statement.
+
+| Also considered | Why not |
+|---|---|
+| Fewer acknowledgements | quic-go's rule and its 25 ms are constants |
+| A cheaper handshake | An arrival with three circuits is 1.4 ms, of which TLS is 21% and the collector 19%. Resumption is no use at a relay that a device has never met |
+| Adding threads more reluctantly | Tried: 1.15–1.25 cores in a crowd, against 1.10–1.30 |
+| At most 500 records a second between two servers | It would save about 0.15 core at the worst survivor, by arithmetic, and add up to 4 ms to a commit |
+
+Servers called each other through their own homes, so a few relays carried all of Raft. Each pair of hubs now has its own ranking (22bfe36).
+
+## The busy strand
+
+Two things held it up. We found both by reading the code against the 4.5 s, and confirmed them in tests on a simulated clock.
+
+- A device's session to the leader stalled, it dialled its next relay, and the door turned it down. That raised its allowance to 4 s, which the sessions to the other two voters then waited out on the dead relay.
+  Now the first session's verdict serves for all (e1363be), and devices in constant use have a share of the door to themselves.
+- Voters took 720 ms to leave the relay, and Raft takes 400 to give up on a leader, so every strand that met there held an election. A hub now leaves in about 300 ms if its first hop is silent too (ebcd17f).
+  A wrong guess costs it one session handshake. A phone would pay for a connection, so it still waits.
+
+In the small run the strand resumed in 2.4 s before, and in 1.6–1.9 s after. One run that shared its cores, with timers 1.4 s late, took 4.6 s.
+
+## Connections
+
+A displaced device needs one connection, and the fellow who calls it needs another ten times in eleven: 1.9 in all. We counted 2.2 in a calm run. Calls and lookups tried a further relay after 250 ms,
+however well the first was going. They now wait longer once the relay has been heard, and the count is 1.9.
+
+## Dropped circuits
+
+The relay's counter now says why. On three cores at twice their capacity, 77 of 89 were devices hanging up on a relay that had answered, and 12 were failed echo tests.
+A starved process had judged its lateness by its timers, which jump Go's run queue, while packets wait at the back of it. It now yields and times that too (579eba8).
+
+| `--rate 600 --fault kill` on three cores | Dropped | Answered after | Slowest device |
+|---|---|---|---|
+| Before | 89 | 37% | 44 s |
+| After, with other changes to consensus | 0 | 62% | 33 s |
+
+## A collapse that outlived its cause
+
+With 2,600 devices moving to two survivors on five cores, nothing was answered for 30 s, although servers answered 5,000 probes a second. They sent 4,800 votes in ten seconds and received 200.
+A relay's backlogged connection to a server serves its streams in turn, so Raft had one turn among a thousand. With no leaders every device probed, which kept the backlog up.
+
+| | Votes and heartbeats that arrived | Answered after | Slowest device |
+|---|---|---|---|
+| Equal turns | A tenth | 1% | 59 s |
+| Servers' circuits first, and lookups rationed (4b4ce72) | All | 19% | 47 s |
+
+The relay takes a connection with 32 circuits for a server's. Having the caller say so would need it to know the callee before the first handshake, and would be no harder to fake.
+That run is still far beyond its cores, and goodput still falls under such overload.
+
+## Why the slowest device takes 18 s
+
+It is idle, and has just pinged: 15 s to the next ping, and 2.5 s for a radio to wake. A device with work notices in 0.8 s, so those come first by themselves.
+One more ping when a feed goes quiet would cost an idle phone nothing, but would bring all 15,000 to the doors within 5 s, and the survivors' two cores are the tighter target.
+We had supposed that a kill tells them all at once. Over UDP it doesn't, and the two faults look alike.
+
+## A pass that was too easy
+
+The first runs on real machines met every target, with the busy strand resuming in 0.49 s. That is less than a device takes to notice, so none of its devices had been using the victim.
+The survivors also took 16,000 connections where the move needs 29,000. The lab had woken 7,200 devices a second, the victim's socket had dropped 400,000 packets, and many calls had settled on a second relay beforehand.
+The scenario now wakes 1,000 a second, and counts the devices that had no other connection (106bbae).
+
+## Found on the way
+
+- **A full relay collected its heap every 15 s, on one thread.** The command's habit of returning spare memory when quiet suits a server. At 40,000 reservations each such collection took 6 s, the socket overflowed, and retransmitted pings kept it full.
+  Without it (a98337d), 50,000 idle reservations take 0.42 core rather than 1.02, and the socket dropped 976 packets rather than 724,000.
+- **Punching in a crowd.** When 500 devices behind a carrier's NAT paid at once on four cores, 69–71% were answered. Each was also trying three times to punch a path to each voter.
+  With punching put off while the allowance is raised (058cf75), all were, in alternate runs.
