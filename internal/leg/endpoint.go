@@ -38,6 +38,9 @@ const (
 	dialTimeout, handshakeTimeout = 5 * time.Second, 15 * time.Second
 	// maxHandshakes bounds incoming handshakes in progress, so that those admitted finish before their callers give up.
 	maxHandshakes = 512
+	// placeTime is how long a QUIC handshake counts towards that. A caller that gives up says nothing,
+	// so otherwise a few dozen of those a second would keep everyone out.
+	placeTime = time.Second
 )
 
 var errBusy = errors.New("too busy for another connection")
@@ -46,6 +49,8 @@ var errBusy = errors.New("too busy for another connection")
 type Identity struct {
 	tls   *p2ptls.Identity
 	reset quic.StatelessResetKey
+	// headStart is QUIC's over TCP. It is here so as to outlast a port, which a device closes whenever it sleeps.
+	headStart atomic.Int64
 }
 
 // NewIdentity prepares key.
@@ -59,7 +64,7 @@ func NewIdentity(key ed25519.PrivateKey) (*Identity, error) {
 		return nil, err
 	}
 	// The reset key survives restarts, so that a restarted process ends its old connections at their first packet.
-	return &Identity{identity, sha256.Sum256(append([]byte("strandline stateless reset"), key.Seed()...))}, nil
+	return &Identity{tls: identity, reset: sha256.Sum256(append([]byte("strandline stateless reset"), key.Seed()...))}, nil
 }
 
 // timelessCertificate is valid whatever either end's clock says. The usual one starts an hour before it was made, and
@@ -91,6 +96,8 @@ func (i *Identity) config(expect peer.ID) (*tls.Config, func() (ids.Device, erro
 type Gate struct {
 	// Room, if set, is asked before any work is spent on a caller.
 	Room func() bool
+	// Refused, if set, is told of each caller for which there was no room, by that or among the handshakes.
+	Refused func()
 	// Name, if set, must approve the TLS server name before the caller sees this endpoint's key. It may block briefly.
 	Name func(string) bool
 	// Known, if set, picks out the names of callers that may come in numbers. Of the rest, few are let in by QUIC until [Vouch].
@@ -103,17 +110,17 @@ type Gate struct {
 
 // Endpoint is one port, for calls in both directions. Using one UDP socket for all is what lets holes be punched.
 type Endpoint struct {
-	identity   *Identity
-	gate       Gate
-	socket     net.PacketConn
-	simulated  bool
-	sent       *atomic.Int64
-	allowance  func() time.Duration
-	quic       *quic.Transport
-	tcp        net.Listener
-	handshakes atomic.Int32
-	strangers  atomic.Int32
-	headStart  atomic.Int64
+	identity  *Identity
+	gate      Gate
+	socket    net.PacketConn
+	simulated bool
+	sent      *atomic.Int64
+	allowance func() time.Duration
+	quic      *quic.Transport
+	tcp       net.Listener
+	// These are counted apart, since one by TCP holds its place until it ends.
+	quicHandshakes, tcpHandshakes atomic.Int32
+	strangers                     atomic.Int32
 }
 
 // Sockets stands in for the system's UDP in a simulation, which then has no TCP.
@@ -195,9 +202,11 @@ func (e *Endpoint) Close() {
 }
 
 // admit counts a handshake in, unless there is no room. The caller counts it out.
-func (e *Endpoint) admit() bool {
-	if e.handshakes.Add(1) > maxHandshakes || (e.gate.Room != nil && !e.gate.Room()) {
-		e.handshakes.Add(-1)
+func (e *Endpoint) admit(handshakes *atomic.Int32) bool {
+	if handshakes.Add(1) > maxHandshakes || (e.gate.Room != nil && !e.gate.Room()) {
+		if handshakes.Add(-1); e.gate.Refused != nil {
+			e.gate.Refused()
+		}
 		return false
 	}
 	return true
@@ -276,13 +285,13 @@ func (e *Endpoint) Dial(ctx context.Context, to Target) (Conn, error) {
 		if first.conn.OverUDP() {
 			next = headStartAfterQUIC
 		}
-		e.headStart.Store(int64(next))
+		e.identity.headStart.Store(int64(next))
 	}
 	return first.conn, first.err
 }
 
 func (e *Endpoint) dialTCPLater(ctx context.Context, to Target, quicFailed <-chan struct{}) (Conn, error) {
-	if e.wait(ctx, cmp.Or(time.Duration(e.headStart.Load()), firstHeadStart), quicFailed); ctx.Err() != nil {
+	if e.wait(ctx, cmp.Or(time.Duration(e.identity.headStart.Load()), firstHeadStart), quicFailed); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return e.dialTCP(ctx, to)

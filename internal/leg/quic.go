@@ -61,14 +61,15 @@ func (e *Endpoint) serveQUIC() error {
 		ConnectionIDLength: connectionIDBytes,
 		StatelessResetKey:  &e.identity.reset,
 		// Under pressure callers must prove their address, so that forged packets can't fill every place.
-		VerifySourceAddress: func(net.Addr) bool { return e.handshakes.Load() > maxHandshakes/2 },
+		VerifySourceAddress: func(net.Addr) bool { return e.quicHandshakes.Load() > maxHandshakes/2 },
 		ConnContext: func(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-			if !e.admit() {
+			if !e.admit(&e.quicHandshakes) {
 				return nil, errBusy
 			}
-			a := &arrival{finished: sync.OnceFunc(func() { e.handshakes.Add(-1) })}
+			a := &arrival{finished: sync.OnceFunc(func() { e.quicHandshakes.Add(-1) })}
 			a.seat = func() (err error) { a.vouch, err = e.seatStranger(ctx); return err }
 			context.AfterFunc(ctx, a.finished)
+			time.AfterFunc(placeTime, a.finished)
 			return context.WithValue(ctx, arrivalKey{}, a), nil
 		},
 	}

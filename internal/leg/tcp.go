@@ -32,12 +32,12 @@ func (e *Endpoint) serveTCP() {
 			return
 		case err != nil: // out of descriptors, most likely
 			time.Sleep(50 * time.Millisecond)
-		case !e.admit():
+		case !e.admit(&e.tcpHandshakes):
 			_ = raw.Close()
 		default:
 			go func() {
 				conn, err := e.acceptTCP(raw)
-				e.handshakes.Add(-1)
+				e.tcpHandshakes.Add(-1)
 				if err != nil {
 					_ = raw.Close()
 					return

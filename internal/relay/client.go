@@ -225,10 +225,8 @@ func (c *Client) askBoard(ctx context.Context, request *relaypb.BoardRequest) (*
 
 func explainDial(err error) error {
 	switch {
-	case leg.IsTurnedDown(err):
+	case leg.IsTurnedDown(err) || leg.IsBusy(err):
 		return ErrCrowded
-	case leg.IsBusy(err):
-		return errors.New("the relay is too busy to take a connection")
 	case leg.IsImpostor(err):
 		return errors.New("a different relay answers at this address; get the current address from its operator")
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):

@@ -113,7 +113,7 @@ func (s *Server) listen(c Config) error {
 		port.Sent = new(atomic.Int64)
 		s.shaper = shaper.New(s.ctx, float64(c.Bandwidth), port.Sent)
 	}
-	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.hasRoom, Name: s.admit, Known: s.door.knows, Crowds: true, Accept: s.serve}); err != nil {
+	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.registry.hasRoom, Refused: s.noteNoRoom, Name: s.admit, Known: s.door.knows, Crowds: true, Accept: s.serve}); err != nil {
 		return err
 	}
 	if s.address.HostPort, err = announced(c.Announce, s.endpoint.Local()); err != nil {
@@ -157,13 +157,7 @@ func ownHost(bound netip.Addr) string {
 	return best
 }
 
-func (s *Server) hasRoom() bool {
-	if s.registry.hasRoom() {
-		return true
-	}
-	s.metrics.refused("connection")
-	return false
-}
+func (s *Server) noteNoRoom() { s.metrics.refused("connection") }
 
 func (s *Server) admit(name string) bool {
 	if s.door.admit(name) {
