@@ -380,3 +380,26 @@ func TestStarvedDevicePunchesOnlyOnceItHasRecovered(t *testing.T) {
 		eventually(t, 10*time.Second, "the path is direct", func() bool { return a.Path(b.id).Kind == link.Direct })
 	})
 }
+
+func TestTransfersThatBeganTogetherFinishOneByOne(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const uplink, piece, pieces = 5_000_000, 500_000, 32
+		_, addresses := startRelays(t, 1)
+		names := numberedNames(2)
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, append(names, "busy")...).awaitHomes(t, 1)
+		busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
+		a := startDevice(t, names[0], relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
+		b := startDevice(t, names[1], relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
+		capUplink(t, storage.awake.Load().endpoint.Local().String(), uplink)
+		for range pieces {
+			storage.Send(a.id, link.Bulk, make([]byte, piece))
+			storage.Send(b.id, link.Bulk, make([]byte, piece))
+		}
+		for max(len(a.inbox), len(b.inbox)) < pieces {
+			busy.waits(t, storage, 100*time.Millisecond)
+		}
+		if behind := min(len(a.inbox), len(b.inbox)); behind > pieces*7/8 {
+			t.Errorf("when one had all %d pieces, the other had %d", pieces, behind)
+		}
+	})
+}

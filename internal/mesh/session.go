@@ -59,7 +59,7 @@ type session struct {
 	wake      chan struct{} // rouses the writer
 	filter    *twinFilter
 	mirroring mirroring
-	hauled    int // bytes written, up to shortHaul; belongs to the writer
+	hauled    int64 // bytes of feed or bulk written; belongs to the writer
 	outbound  bool
 	stranger  bool // counted among the strangers' sessions
 	storage   bool // the other end stores a strand of this device's

@@ -38,6 +38,23 @@ type spare struct {
 	live, bulk atomic.Bool
 	shaping    atomic.Bool
 	shaper     atomic.Pointer[shaper.Shaper]
+	leader     atomic.Pointer[lead]
+}
+
+// lead is the transfer that has got furthest. It is favoured, so that receivers which began together finish one by one.
+type lead struct {
+	hauled int64
+	at     time.Time
+}
+
+// leads reports whether a session that has hauled so much is that transfer.
+func (sp *spare) leads(hauled int64, now time.Time) bool {
+	const headStart, lapse = 8 << 20, time.Second
+	if l := sp.leader.Load(); hauled < headStart || l != nil && l.hauled > hauled && now.Sub(l.at) < lapse {
+		return false
+	}
+	sp.leader.Store(&lead{hauled, now})
+	return true
 }
 
 // write sends a record, as fast as there is room for its class.
@@ -50,12 +67,13 @@ func (s *session) write(record []byte) error {
 			go up.shape()
 		}
 	}
-	if flow.Class != shaper.Live && s.hauled < shortHaul {
-		if s.hauled += len(record); s.hauled >= shortHaul {
+	if before := s.hauled; flow.Class != shaper.Live {
+		if s.hauled += int64(len(record)); before < shortHaul && s.hauled >= shortHaul {
 			s.stream.Yield(flow.Class)
 		}
 	}
 	if flow.Class == shaper.Bulk {
+		flow.Favoured = up.spare.leads(s.hauled, time.Now())
 		defer up.spare.bulkSent.Add(int64(len(record)))
 	}
 	limit := up.spare.shaper.Load()

@@ -50,7 +50,11 @@ var costs = [Classes]int64{Live: 1, Feed: 9, Bulk: 19}
 type Flow struct {
 	From, To ids.Device
 	Class    Class
+	// Favoured gives it the share of several others in its class.
+	Favoured bool
 }
+
+const favour = 6
 
 // Shaper shares a rate among classes, and within each among flows. A nil Shaper has no limit.
 //
@@ -206,7 +210,9 @@ func (q *fairQueue) join(f Flow, bytes int) *turn {
 	}
 	q.joined++
 	t := &turn{max(q.clock-headStart, q.next[f]), q.joined, bytes, make(chan struct{})}
-	q.next[f] = t.start + int64(bytes)
+	if q.next[f] = t.start + int64(bytes); f.Favoured {
+		q.next[f] = t.start + int64(bytes)/favour
+	}
 	heap.Push(&q.turns, t)
 	return t
 }
