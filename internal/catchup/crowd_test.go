@@ -201,8 +201,8 @@ func TestNoSeatIsKeptForAPhoneThatHasLeft(t *testing.T) {
 		for phone := range byte(250) {
 			donor.ask(phone, openRequest(1e5))
 		}
-		time.Sleep(maxReturnIn + 2*holdFor)
-		w.add().mustReach(donor, 2*time.Second, Options{Trusted: list(donor)})
+		time.Sleep(seatTimeout)
+		w.add().mustReach(donor, maxVacancy+2*time.Second, Options{Trusted: list(donor)})
 	})
 }
 

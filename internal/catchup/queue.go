@@ -16,12 +16,15 @@ const (
 	// A free seat is kept for a receiver from holdFor before it is due until holdFor after. One that is later than that
 	// has most likely been seated elsewhere, or gone to sleep.
 	holdFor = 500 * time.Millisecond
+	// After maxVacancy it goes to anyone, since a whole crowd may have left.
+	maxVacancy = 2 * holdFor
 )
 
 // queue gives out free seats in the order in which receivers first asked for one. The zero value is ready.
 type queue struct {
 	waiting []*place // by rank
 	spread  task.Spread
+	vacant  time.Time // since when a free seat has been kept for somebody
 }
 
 // place is one receiver's. It keeps its rank while seated, so one that loses its seat is the next to get one.
@@ -36,6 +39,11 @@ type place struct {
 func (q *queue) ask(p *place, free int, pages uint32, goesAhead bool, now time.Time) (wait time.Duration, admitted bool) {
 	if p.pages = pages; p.in != q {
 		q.join(p, now)
+	}
+	if free <= 0 {
+		q.vacant = time.Time{}
+	} else if q.vacant = cmp.Or(q.vacant, now); now.Sub(q.vacant) >= maxVacancy {
+		goesAhead = true
 	}
 	wait = minReturnIn
 	for _, other := range q.waiting {
@@ -52,9 +60,12 @@ func (q *queue) ask(p *place, free int, pages uint32, goesAhead bool, now time.T
 	}
 	if free > 0 {
 		p.stepOut()
+		q.vacant = time.Time{}
 		return 0, true
 	}
-	if wait > maxReturnIn {
+	if !q.vacant.IsZero() {
+		wait = min(wait, maxVacancy)
+	} else if wait > maxReturnIn {
 		wait = maxReturnIn - time.Duration(q.spread.Next()*float64(maxReturnIn/2))
 	}
 	p.returnAt = now.Add(wait)
