@@ -115,16 +115,18 @@ type threeVoters struct {
 	*Courier
 	probes     [3]atomic.Int32
 	secondAway atomic.Bool
+	// handshake is how long a probe waits to leave.
+	handshake atomic.Int64
 }
 
 func newThreeVoters(firstLeads bool) *threeVoters {
 	v := new(threeVoters)
 	v.Courier = New(Options{
 		Council: council.New(0, 0, ids.Device{1}, ids.Device{2}, ids.Device{3}), LookUp: func() {},
-		Heard: func(ids.Device, *wire.Standing) {}, Unsent: func(ids.Device, link.Lane) int { return 0 },
+		Heard: func(ids.Device, *wire.Standing) {}, Unsent: func(ids.Device, link.Lane) int { return int(v.handshake.Load()) },
 		Send: func(to ids.Device, _ link.Lane, e *wire.Envelope) {
 			if v.probes[to[0]-1].Add(1); to[0] != 2 || !v.secondAway.Load() {
-				time.AfterFunc(time.Duration(50+to[0])*time.Millisecond, func() {
+				time.AfterFunc(time.Duration(50+to[0])*time.Millisecond+time.Duration(v.handshake.Load()), func() {
 					v.Standing(to, &wire.Standing{Term: 1, Voting: true, Leading: firstLeads && to[0] == 1, ProbeSent: e.GetProbe().GetSent()})
 				})
 			}
@@ -149,6 +151,9 @@ func TestAWakingDeviceAsksABareMajorityUntilSomethingChanges(t *testing.T) {
 		}
 		wake(1, 1, 60*time.Millisecond)
 		wake(1, 0, 60*time.Millisecond)
+		v.handshake.Store(int64(time.Second))
+		wake(1, 0, 1060*time.Millisecond)
+		v.handshake.Store(0)
 		v.mu.Lock()
 		v.route.term-- // there has been an election since
 		v.mu.Unlock()

@@ -70,7 +70,8 @@ func (c *Courier) Probe(need wire.Probe_Need) {
 		c.waiting = now
 	}
 	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
-	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+now.Sub(c.waiting)/3, lastProbeGap), min(c.recentLag(), answerLife)) {
+	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+now.Sub(c.waiting)/3, lastProbeGap), min(c.recentLag(), answerLife)) ||
+		searched > 0 && c.awaitsQuickest(searched) {
 		c.mu.Unlock()
 		return
 	}
@@ -100,6 +101,18 @@ func (c *Courier) Probe(need wire.Probe_Need) {
 	if lost {
 		c.LookUp()
 	}
+}
+
+// awaitsQuickest reports whether a search that began with a bare majority is only held up by handshakes. Asking the rest
+// would add to those, and can't help yet: every majority includes one of the first.
+func (c *Courier) awaitsQuickest(searched time.Duration) bool {
+	overtaken := func(d ids.Device) bool {
+		if a := c.answers[d]; !a.at.Before(c.searching) {
+			return time.Since(a.at) > max(firstProbeGap, c.recentLag())/2
+		}
+		return c.Unsent(d, link.Early) == 0
+	}
+	return len(c.spared) > 0 && searched < 2*lookUpAfter && !slices.ContainsFunc(c.quickest, overtaken)
 }
 
 // leaderIsMissing reports whether the last probe drew answers, but found no leader.
