@@ -14,6 +14,9 @@ const (
 	reserve = 64 << 20
 	// recheck is how often free space is measured while someone asks, and how often a failed write is tried again.
 	recheck = 100 * time.Millisecond
+	// Ample space is measured again only when a quick disk could have filled it, or after longestTrust.
+	quickDiskBytesPerS = 2 << 30
+	longestTrust       = 10 * time.Second
 )
 
 // health knows whether the disk is taking writes. It runs no goroutine and no timer of its own.
@@ -28,6 +31,7 @@ type health struct {
 	mu        sync.Mutex
 	low       bool
 	measured  time.Time
+	trusted   time.Duration        // how long after that low surely holds
 	refused   time.Time            // when a write last failed for lack of space
 	waiting   map[uint64]time.Time // when each unfinished commit or sync began
 	nextWatch uint64
@@ -52,12 +56,13 @@ func (h *health) Full() bool {
 func (h *health) lowOnSpace() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if time.Since(h.measured) >= recheck {
+	if time.Since(h.measured) >= max(h.trusted, recheck) {
 		h.measured = time.Now()
 		h.mu.Unlock() // Stalled must answer even if the file system doesn't
 		usage, err := h.folder.fs.GetDiskUsage(h.folder.dir)
 		h.mu.Lock()
 		h.low = err == nil && usage.AvailBytes < min(reserve, usage.TotalBytes/8)
+		h.trusted = min(time.Duration(usage.AvailBytes/quickDiskBytesPerS)*time.Second, longestTrust)
 	}
 	return h.low
 }
@@ -101,7 +106,7 @@ func (h *health) note(err error) error {
 	if isOutOfSpace(err) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.refused = time.Now()
+		h.refused, h.trusted = time.Now(), 0
 	}
 	return explainFull(err)
 }

@@ -378,3 +378,29 @@ func TestLargeValuesAreCheckedQuickly(t *testing.T) {
 		t.Errorf("rebuilt: %t, after %v", s.Rebuilt(), time.Since(began))
 	}
 }
+
+// measuredDisk reports the free space that it is told to.
+type measuredDisk struct {
+	vfs.FS
+	free uint64
+}
+
+func (d *measuredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: d.free}, nil
+}
+
+func TestFreeSpaceIsTrustedOnlyUntilItCouldHaveBeenFilled(t *testing.T) {
+	for free, trusted := range map[uint64]time.Duration{1 << 30: recheck, 6 << 30: 3 * time.Second, 1 << 39: longestTrust} {
+		bubble.Test(t, func(t *testing.T) {
+			disk := &measuredDisk{free: free}
+			h := newHealth(folder{fs: disk}, nil)
+			before := h.Full()
+			disk.free = 0
+			time.Sleep(trusted - time.Millisecond)
+			during := h.Full()
+			if time.Sleep(time.Millisecond); before || during || !h.Full() {
+				t.Errorf("with %d bytes free it was full: %v, then %v, and after %v: %v", free, before, during, trusted, h.Full())
+			}
+		})
+	}
+}
