@@ -39,6 +39,19 @@ Two more were not built. Keeping the leader's connection for 10 s and not 3 woul
 Reusing one strand's connection for another would save the page faults of a new module, about a tenth of the devices' time while strands form, where loading rosters is a quarter.
 But a connection remembers too much to be trusted with another strand's data, and on a real phone the whole cost is a millisecond.
 
+### Devices
+
+On real machines the lab's devices, at 11.7 ms a payment, turned out to cost more than the servers. Their profile is as flat: the network 33%, the runtime 29%, the collector 15%, Pebble and checkpoints 10%, and applying 7%.
+One run each, as a multiple of the relays' time:
+
+| | Devices' time | Memory for 1,100 |
+|---|---|---|
+| Before, three runs | 2.58–2.60 | 1.8 GB |
+| Free space is not measured before every entry, a call that also woke the monitor thread (`0839fe8`) | 2.40 | 1.8 GB |
+| And `GOGC=300`, which is no default: only in the lab do 500 devices share a heap | 2.24 | 3.3 GB |
+
+Decoded pages are their largest source of garbage. Applying a whole message of the feed as one step would let each entry reuse the pages of the last, and has not been tried.
+
 ## One strand's ceiling
 
 Timestamps on each batch, on 8 cores of a quiet machine, with 40 clients and 10,400 payments a second:
@@ -63,6 +76,8 @@ some 150 waited. Three runs each:
 | After 2 ms | | 16,914–18,978 |
 
 So a batch now stays open until it holds half as many as are waiting, for at most 5 ms (`6bb2ee9`). A short queue behaves as before.
+In turns with `0efb205`, this and every other change since gave 4 to 19% more with 40 clients, and 5 to 18% with 256. That is past the targets, but not well clear of them.
+rqlite could not be obtained again, so only PostgreSQL ran beside them.
 
 | Also tried | Result | Kept |
 |---|---|---|
