@@ -79,7 +79,7 @@ Only new subscribers are sent now.
 Sending every entry over 256 KiB to catch-up was a mistake too: one photograph made all of a strand's devices drop their feeds, queue for seats and subscribe again. Entries of up to 4 MiB now go in parts,
 which the feed's window already knew how to count.
 
-Seats, peers and the donor's own uplink are in [storm.md](storm.md).
+Seats, peers and the donor's own uplink are in [storm.md](storm.md), and radios in [lossy-links.md](lossy-links.md).
 
 ## A window that never filled
 

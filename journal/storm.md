@@ -87,7 +87,7 @@ Four seats were too many for a full link and too few for an idle one. Twelve unc
 
 One seat would finish the first phone sooner, but leaves the link idle between phones and whenever that phone's own link is the limit.
 
-## What is left
+## The first runs at full size
 
 A full-size run on 12 machines, 300 MB behind for 120 s with three relays, came before the shaper's two fixes. Busy strands kept 99.07% of their rate, and after the first 20 s their p99 was 87–99 ms against 81.
 Outboxes settled in 46 s. It missed the rest:
@@ -98,4 +98,47 @@ Outboxes settled in 46 s. It missed the rest:
 
 With the shaper's fixes, [a slower door](overload.md#at-full-size) and a fourth relay, the herd no longer showed (16590f6): no payment was missed, and every phone had paid within 3.5 s.
 The fourth relay came in the same run, so the gain can't all be put down to the code. What still misses is the steady queue that bulk adds, about 20 ms at the p99, and the last tenth of the spare bandwidth.
-They pull against each other. [performance.md](../docs/performance.md) has the figures.
+They pull against each other. That run, 200 MB behind, had 1.43 times the calm p99 and used 70% of the spare bandwidth, or 79% after the first minute.
+
+## Where the other 30% went
+
+| Cause | Share of the spare bandwidth | How we know |
+|---|---|---|
+| The queued writes' own replication and feed | 12% of three minutes | 250,000 commits at about 2.5 kB. It is live traffic, but the measure counts it as spare, and still does |
+| Transfers that meet at a full relay | 9% on average, with two seats at each donor | Max-min shares over random placements: three donors and four relays fill 91% with two seats each, 96% with three and 99% with four. Twelve relays fill 99% with two |
+| The shaper's sawtooth | 5–10% | Uplinks ran at 85–96% in steady state, counted at the lab's links |
+| Headers | 5%, of which compression of the pages' slack wins back 2 | Arithmetic |
+| The lab itself | About 4%, by estimate | Each look at a phone's status probed all three voters: 3,750 probes a second |
+
+The lab had two more faults. It read the first minute's progress up to 6 s late, and the busy members shared their processes with 500 waking phones each, whose handshakes they then waited behind.
+All three were removed in 485f51f, so **later figures can't be compared with the earlier ones, and part of the gain is not the product's.** Pages that must be fetched again no longer count.
+
+The scaled-down runs below had three cores of a shared machine, and caps of 30 or 50 Mbit/s. Their p99 is mostly a wait for those cores, so we went by the queues and bytes at the links.
+
+**The shaper.** It cut 4% or more for one late answer and climbed 1% a step, which is 10 ms of queue in a second. It now keeps a slow estimate, and goes under it only while a queue lasts (ab0d72d).
+A saturated uplink runs at 94–98%. We compared it with the old one at 100 Mbit/s, three runs each, on cores that were far too few. That says how each bears noise, and nothing about the p99:
+
+| Queue target, burst | Spare used, old | New |
+|---|---|---|
+| 3 ms, 4 ms (kept) | 40–48% | 44–53% |
+| 2 ms, 2 ms | 25–38% | 34–45% |
+| 1.2 ms, 2 ms | 20–29% | 23–39% |
+
+The price is a queue of about 3.5 ms that stands at each uplink, where the sawtooth's mean was lower. One of those 18 runs reported a violation, and its details were lost. Repeating it on three cores gave nine,
+all of busy members that had fallen out of the feed and were still copying at the audit. That is probably what it was, but it is unexplained.
+
+Two guards against noise were wrong at first. Excusing a delay whenever one timer was late blinded the shaper, and queues reached 45 ms; now half of a step's timers must be (871000c).
+And a floor that stopped sinking whenever the link carried 90% of it stuck just above a link that had really shrunk, as a fluid model showed. A pause of one step now tells the two apart.
+
+**Relays that are full** remain the largest loss. With three seats and more on trial, four relays gave 71%, 72% and 84% of the spare in three runs of 70–80 s, and twelve gave 83% in one. In the poorer runs one relay
+stood idle while two donors ran at 60%. Trials are a blunt cure: a threshold low enough to catch that also passes on noise, and doubling after each pass once reached 20 seats.
+The real cure is for a relay to say that its bulk is backed up, and for the receiver to move to another. It was not built.
+
+## An order for the queue
+
+Seats went to whoever asked when one was free, so a wait had no bound, and the pages of a failed trial went to a phone that might not be seated again. The donor already kept a record for each receiver that had asked
+in the last minute, so the order lives there (cd00d9d). A ticket that the phone carried would outlast a longer sleep, but needs a signature and a change of protocol.
+
+- A phone stands in all three donors' queues, and says nothing when it leaves one. So a seat is kept only around the time at which its phone is due. After a whole crowd had left, that still kept seats empty for 50 s, so one that has been free for a second goes to anyone (3fb0edd).
+- Copies of up to 1 MB need no seat. Joiners also waited for another reason: each held one of a strand's 32 states for a minute after it had finished.
+- Phones that are seated together finish together. The transfer that has got furthest now has six times the share of the others (46d65d3). On a virtual clock, the second of two had 19 pieces of 32 when the first finished.
