@@ -80,9 +80,21 @@ The first runs on real machines met every target, with the busy strand resuming 
 The survivors also took 16,000 connections where the move needs 29,000. The lab had woken 7,200 devices a second, the victim's socket had dropped 400,000 packets, and many calls had settled on a second relay beforehand.
 The scenario now wakes 1,000 a second, and counts the devices that had no other connection (106bbae).
 
+## A door held shut by those who had left
+
+`tallyfield` at full size collapsed at twice its load, when the devices' machines ran out of cores, and stayed at 30–39% answered after the load had fallen back. Devices sent 2 to 3 Gbit/s, against 0.15,
+while the relays took a third of their usual connections and counted almost no refusals.
+
+We first blamed hellos repeated into a lossy link, and designed a limit on dials. But the one device machine with counters had received nearly as many packets as it sent, so something was answering.
+The relay allowed 512 handshakes in progress. quic-go abandons a dial without a word, as whenever a device goes back to sleep or TCP wins, and that handshake then kept its place for 15 s.
+So 34 of those a second shut the door, with a refusal that no metric counted and that devices took for a failed relay. They dialled the other eleven at once, and abandoned more.
+
+A handshake now counts for a second, that refusal means "wait your turn" like the door's own, and a device remembers across sleep that QUIC works (1bb47ce).
+A test on a simulated clock shuts the old door with 600 callers. `tallyfield` at 0.035 with starved devices recovered even on the old code, so the link to the full-size collapse is an inference.
+
 ## Found on the way
 
 - **A full relay collected its heap every 15 s, on one thread.** The command's habit of returning spare memory when quiet suits a server. At 40,000 reservations each such collection took 6 s, the socket overflowed, and retransmitted pings kept it full.
   Without it (a98337d), 50,000 idle reservations take 0.42 core rather than 1.02, and the socket dropped 976 packets rather than 724,000.
 - **Punching in a crowd.** When 500 devices behind a carrier's NAT paid at once on four cores, 69–71% were answered. Each was also trying three times to punch a path to each voter.
-  With punching put off while the allowance is raised (058cf75), all were, in alternate runs.
+  With punching put off while the allowance is raised (058cf75), all were, in two alternate runs, and 91% in a third. So four shared cores are about the limit.

@@ -38,8 +38,8 @@ const (
 	dialTimeout, handshakeTimeout = 5 * time.Second, 15 * time.Second
 	// maxHandshakes bounds incoming handshakes in progress, so that those admitted finish before their callers give up.
 	maxHandshakes = 512
-	// placeTime is how long a QUIC handshake counts towards that. A caller that gives up says nothing,
-	// so otherwise a few dozen of those a second would keep everyone out.
+	// placeTime is how long a QUIC handshake counts towards that where crowds come. A caller that gives up says nothing,
+	// so otherwise a few dozen of those a second would keep everyone out. At worst 7,680 are then half open.
 	placeTime = time.Second
 )
 

@@ -66,18 +66,6 @@ func TestBothTransportsAuthenticateAndCarryCloseCodes(t *testing.T) {
 	}
 }
 
-func TestAbandonedHandshakesGiveUpTheirPlaces(t *testing.T) {
-	e, _ := listen(t, 1, Gate{})
-	admitted := 0
-	for deadline := time.Now().Add(time.Minute); admitted <= maxHandshakes; {
-		if _, err := e.quic.ConnContext(t.Context(), nil); err == nil {
-			admitted++
-		} else if time.Sleep(placeTime / 10); time.Now().After(deadline) {
-			t.Fatalf("only %d were admitted", admitted)
-		}
-	}
-}
-
 func TestClocksNeedNotAgree(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	var ahead *Identity

@@ -69,7 +69,9 @@ func (e *Endpoint) serveQUIC() error {
 			a := &arrival{finished: sync.OnceFunc(func() { e.quicHandshakes.Add(-1) })}
 			a.seat = func() (err error) { a.vouch, err = e.seatStranger(ctx); return err }
 			context.AfterFunc(ctx, a.finished)
-			time.AfterFunc(placeTime, a.finished)
+			if e.gate.Crowds {
+				time.AfterFunc(placeTime, a.finished)
+			}
 			return context.WithValue(ctx, arrivalKey{}, a), nil
 		},
 	}

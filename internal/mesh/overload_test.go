@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -401,5 +402,36 @@ func TestTransfersThatBeganTogetherFinishOneByOne(t *testing.T) {
 		if behind := min(len(a.inbox), len(b.inbox)); behind > pieces*7/8 {
 			t.Errorf("when one had all %d pieces, the other had %d", pieces, behind)
 		}
+	})
+}
+
+func TestCallersThatGiveUpDoNotCloseTheDoor(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const roundTrip, callers = 100 * time.Millisecond, 600
+		wires, addresses := startWires(t, 1)
+		wires[0].set(func(w *wire) { w.delay = roundTrip / 2 })
+		address, _ := relay.ParseAddress(addresses[0])
+		endpoint := startDevice(t, "quitter", relayedOnly).awake.Load().endpoint
+		var quitting sync.WaitGroup
+		for i := range callers {
+			patience := roundTrip / 2
+			if i > callers/2 {
+				patience += roundTrip // for proving its address
+			}
+			quitting.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				if client, err := relay.Dial(ctx, endpoint, address, relay.Visit{}); err == nil {
+					client.Close(0)
+				}
+			})
+			if i == callers/2 {
+				time.Sleep(roundTrip)
+			}
+			time.Sleep(2500 * time.Microsecond)
+		}
+		quitting.Wait()
+		phone := startDevice(t, "phone", relayedOnly).join(addresses, false)
+		eventually(t, 3*time.Second, "the phone has a home", func() bool { return len(phone.homes()) == 1 })
 	})
 }
