@@ -97,6 +97,7 @@ These are inferences from totals, and were not measured one by one. With them ne
 | After, on 30, with the relay killed | 31% | Over 60 s for 1,451 | 33 s | 10 s | 5 | 431 Mbit/s |
 
 The last run answered only 82% before its fault, and we don't know why. So there is little margin at this load: the devices find new homes, but a network that is already behind does not regain its goodput within the minute.
+[relay-death.md](relay-death.md) goes on from here.
 
 ## Processor time
 
