@@ -82,6 +82,19 @@ Dropping repeated acknowledgements had a bug that a simulated seed found within 
 
 Failover at peak was 0.74 s at the median and 0.98 s at worst afterwards, in ten trials at b86d1a7 (`faults --duration 0 --seed 611`).
 
+## At full size
+
+At d73b297, on 36 machines, the step made 452,152 reads in 35 s, and no try failed. Forming took 391 s, during about half of which the device machines waited at the lab's barriers or for invitations.
+A steady payment was 5.7 appends and acknowledgements, 0.3 heartbeats, 1.4 probes and 5.8 feed messages.
+
+At twice the load the device machines ran out of processor time, and goodput collapsed and stayed down. The servers' part held: at most 66 of 25,010 strands changed leader in any ten seconds.
+But circuits for each waking rose from 2.4 to 3.5, since a device that was a little slow asked its third voter. It now waits while its first handshakes are under way (d67b484).
+With that and the transport's changes, devices confined to two cores at `--scale 0.03` answered 190 payments a second when just full, and 150 to 170 when offered twice that. They were still behind 20 s later.
+
+A device's 11 ms a payment has no peak: applying the feed is 17%, the collector 20 to 25%, and handshakes 10%. Side by side in one run, `GOGC=300` saved 11 to 16% for 700 MB a process, and fewer threads saved nothing.
+
+A tenth of the size on one 32-core machine was tried four times, and never finished in the four minutes allowed. The one run whose log was kept formed in 185 s, at an even 400 joins a second, on a host that withheld a third of its processor time.
+
 ## Not done
 
 - **Answering a fresh read at a voter** when the copy lags. A later stale read could then show an older position. The read instead waits its full 12 s, unless the copy is over 32 MB or held up.
