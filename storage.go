@@ -107,7 +107,7 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 		return Recovery{}, err
 	}
 	warning := fmt.Sprintf("Any commit after position %d is lost, even if it was acknowledged, and that includes removals and redeemed invitations: check the members. "+
-		"A queued write among them may commit again. This device is now the only storage device: add more.", r.Adopted)
+		"A queued write among them may commit again. This device is now the only storage device: add more, and replace unused invitations.", r.Adopted)
 	if r.Unvouched != "" {
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
 	}

@@ -38,6 +38,31 @@ So the two steps are separate: remove the lost device at once, and invite the ne
 Refusing a removed key for ever is simplest. But a device has one key for all its strands, so someone who left one strand could rejoin it only by
 giving up the others. A removed device may redeem an invitation issued after its removal, and no earlier one. A new member always gets a new id.
 
+## Expiry while the strand's time stands still
+
+The strand's time never goes back, so after its only voter's clock has run ahead it stands still. A link made then has two expiries: by the strand's time, and by the clocks.
+The second counted only during the standstill, so a day's link was refused at hour 25 and admitted a device at hour 31 (`TestALinkStaysExpiredWhenTheClockCatchesUp` failed in all three cases).
+
+The stored state can't settle it. A clock that ran 30 h ahead and a clock that is now 30 h slow look alike at issue, and alike again once the first has caught up or the second is put right.
+The first link is then 30 h old and the second brand new. Only someone who watched the time between knows which.
+
+| Option | Why not, or why |
+|---|---|
+| Always go by the clocks | No link outlives its lifetime, but correcting a slow clock kills fresh ones. This was the first version, and the simulation rejects it |
+| Issue nothing during a standstill | One jump of a year would stop all invitations, and new hosts, for a year |
+| Let the strand's time run on from where it jumped | It would never be right again, for SQL and queued writes too |
+| Write down a refusal | Helps only a link that someone tried in time |
+| **The leader times such links on its monotonic clock, and writes down the expiry with its next batch** | Elapsed time tells the two cases apart, and it needs no timer |
+
+The mark is in a private table, as it takes no position. It is in the entry that carries a refusal, or an earlier one, so a link that was once called expired stays so under any later leader.
+What is left: a leader that restarts or sleeps loses count. If it also judges nothing between the real expiry and the catching up, the link lasts until the expiry that it shows.
+
+## Links from before a recovery
+
+A link names the voters, and its holder takes a recovery only from one of them. After a recovery by an admin that didn't vote, a join failed with "0 of 1 storage members answered", which sends people looking for an outage.
+Naming the admins in the link would make it work, but an admin removed since could then capture the joiner, and each admin's device would add 52 characters.
+So the join still fails, as `invite_invalid` with the reason. The claim of a recovery is unproven, so it changes only the error of a join that has found no majority anyway (`TestAJoinerIgnoresAFalseRecovery`).
+
 ## Discovery keys and long sleeps
 
 A removal makes a new discovery key, and a device that was asleep doesn't know it. Keeping the last N keys fails after N removals, and keeping all

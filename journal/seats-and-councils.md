@@ -52,6 +52,7 @@ From then on no ticket proved anything past it, so a voter whose disk was emptie
 
 The first draft had the device add an ordinary signature to the recovery. Then a false recovery that captured one sleeping admin would have gained a real admin's signature, and captured everyone. The endorsement has its own prefix.
 A device without storage signs nothing, so after such a recovery an emptied one must join anew.
+A test showed that it couldn't: its ticket had left it with the lost voters, and `join` asked them whether it had been removed. A device with no roster now takes a later epoch's voters from a link, as a newcomer would.
 
 The same run killed the voter just after its ticket came. The test of that found a second hole: when the councils don't fit one ticket, the device knew its sender only in memory, and no second ticket was sent.
 A device with no roster now answers an unknown voter with `Unknown` again.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,8 @@ type device struct {
 	// tempDir, if set, is a real folder.
 	tempDir string
 	dir     string // in place of /data
+	// clockError is added to the wall clock.
+	clockError atomic.Int64
 }
 
 func healthy(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, false }
@@ -164,7 +167,10 @@ func (d *device) start() {
 	if d.size != 0 {
 		fs = sizedDisk{fs, d.size}
 	}
-	d.node, err = node.Open(node.Config{Dir: cmp.Or(d.dir, "/data"), TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota})
+	d.node, err = node.Open(node.Config{
+		Dir: cmp.Or(d.dir, "/data"), TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota,
+		Now: func() time.Time { return time.Now().Add(time.Duration(d.clockError.Load())) },
+	})
 	d.must(err)
 	d.id = d.node.Device()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/roster"
@@ -12,13 +13,19 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// emptyAndInterrupt leaves a voter only its key, and cuts its power again as soon as it has a ticket.
-func (d *device) emptyAndInterrupt(writer *device) {
+// empty stops a device and leaves it only its key.
+func (d *device) empty() {
 	d.Helper()
 	d.stop()
 	for _, name := range []string{"kv", "pages", "seal", "pulse"} {
 		d.must(d.fs.RemoveAll("/data/" + name))
 	}
+}
+
+// emptyAndInterrupt leaves a voter only its key, and cuts its power again as soon as it has a ticket.
+func (d *device) emptyAndInterrupt(writer *device) {
+	d.Helper()
+	d.empty()
 	id := d.id
 	d.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 		e := new(wire.Envelope)
@@ -87,4 +94,35 @@ func TestAnEmptiedVoterIsSentAnotherTicket(t *testing.T) {
 		c.converge(1, voters[2])
 		voters[2].wantCount(strand.Fresh, 1)
 	})
+}
+
+// It never signed the recovery, so its ticket leads only to the lost voters.
+func TestANewLinkBringsBackAnEmptiedPhoneAfterARecovery(t *testing.T) {
+	for name, removed := range map[string]bool{"still a member": false, "removed": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone, admin := c.devices[1], c.join("admin")
+				c.devices[0].crash()
+				time.Sleep(time.Minute)
+				_, err := admin.strand().Recover(c.Context())
+				c.must(err)
+				admin.mustExec(increment)
+				c.converge(1, phone)
+
+				phone.empty()
+				phone.start()
+				admin.mustExec(increment)
+				c.eventually("a ticket", func() bool { return len(phone.node.Strands()) > 0 })
+				if removed {
+					admin.remove(phone)
+					_, err = phone.node.Join(c.Context(), admin.invite("write"), "phone")
+					c.must(err)
+				} else {
+					phone.isRefused(admin.invite("write"), failure.Invalid) // as any member is
+				}
+				c.converge(2, phone)
+				phone.mustExec(increment)
+			})
+		})
+	}
 }

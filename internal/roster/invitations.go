@@ -217,10 +217,10 @@ func (c *change) redeemAgain(id string) (member string, err error) {
 }
 
 // expired goes by the strand's time, and also by the voters' clocks for as long as that has stood still ahead of them.
-// Nobody can tell whether it was they that ran ahead earlier, or that are slow now.
+// Nobody can tell whether it was they that ran ahead earlier, or that are slow now. A [Standstill] makes that last.
 func (c *change) expired(v Invitation) bool {
 	standingStill := c.Now.Unix() <= v.issuedAt && c.Latest.Before(c.Now)
-	return !c.Now.Before(v.Expires) || standingStill && !c.Latest.Before(v.byClocks)
+	return !c.Now.Before(v.Expires) || v.lapsed() || standingStill && !c.Latest.Before(v.byClocks)
 }
 
 func (r *Roster) open(id string) (Invitation, bool) {

@@ -89,7 +89,7 @@ type Invitation struct {
 
 	position uint64    // at which it was issued
 	issuedAt int64     // in Unix seconds of the strand's time
-	byClocks time.Time // Expires, as the voters' clocks had it
+	byClocks time.Time // Expires, as the voters' clocks had it, or Unix time 0 once that has been seen to pass
 }
 
 // Authority returns the member that d acts for and what d may do, storage included.

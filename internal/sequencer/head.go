@@ -100,8 +100,11 @@ func (h *head) runNext() (bool, error) {
 		return false, nil
 	}
 	if h.open == nil {
-		now, _ := h.Now()
+		now, latest := h.Now()
 		h.open = newBatch(began, h.memory.advanceClock(now))
+		if err := h.lapseInvitations(latest); err != nil {
+			return false, err
+		}
 	}
 	if j.chain != nil {
 		return true, h.judgeInRound(j)
@@ -244,6 +247,9 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 
 func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	_, latest := h.Now()
+	if err := h.lapseInvitations(latest); err != nil {
+		return nil, err
+	}
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
 	context.Applied = h.Replica.State().Index
 	var done roster.Outcome
@@ -251,12 +257,31 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 		done, err = h.roster.Apply(s, context, j.tx.GetOp())
 		return err
 	})
-	b := h.open
-	if b.uncertain = true; err == nil {
-		h.roster, b.rosterIDs, b.rosterNarrowed = done.Roster, append(b.rosterIDs, done.Touched...), !done.OnlyAdds
-		b.rosterChanged = b.rosterNarrowed || len(b.rosterIDs) > 0
+	if h.open.uncertain = true; err == nil {
+		h.changeRoster(done)
 	}
 	return h.conclude(engine.Outcome{Wrote: true, Results: done.Result, Err: err})
+}
+
+// lapseInvitations is a step of its own, since an Op that is refused is undone.
+func (h *head) lapseInvitations(latest time.Time) error {
+	lapsed := h.standstill.Lapsed(h.roster, h.open.now, latest)
+	if len(lapsed) == 0 {
+		return nil
+	}
+	return h.writer.System(func(s engine.System) error {
+		done, err := h.roster.Lapse(s, lapsed)
+		if err == nil {
+			h.changeRoster(done)
+		}
+		return err
+	})
+}
+
+func (h *head) changeRoster(done roster.Outcome) {
+	b := h.open
+	h.roster, b.rosterIDs, b.rosterNarrowed = done.Roster, append(b.rosterIDs, done.Touched...), b.rosterNarrowed || !done.OnlyAdds
+	b.rosterChanged = b.rosterNarrowed || len(b.rosterIDs) > 0
 }
 
 // mayBeSeated errs towards yes: a change of roster that is still in flight may yet give the device a seat.

@@ -64,6 +64,8 @@ type Sequencer struct {
 	wake    chan struct{}
 	workers sync.WaitGroup
 	flights flights
+	// standstill belongs to the head, but outlasts its idle times.
+	standstill roster.Standstill
 
 	mu      sync.Mutex
 	queue   queue

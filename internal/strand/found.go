@@ -102,15 +102,20 @@ func (s *Strand) ReturnIfRemoved(ctx context.Context, l invite.Link, memberName 
 	if !s.Joined() {
 		return nil
 	}
+	invited, err := Invited(l, s.Name(), memberName)
+	if err != nil {
+		return err
+	}
+	// An emptied device may be stuck before a recovery that it can't check. It has no more to lose than a newcomer.
+	if voters := invited.GetCouncil(); s.replica.State().Roster == nil && voters.GetEpoch() > s.courier.Voters().GetEpoch() {
+		s.courier.Adopt(voters)
+		s.Hint(council.Devices(voters)[0], l.Relays)
+	}
 	if !s.Removed() {
 		if _, err := s.courier.ReadIndex(ctx); !errors.Is(err, failure.Removed) && !s.Removed() {
 			return err
 		}
 		s.noteRemoval()
-	}
-	invited, err := Invited(l, s.Name(), memberName)
-	if err != nil {
-		return err
 	}
 	errand := ids.NewStrand()
 	s.device.Network.SetCircle(errand, CircleOf(invited, s.device.Self))
@@ -119,6 +124,10 @@ func (s *Strand) ReturnIfRemoved(ctx context.Context, l invite.Link, memberName 
 	_, err = s.deliver(ctx, &wire.Transaction{Op: roster.Redeem(l, s.device.Key, memberName)}, false)
 	return err
 }
+
+// Anyone can claim a recovery, so this only explains a join that has failed anyway.
+var errLinkPredatesRecovery = failure.New(failure.InviteInvalid,
+	"the storage members that the link names don't answer, and the strand seems to have been recovered since it was made: ask for a new one")
 
 // Redeem uses an invitation. Repeating it from the same device does no harm, so a joiner that crashed can resume.
 func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
@@ -130,6 +139,9 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 	s.redeeming.Add(1)
 	defer s.redeeming.Add(-1)
 	receipt, err := s.awaitTurn(ctx, roster.Redeem(l, s.device.Key, s.membership.Load().GetMemberName()))
+	if errors.Is(err, failure.NoQuorum) && lately(&s.inquiry.unproven) {
+		return errLinkPredatesRecovery
+	}
 	if err != nil {
 		return err
 	}

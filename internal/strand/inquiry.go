@@ -28,6 +28,8 @@ const (
 type inquiry struct {
 	// claimed is when a recovery was last shown, and cleared when the roster was last as current as it can be made.
 	claimed, cleared atomic.Pointer[time.Time]
+	// unproven is when a recovery was last shown that this device, having no roster, can't check.
+	unproven atomic.Pointer[time.Time]
 }
 
 func lately(t *atomic.Pointer[time.Time]) bool {
@@ -58,7 +60,11 @@ func (s *Strand) noteClaim(bearer ids.Device, chain []*wire.Council) {
 		return
 	}
 	known := s.courier.Voters()
-	if epoch := known.GetEpoch(); chain[len(chain)-1].GetEpoch() > epoch && council.Advance(s.id, known, chain, s.isAdmin).GetEpoch() > epoch {
+	switch epoch := known.GetEpoch(); {
+	case chain[len(chain)-1].GetEpoch() <= epoch:
+	case s.replica.State().Roster == nil:
+		s.inquiry.unproven.Store(new(time.Now()))
+	case council.Advance(s.id, known, chain, s.isAdmin).GetEpoch() > epoch:
 		s.inquiry.claimed.Store(new(time.Now()))
 		s.chore(&s.chores.inquire, func(ctx context.Context) error { return s.inquire(ctx, bearer, epoch) })
 	}
