@@ -142,3 +142,15 @@ in the last minute, so the order lives there (cd00d9d). A ticket that the phone 
 - A phone stands in all three donors' queues, and says nothing when it leaves one. So a seat is kept only around the time at which its phone is due. After a whole crowd had left, that still kept seats empty for 50 s, so one that has been free for a second goes to anyone (3fb0edd).
 - Copies of up to 1 MB need no seat. Joiners also waited for another reason: each held one of a strand's 32 states for a minute after it had finished.
 - Phones that are seated together finish together. The transfer that has got furthest now has six times the share of the others (46d65d3). On a virtual clock, the second of two had 19 pieces of 32 when the first finished.
+
+## At the target's size
+
+One run at e133e1a was a whole gigabyte behind; [performance.md](../docs/performance.md#the-storm) has its figures. It came before 46d65d3 and 3fb0edd.
+
+- **The p99 ratio fell from 1.43 to 1.27, but the wait that the storm adds did not fall**: 29 ms before, and 30 now. The servers were 40 ms apart this time, as in the broadband profile, so the calm p99 was 112 ms and not 69.
+  The herd shows for three seconds. After that the p99 of each ten seconds was 131–142 ms with the uplinks 97% full, and about 127 late in the run, when they were 77–89% full. So it is mostly the standing queue, and the two targets still pull against each other.
+- **The spare bandwidth misses only in the first minute.** Storage sent 215, 253 and 267 Mbit/s of 300 in the first three tens of seconds, and about 290 from then on.
+- **Only four phones finished**, because about a dozen shared the 11 GB. That is the price of the seats that fill the relays. By arithmetic, favouring one at each donor would have finished the first after about four minutes.
+- After the first two finished, storage sent only 230 Mbit/s. We suspect that their successors met at one relay.
+
+Next to try: a queue target of 2 ms on quiet machines, which has 9 points of spare bandwidth to spend after the first minute but none before; and moving a transfer off a full relay, which would allow fewer seats.
