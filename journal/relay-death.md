@@ -38,7 +38,8 @@ Two things held it up. We found both by reading the code against the 4.5 s, and 
 - Voters took 720 ms to leave the relay, and Raft takes 400 to give up on a leader, so every strand that met there held an election. A hub now leaves in about 300 ms if its first hop is silent too (ebcd17f).
   A wrong guess costs it one session handshake. A phone would pay for a connection, so it still waits.
 
-In the small run the strand resumed in 2.4 s before, and in 1.6–1.9 s after. One run that shared its cores, with timers 1.4 s late, took 4.6 s.
+In the small run the strand resumed in 2.4 s before, and in 1.6–1.9 s after. Later the host grew busy, the same work took a third more processor time, and timers ran a second late:
+it then took 1.6, 4.6 and 8.1 s. The build that had given 1.6 s took 13 s in those conditions, so we put that down to the host.
 
 ## Connections
 
