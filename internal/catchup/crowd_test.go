@@ -173,6 +173,31 @@ func TestJitterDoesNotStarveATransfer(t *testing.T) {
 	}
 }
 
+func TestPhonesAreServedInTheOrderInWhichTheyCame(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const phones, count = 9, smallTransfer + 200
+		donor := w.add().commit(count, 0)
+		donor.uplink.rate = 1e6
+		var crowd []*device
+		for range phones {
+			crowd = append(crowd, w.addOn(vfs.NewMem(), "data"))
+		}
+		var finished atomic.Int32
+		var fetches sync.WaitGroup
+		for came, phone := range crowd {
+			fetches.Go(func() {
+				_, err := phone.fetch(time.Hour, Options{Trusted: list(donor)})
+				// Those that are seated together may finish in any order.
+				if rank := int(finished.Add(1)) - 1; err != nil || rank > came+leastSeats {
+					t.Errorf("phone %d finished after %d others, with error %v", came, rank, err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		fetches.Wait()
+	})
+}
+
 func TestPhonesAreSeatedInTheOrderInWhichTheyCame(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		donor, due, seated := w.add().commit(10, 0), make([]time.Time, 100), 0
