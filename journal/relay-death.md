@@ -3,6 +3,8 @@
 **The problem.** With 30,407 devices and 6,000 payments a second, [`rehome` missed four of its five targets](overload.md#at-full-size): 39 s for the slowest device, 4.5 s for the busy strand,
 2.7 cores at a survivor, and 19 circuits dropped. With the relay killed, 1,451 devices were not back in a minute. There would be one more chance on real machines, so the causes had to be found at a twentieth of the size.
 
+**It still misses** at its strictest: see [below](#the-stricter-runs).
+
 **The decision.** Make a packet cheaper, make only the connections that the move needs, and let consensus pass the crowd. Leave detection as slow as it is.
 [performance.md](../docs/performance.md#a-relays-death) has the results. The figures here are single runs on three to five cores of a busy machine, so trust the counts.
 
@@ -80,6 +82,27 @@ We had supposed that a kill tells them all at once. Over UDP it doesn't, and the
 The first runs on real machines met every target, with the busy strand resuming in 0.49 s. That is less than a device takes to notice, so none of its devices had been using the victim.
 The survivors also took 16,000 connections where the move needs 29,000. The lab had woken 7,200 devices a second, the victim's socket had dropped 400,000 packets, and many calls had settled on a second relay beforehand.
 The scenario now wakes 1,000 a second, and counts the devices that had no other connection (106bbae).
+
+## The stricter runs
+
+Both missed, on 28 machines, and there was no time to act on them. This is what their timelines show.
+
+**One relay can't carry 3,000 payments a second.** With 30,407 devices the victim took 5 of its 8 cores and its socket dropped 15,000 to 20,000 packets a second. Its timers were mostly on time,
+so we suspect the socket's single reader, or the loss that then throttles the servers' connections. Several sockets on one port were not tried. Our estimate had been 3 to 4 cores, from a benchmark a tenth the size.
+Devices moved away before the fault, the busy strand's among them, so its 11.5 s may have begun before the fault too.
+
+**With 60,407 devices the survivors collapsed.** The victim had a quarter of the traffic, and all was answered before the fault, though with a p99 of 1.7 s. Then:
+
+| Seconds after | Answered | Busiest survivor | Its machine's dropped packets | Connections taken | Turned down |
+|---|---|---|---|---|---|
+| 0–5 | 98% | 1.6 cores | 7,000 | 13,000 | None |
+| 5–10 | 50% | 2.5 | 200,000 | 19,000 | 2,000 |
+| 10–15 | 1% | 2.7 | 320,000 | 14,000 | 19,000 |
+| 25–30 | None | 3.2 | 90,000 | 18,000 | 7,000 |
+
+They took 100,000 connections where the move needs 29,000, so devices that had never used the victim were leaving survivors that dropped their packets. The door did not prevent it:
+it goes by the scheduler's queue and not by the socket's, and even when strained admits 250 a second at each relay. Closing it further while the socket overflows is what we would try first.
+Three survivors shared each machine with its tunnel, which may be part of it.
 
 ## A door held shut by those who had left
 
