@@ -148,9 +148,9 @@ in the last minute, so the order lives there (cd00d9d). A ticket that the phone 
 One run at e133e1a was a whole gigabyte behind; [performance.md](../docs/performance.md#the-storm) has its figures. It came before 46d65d3 and 3fb0edd.
 
 - **The p99 ratio fell from 1.43 to 1.27, but the wait that the storm adds did not fall**: 29 ms before, and 30 now. The servers were 40 ms apart this time, as in the broadband profile, so the calm p99 was 112 ms and not 69.
-  The herd shows for three seconds. After that the p99 of each ten seconds was 131–142 ms with the uplinks 97% full, and about 127 late in the run, when they were 77–89% full. So it is mostly the standing queue, and the two targets still pull against each other.
+  The herd shows for three seconds. In the rest of the window the p99 of each ten seconds was 131–142 ms with the uplinks 97% full, and about 127 late in the run, when they were 77–89% full. So it is mostly the standing queue, and the two targets still pull against each other.
 - **The spare bandwidth misses only in the first minute.** Storage sent 215, 253 and 267 Mbit/s of 300 in the first three tens of seconds, and about 290 from then on.
-- **Only four phones finished**, because about a dozen shared the 11 GB. That is the price of the seats that fill the relays. By arithmetic, favouring one at each donor would have finished the first after about four minutes.
+- **Only four phones finished**, since 11 GB was shared among what we estimate to be a dozen. That is the price of the seats that fill the relays. By arithmetic, favouring one at each donor would have finished the first after about four minutes.
 - After the first two finished, storage sent only 230 Mbit/s. We suspect that their successors met at one relay.
 
 Next to try: a queue target of 2 ms on quiet machines, which has 9 points of spare bandwidth to spend after the first minute but none before; and moving a transfer off a full relay, which would allow fewer seats.
