@@ -128,13 +128,16 @@ A line for each round then showed what else was lost. These are single runs of 1
 - **The forwarder was a wrong guess.** Removing it made no difference that we could measure. It stays out because no device has one.
 - **Growth is for `payer`.** Two links a round are fewer than arrive on mobile, so even a device that nobody paid had to wait for a turn. In three pairs of runs side by side, 79–90% answered became 91–94%, and the median wait of 2.3–2.6 s became 1.8–1.9.
 
+On 16 quiet cores the result is 244 to 269 a second. Sharing six busy cores with another such run, it is still 118 to 151.
+
 ## What is left
 
 **`both` is bound by one device a round.** A round is 120 ms plus the winner's chain, which is 10 ms through Go and 50 to 100 over HTTP, where the node's own share of each link is 0.3 ms.
 A turn comes every 40 rounds, which is 5 to 8 s, and payers give up after 5. So the median wait is over 2 s, and the rest go unanswered. Two long chains can't share a round, since each touches the popular accounts.
 Choosing each chain's payments by payee would let them, but the node learns the payee only by running the transaction.
 
-The same cycle sets the worst member's share. In 10 s a device has one turn or two, and an account at its limit commits three quarters of its payments, so a short run can give 0.45. The default 20 s evens that out.
+The same cycle sets the worst member's share. In 10 s a device has one turn or two, and an account at its limit commits three quarters of its payments, so a short run can give 0.45. The default 20 s mostly evens that out,
+unless the rounds are slow: `rowid` on three cores, beside a compiler, had 0.499.
 
 **`payer` on mobile is bound by the link.** A round's entry is 30 to 40 kB, and at 1% loss the congestion window takes two or three round trips to deliver it: it came 85 ms or more after the verdicts.
 More winners make larger entries and longer rounds, which went from 335 to 375 ms. Only a congestion controller that tolerates loss would change that, and quic-go's can't be replaced.

@@ -65,6 +65,7 @@ We took that for the whole difference. It was not. Real nodes on the virtual clo
 3. **Not for everyone.** Its later statements may need that commit, and a program that makes one transaction after another may have no retry loop. So only an application whose writes overlap starts early, and only until that has cost one conflict.
 
 What is left is the credit in flight, which now catches the payments that wait as well as those that decline. The margin is 0.14% of payments on a machine that never stalls.
+In the lab, three runs gave 120, 120 and 131 ms, and 315, 322 and 350 on mobile. Go's p99 did not improve, though the simulation said that it would: 124, 124 and 133, against 119 and 120 on an earlier day. We don't know why.
 
 ## At 4,000 a second
 
@@ -76,6 +77,7 @@ But a dump of each voter's subscribers showed about 28 of 41 on the leader befor
 With 30,000 random devices, three voters came first 7,507, 7,530 and 14,963 times. Whether the leader was the unlucky one was decided anew in each run.
 
 The rank is now `xxh3`, and a device leaves the leader for 30 s if three entries in a row come 250 ms late (`0660aad`). `Update` also waits 100 ms for the device's own commits, not 500 at every attempt (`0826de0`).
+Three runs on 32 cores then answered every payment, with a p99 of 200 to 249 ms. The old code was not run on so many. On six busy cores it is still 98.3 to 99.1%, since there every replica lags.
 
 ## Weighed and not built
 
