@@ -150,7 +150,7 @@ Each of these has a test that failed before.
 
 Both paths are still short. `deadcode` found nothing, and a search for repeated lines only generated code and imports.
 
-The work on overload that followed was read as it landed. These were caught before a release:
+The work on overload that followed was read as it landed, from 13106fb to 38ae650: the product, its tests, the manual and the checker, but not the rest of the lab. These were found by reading:
 
 | Finding | Now |
 |---|---|
@@ -159,9 +159,12 @@ The work on overload that followed was read as it landed. These were caught befo
 | With two pumps, a feed's state was read outside its lock, and could have sent a commit past a removal | Read under it (0826de0) |
 | A read waited for a copy that a metered network was holding | It gives up soon (7c2c49c) |
 | An overloaded device had one turn to look up storage, which a strand's first secret always took. A sleeper may need the second | A turn for each (f8561b7) |
+| Freeing a handshake's place after a second let 7,680 stand half open, on a phone too | Only at a relay (78ffe9a) |
+| A test of the order in which fetches finish gave way to a looser one of seating, though it still passed | Both are kept (867eed5) |
 
 | Left | Why |
 |---|---|
 | A remote `View` whose first query differs each time it runs retries until its context ends | It is loud, and commits nothing |
 | `BEGIN TRANSACTION name` is refused | SQLite ignores the name, and no client sends one |
 | On Windows the API's client dials for each request | It can't peek at an idle socket there. It costs only time |
+| A member can pose as storage to put its traffic first | It gains only priority, and [the security model](../docs/security.md) says so |
