@@ -102,7 +102,12 @@ Devices moved away before the fault, the busy strand's among them, so its 11.5 s
 
 They took 100,000 connections where the move needs 29,000, so devices that had never used the victim were leaving survivors that dropped their packets. The door did not prevent it:
 it goes by the scheduler's queue and not by the socket's, and even when strained admits 250 a second at each relay. Closing it further while the socket overflows is what we would try first.
-Three survivors shared each machine with its tunnel, which may be part of it.
+Three survivors shared each machine with its tunnel.
+
+**The same run with a machine for each relay did not collapse** (389599c, 35 machines, the same seed). The survivors took 33,000 connections, the worst machine dropped 17,000 packets in its worst five seconds, 97% was answered,
+and the slowest device took 28 s. But the victim again overflowed beforehand, at 4.6 cores, and 3,000 devices had left it, so that run was also lighter. The busy strand took 4.6 s and a survivor 2.55 cores.
+So one relay's ceiling on these machines is near 1,500 payments a second, and survivors that share their cores don't shed load but spread it.
+In every one of these runs the busy strand's devices had a second relay before the fault, and a survivor's timers ran 200 to 750 ms late while the crowd arrived. We suspect its collector, and have not shown it.
 
 ## A door held shut by those who had left
 

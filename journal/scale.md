@@ -12,14 +12,15 @@ that use the same cores, and forbidding direct paths stood in for NAT. Each figu
 | 0.1 | e212170 and 135acd7 | 13 | 109 ms; steady only | 222 ms | 3 and 10 ms | None |
 | 0.15 | 16590f6 | 11 | 123, 182, 777, 189 ms | 244 ms | 3 and 9 ms | 26 |
 | 0.35 | 16590f6 | 31 | 120, 138, 163, 188 ms | 243 ms | 4 and 10 ms | 1 |
+| 1 | d73b297 | 36 | 189 ms, then [a collapse](crowds.md#at-full-size) | 399 ms | 3 and 7 ms | None |
 
-No payment went unanswered in any of them. A relay's death shows most where it is one of three or four. The fall in processor time is [fewer messages](waking.md) and [one connection for a waking device](overload.md).
+No payment went unanswered in any but the last. A relay's death shows most where it is one of three or four. The fall in processor time is [fewer messages](waking.md) and [one connection for a waking device](overload.md).
 
 **The second row got worse as it got cheaper.** Its median was at the floor, so something stalled. We suspected the machines' disks. A temporary build logged late timers and slow syncs in every process,
 beside each slow payment. No sync was slow, and the bursts of slow payments came with the relays' garbage collections, on the one or two threads to which a relay had just learned to keep.
 Collecting on all threads took the same run from 235 ms to 109.
 
-### The full size does not get as far as its payments
+### The full size at first did not get as far as its payments
 
 Before the load, the lab brings every replica up to date: each process has 48 devices at a time wake and make a fresh read, as fast as they are answered. One read that fails three times ends the run.
 
@@ -58,12 +59,13 @@ collapse as the storm's: overload causes work. [overload.md](overload.md) goes o
 
 ## At ten times the size
 
-These are extrapolated from the run at 0.35.
+These are extrapolated from the run at full size.
 
-1. **A crowd that wakes at once**, as above. It already breaks between 0.35 and 0.6.
-2. **Relays' bandwidth.** Every device needs every entry, so a payment is 30 kB at the relays. 60,000 a second need 15 Gbit/s and 240 cores: over 100 volunteers' relays, not 12. Direct paths, which these runs forbid, would take part of it.
-3. **Servers at every relay.** A server keeps a reservation and its records at all of a strand's relays, so strands would have to list different ones.
-4. **Catch-up's queue** has no order, so one phone's wait in a crowd has no bound.
+1. **Relays.** Every device needs every entry, so a payment is 24 kB and 3 ms at the relays. 60,000 a second need 12 Gbit/s and 190 cores, and [one relay](relay-death.md#the-stricter-runs) carries about 1,500:
+   over 100 volunteers' relays with a margin, not 12. Direct paths, which these runs forbid, would take part of it.
+2. **Servers at every relay.** A server keeps a reservation and its records at all of a strand's relays, so strands would have to list different ones.
+3. **A relay that is overloaded** drops packets, and its devices then load the others. That already happens at this size.
+4. **Catch-up's queue** is in order of arrival, but 5,000 gigabytes through three servers' uplinks take days.
 5. **Large rosters.** Every member that is online applies every join: see [large rosters](large-rosters.md).
 
 One strand's ceiling is not on this list: it is many times the busiest strand's 400 a second.
