@@ -104,6 +104,8 @@ func (sub *subscriber) heard(applied uint64, now time.Time) {
 		sub.window = min(sub.window*2, maxWindow)
 	}
 	sub.asked, sub.inFlight = time.Time{}, sub.inFlight-sub.askedBytes
+	// A window that has shrunk may be full already, and only a message can ask for the next acknowledgement.
+	sub.owed = sub.owed || sub.inFlight >= sub.window
 }
 
 func (sub *subscriber) vanished(now time.Time) bool {
