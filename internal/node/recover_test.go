@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // loseMajorityDuring leaves one voter, which has stored the commit that do makes, but has not heard that it is committed.
@@ -132,5 +133,23 @@ func TestRecoveryAsksAVoterThatJoinedWhileTheAdminSlept(t *testing.T) {
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)
 		admin.wantCount(strand.Fresh, 1)
+	})
+}
+
+// The wait to believe a recovery and the wait for its pages must not add up.
+func TestARequestAcrossARecoveryIsAnsweredInTime(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[3]
+		c.devices[1].crash()
+		c.devices[2].crash()
+		c.isolate(phone)
+		time.Sleep(time.Minute)
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		began := time.Now()
+		c.overhear(func(e *wire.Envelope) bool { return e.GetCall().GetPages() != nil }, func() { _, err = phone.count(strand.Fresh) })
+		if took := time.Since(began); !errors.Is(err, failure.CatchingUp) || took > 21*time.Second {
+			c.Fatalf("the read gave %v after %v", err, took)
+		}
 	})
 }

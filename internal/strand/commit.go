@@ -16,7 +16,7 @@ import (
 // is committed. It returns a conflict once the replica holds the state that the next attempt needs.
 // The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
 func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bool) (Receipt, error) {
-	request := Request{Program: tx.Program(write), Harmless: !write}
+	began, request := time.Now(), Request{Program: tx.Program(write), Harmless: !write}
 	asked := r.asked
 	r.asked = nil // it outlives the reading
 	defer asked.drop()
@@ -47,7 +47,7 @@ func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bo
 	if conflict {
 		s.conflicted.Store(true)
 		s.keepClose()
-		err = cmp.Or(s.WaitApplied(ctx, receipt.Index), err)
+		err = cmp.Or(s.finishWaiting(ctx, began, receipt.Index), err)
 	}
 	return receipt, err
 }

@@ -205,15 +205,23 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 
 // catchUp returns once the replica holds every commit acknowledged before the call.
 func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
-	disk := s.device.Witness.Disk()
+	began, disk := time.Now(), s.device.Witness.Disk()
 	index, err := s.readIndex(ctx)
 	if err == nil {
-		err = s.WaitApplied(ctx, index)
+		err = s.finishWaiting(ctx, began, index)
 	}
 	if err == nil && !s.verified() {
 		err = s.remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
 	}
 	return index, err
+}
+
+// finishWaiting is WaitApplied for a request that may have waited long for the voters already, as it does across a recovery.
+func (s *Strand) finishWaiting(ctx context.Context, began time.Time, index uint64) error {
+	const longestRequest = 20 * time.Second
+	ctx, cancel := context.WithDeadlineCause(ctx, began.Add(longestRequest), replica.ErrCopying)
+	defer cancel()
+	return s.WaitApplied(ctx, index)
 }
 
 // WaitApplied returns once the replica has reached a committed index. It gives up if that takes so long that the caller
