@@ -7,6 +7,8 @@ So `strandlab faults --network` was run against nodes that each had a virtual ma
 |---|---|---|--:|--:|--:|
 | e3cad52 | 7701 | Three voters, a device and a relay | 170 | 70,868 | 0 |
 | 16590f6 | 7801 | Three voters, three devices and a relay, with four quiet strands beside the busy one | 300 | 143,774 | 0 |
+| d5f59c3 | 9301 | The same | 300 | 465,298 | 0 |
+| e61fd30 | 9302 | The same, started on the folders that the last run left when it was killed | 240 | 392,407 | 0 |
 
 The first had four power cuts and three partitions. The second had these, and its nodes converged with no help but being started again:
 
@@ -28,5 +30,8 @@ The first had four power cuts and three partitions. The second had these, and it
 written in. Those two held, in 412 and 51,283 cases. Six requests then counted as unanswered: each was reset at once by a node that had lost power and come back, within 10 s
 of its return. A power cut closes no connections, so the client still held ones from before it.
 
-Both runs are short. Membership didn't change, and there were no phones.
+The third run had faults of the same kinds and a paused voter. The fourth had seven power cuts, one of them while another voter was cut off, four partitions, and a device on a link that lost 5%.
+Neither was judged again for `no_quorum`.
+
+All the runs are short. Membership didn't change, and there were no phones.
 The machines' disks lose whole unsynced blocks but never tear one, so torn writes rest on the store's own tests.
