@@ -150,12 +150,13 @@ anything that the node had failed to sync, and so hid that from a power cut just
 | A voter that was emptied after a recovery never rejoined | `recover` and then `emptied-disk`, in two runs of a few minutes |
 | A contended phone took 10 s to get `no_quorum`, waiting for its chain's round and then searching | `no-majority` |
 | A voter whose term was above the leader's was shut out for good, if one answer of its was lost. A new filter took Raft's repeats of that answer for duplicates | Seed 151 of the simulation. An earlier commit with the filter had passed the same seeds, since any change deals them anew |
+| **A feed could stop for 15 s at a time.** A late acknowledgement halved the window below what was in flight, and no message was left to ask for the next | `outlast` on the mobile profile. The record showed 4 s of progress and 15 s of none, five times over. Shaping, stream priorities and a dead source were each suspected first |
 | The client's JSON calls could use a connection that had died in a restart, after that was mended for Hrana | Reading `net/http`, which never repeats a `POST`; then a test that holds its reader back |
 | Any member could show a forged recovery to a device that had no roster yet | Reading |
 | A gap in a device's queued writes blocked its outbox for good; joining again erased unread verdicts | Reading |
 | Stale reads waited on a full or hung disk; a dead voter's wrong clock stayed in the median; strangers could poll a strand's progress | Reading |
 
-Random faults found two wrong answers, the expired invitation and the positions; the rest were hangs and late refusals. The invitation and the long wait of a contended transaction
+Random faults alone found two wrong answers, the expired invitation and the positions; the rest were hangs and late refusals. The invitation and the long wait of a contended transaction
 had both been noticed by reading, and written into the guarantees as boundaries, before a run showed that they broke the rules. The forged recovery needs a device that lies,
 which no fault here imitates.
 
@@ -216,3 +217,25 @@ and a blackout that began a millisecond later brought the file back. The deletio
 
 Of seed 9001's faults, 46 were lulls and stampedes, which only change the load. Each bug from the first table's runs has a scripted test that failed before its fix,
 except the late `no_quorum`, which only the random runs cover. Four minutes with the product built with the race detector, on earlier code, found no race.
+
+### After the third reading
+
+These have the wider workload. The short ones shared four cores with other tests.
+
+| Commit | Seed and flags | Minutes | Operations | Faults | Found |
+|---|---|--:|--:|--:|---|
+| 50f263f | 21006, `--rate 800 --profile mobile --relayed` | 6, cut short | 82,970 | 45 | The voter emptied after a recovery |
+| 77fa8c4 | 21007, `--rate 1500 --relayed --skip recover` | 5 | 171,108 | 143 | Nothing |
+| 7187cc9 | 21008, `--rate 500`, with `recover`, the disks' faults and six others | 8 | 175,899 | 186 | Nothing |
+| 34ab220 | 21009, `--rate 1200 --profile broadband` | 5 | 102,921 | 148 | Nothing |
+| 54233f2 | 21010, `--rate 800 --profile mobile --relayed` | 9, cut short | 96,475 | 178 | The feed that stopped, and a time-out: see below |
+| 4f04356 | 21010, the same, beside the simulation | 9 | 119,775 | 196 | Nothing |
+| d5f59c3 | 22001 | 4 of 30 | | | Stopped for the feed's fix, and not judged |
+
+The clean repeat of seed 21010 proves little, since four shorter runs aimed at that stall had not met it before the fix either. The evidence for the cause is the record's rhythm, and a test of the window that failed.
+
+**The time-out** was one transaction on a phone, across a recovery. Its first request was answered after 24.8 s: it was held while the phone checked the recovery, and then while it copied.
+The rig allows 30 s for a whole transaction, and so cut the `COMMIT` off 5.2 s later. No request had waited 30 s, though the message of e61fd30 says that one did.
+The rig's limit was left as it is, stricter than the promise, and that commit bounds the two waits together at 20 s.
+
+Seeds 500,001 to 504,000 of the simulation passed at 4f04356.
