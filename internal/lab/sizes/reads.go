@@ -113,11 +113,7 @@ func (r *run) command(ctx context.Context, level client.Level, script string) ([
 	}
 	var result client.Result
 	err = json.Unmarshal(output, &result)
-	rows := make([][]any, len(result.Rows))
-	for i, row := range result.Rows {
-		rows[i] = row
-	}
-	return rows, err
+	return result.Rows, err
 }
 
 // timeReads has the interfaces take turns, so that a busy machine slows them alike, and checks each answer against the plain file.
