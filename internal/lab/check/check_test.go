@@ -347,6 +347,12 @@ var stories = []struct {
 		s.pay(1)
 		s.read("b", Stale, pick(flawed, 1, 0))
 	}},
+	{"removed device reads on beneath its pending transfer", RemovedReads, func(s *story, flawed bool) {
+		s.add(Op{Kind: Remove, Subject: "device-b"})
+		s.pay(1)
+		pending := s.add(Op{Kind: Pay, Node: "b", Transfer: s.transfer(1), Code: failure.Removed})
+		s.look("b", pick(flawed, 1, 0), pending.Transfer)
+	}},
 	{"invitation admits two", SingleUse, func(s *story, flawed bool) {
 		s.invite()
 		s.join("b", "", true)

@@ -19,7 +19,7 @@ func (c *checker) checkRemovals() {
 	beyond := func(op, removal *Op) bool { return removal.Position > 0 && op.Position > removal.Position }
 	for _, op := range c.ops {
 		if removal := removals[op.Device]; removal != nil && (op.Kind == Read || op.Kind == Look || op.Kind == Live) && op.End > removal.Start {
-			leaked := op.succeeded() && (beyond(op, removal) || c.beganAfter(op.State.Seq, removal.End))
+			leaked := op.succeeded() && (beyond(op, removal) || c.beganAfter(c.committedIn(op), removal.End))
 			c.expect(!leaked, RemovedReads, "a removed device read something ordered after its removal", removal, op)
 		}
 	}
@@ -29,6 +29,16 @@ func (c *checker) checkRemovals() {
 			c.expect(!late, RemovedWrites, "a device committed after it had lost the right to", append(w.evidence(), removal)...)
 		}
 	}
+}
+
+// committedIn returns how much of the ledger a read is known to have shown. A provisional state's last rows are the
+// device's own, and others may have taken their places since. checkLooks verifies that it has nothing else beyond its position.
+func (c *checker) committedIn(read *Op) (seq int64) {
+	if !read.Provisional {
+		return read.State.Seq
+	}
+	least, _ := c.seqsAt(read.Position)
+	return max(least, read.State.Seq-int64(len(read.Tail)))
 }
 
 // firstSuccesses returns, by subject, the first request of a kind that succeeded.
