@@ -154,3 +154,5 @@ One run at e133e1a was a whole gigabyte behind; [performance.md](../docs/perform
 - After the first two finished, storage sent only 230 Mbit/s. We suspect that their successors met at one relay.
 
 Next to try: a queue target of 2 ms on quiet machines, which has 9 points of spare bandwidth to spend after the first minute but none before; and moving a transfer off a full relay, which would allow fewer seats.
+
+The first form of favouring one transfer let a second share the lead by drawing level. Two that kept in step then both stayed favoured, and finished together. The race detector's scheduling showed it in one run of ten.

@@ -435,3 +435,12 @@ func TestCallersThatGiveUpDoNotCloseTheDoor(t *testing.T) {
 		eventually(t, 3*time.Second, "the phone has a home", func() bool { return len(phone.homes()) == 1 })
 	})
 }
+
+func TestOnlyOneOfTwoTransfersInStepIsFavoured(t *testing.T) {
+	var sp spare
+	for hauled, now := int64(8<<20), time.Now(); hauled < 9<<20; hauled += 64 << 10 {
+		if first, second := sp.leads(hauled, now), sp.leads(hauled, now); !first || second {
+			t.Fatalf("at %d bytes the first leads: %v, and the second: %v", hauled, first, second)
+		}
+	}
+}

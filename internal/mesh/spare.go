@@ -47,10 +47,11 @@ type lead struct {
 	at     time.Time
 }
 
-// leads reports whether a session that has hauled so much is that transfer.
+// leads reports whether a session that has hauled so much is that transfer. Drawing level isn't enough,
+// or two that keep in step would both be favoured for ever.
 func (sp *spare) leads(hauled int64, now time.Time) bool {
 	const headStart, lapse = 8 << 20, time.Second
-	if l := sp.leader.Load(); hauled < headStart || l != nil && l.hauled > hauled && now.Sub(l.at) < lapse {
+	if l := sp.leader.Load(); hauled < headStart || l != nil && l.hauled >= hauled && now.Sub(l.at) < lapse {
 		return false
 	}
 	sp.leader.Store(&lead{hauled, now})
