@@ -160,7 +160,7 @@ Random faults alone found two wrong answers, the expired invitation and the posi
 had both been noticed by reading, and written into the guarantees as boundaries, before a run showed that they broke the rules. The forged recovery needs a device that lies,
 which no fault here imitates.
 
-The checker was wrong once: it took an unknown outcome that settled as `conflict` for an unexplained error. It now accepts that only from a transaction that read something.
+The checker was first wrong when it took an unknown outcome that settled as `conflict` for an unexplained error. It now accepts that only from a transaction that read something.
 
 ## The long runs
 
@@ -226,16 +226,23 @@ These have the wider workload. The short ones shared four cores with other tests
 |---|---|--:|--:|--:|---|
 | 50f263f | 21006, `--rate 800 --profile mobile --relayed` | 6, cut short | 82,970 | 45 | The voter emptied after a recovery |
 | 77fa8c4 | 21007, `--rate 1500 --relayed --skip recover` | 5 | 171,108 | 143 | Nothing |
-| 7187cc9 | 21008, `--rate 500`, with `recover`, the disks' faults and six others | 8 | 175,899 | 186 | Nothing |
+| 7187cc9 | 21008, `--rate 500`, with `recover`, the disks' faults and seven others | 8 | 175,899 | 186 | Nothing |
 | 34ab220 | 21009, `--rate 1200 --profile broadband` | 5 | 102,921 | 148 | Nothing |
 | 54233f2 | 21010, `--rate 800 --profile mobile --relayed` | 9, cut short | 96,475 | 178 | The feed that stopped, and a time-out: see below |
 | 4f04356 | 21010, the same, beside the simulation | 9 | 119,775 | 196 | Nothing |
 | d5f59c3 | 22001 | 4 of 30 | | | Stopped for the feed's fix, and not judged |
+| 4f04356 | 22002, on eight cores | 30 | 2,140,254 | 943 | One report, which was the checker's mistake: see below |
+| e61fd30 | 22003, on seven cores | 30 | 2,015,907 | 914 | Nothing |
 
-The clean repeat of seed 21010 proves little, since four shorter runs aimed at that stall had not met it before the fix either. The evidence for the cause is the record's rhythm, and a test of the window that failed.
+The clean repeat of seed 21010 proves little, since two short runs aimed at that stall had not met it before the fix either. The evidence for the cause is the record's rhythm, and a test of the window that failed.
 
 **The time-out** was one transaction on a phone, across a recovery. Its first request was answered after 24.8 s: it was held while the phone checked the recovery, and then while it copied.
 The rig allows 30 s for a whole transaction, and so cut the `COMMIT` off 5.2 s later. No request had waited 30 s, though the message of e61fd30 says that one did.
 The rig's limit was left as it is, stricter than the promise, and that commit bounds the two waits together at 20 s.
 
+**The checker's mistake** was a `removed_reads`. A removed voter showed a transaction the state just before its removal, with two of its own pending transfers on top. Both were then refused.
+The checker took that state's row number for a place in the ledger, where others had since written. It now judges the commits beneath a provisional state (bf474e5). The story added with that
+fails the old rule both ways, as a false alarm and as a missed leak. A second reader accepted the change, and the saved record then showed nothing. Seed 22003 was judged by the old rule.
+
+One change to the product followed e61fd30, to a tie between bulk transfers, and no long run has it.
 Seeds 500,001 to 504,000 of the simulation passed at 4f04356.
