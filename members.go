@@ -102,7 +102,11 @@ func (s *Strand) Remove(ctx context.Context, who string) (Position, error) {
 
 // Leave removes this device's own member. The local replica stays readable until [Node.Forget].
 func (s *Strand) Leave(ctx context.Context) (Position, error) {
-	return s.remove(ctx, roster.Self)
+	position, err := s.remove(ctx, roster.Self)
+	if err == nil {
+		s.strand().NoteRemoval() // the replica says so too, but perhaps not before a call to Forget
+	}
+	return position, err
 }
 
 // handOverTime is how long a removal waits for the remaining storage devices to take over.

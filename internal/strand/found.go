@@ -115,7 +115,7 @@ func (s *Strand) ReturnIfRemoved(ctx context.Context, l invite.Link, memberName 
 		if _, err := s.courier.ReadIndex(ctx); !errors.Is(err, failure.Removed) && !s.Removed() {
 			return err
 		}
-		s.noteRemoval()
+		s.NoteRemoval()
 	}
 	errand := ids.NewStrand()
 	s.device.Network.SetCircle(errand, CircleOf(invited, s.device.Self))
@@ -201,7 +201,7 @@ func (s *Strand) resumeJoining(ctx context.Context) error {
 	}
 	if errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteExpired) || errors.Is(err, failure.InviteInvalid) {
 		s.log.Error("the strand could not be joined", "error", err)
-		s.noteRemoval()
+		s.NoteRemoval()
 	}
 	return err
 }

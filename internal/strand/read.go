@@ -194,7 +194,7 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 	s.need(0)
 	index, err := s.courier.ReadIndex(ctx)
 	if errors.Is(err, failure.Removed) {
-		s.noteRemoval()
+		s.NoteRemoval()
 	}
 	if err == nil && s.forgetful.Load() {
 		s.noteOwnCommits(index)

@@ -295,7 +295,7 @@ func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
 	if m := s.membership.Load(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
 		for _, answer := range s.courier.Vouched() {
 			if answer.GetRemovedAt() > m.GetJoinedAt() {
-				s.spawn(s.noteRemoval)
+				s.spawn(s.NoteRemoval)
 				break
 			}
 		}
@@ -317,6 +317,7 @@ func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
 	}
 }
 
-func (s *Strand) noteRemoval() {
+// NoteRemoval records that the device's removal has committed.
+func (s *Strand) NoteRemoval() {
 	_ = s.remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
 }

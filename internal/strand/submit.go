@@ -132,7 +132,7 @@ func (s *Strand) settled(id outbox.ID, answer courier.Answer) {
 	s.direct.release(id)
 	switch why := answer.Verdict.GetFailure(); {
 	case why.Is(failure.Removed):
-		s.noteRemoval()
+		s.NoteRemoval()
 	case answer.Verdict != nil:
 		if f := s.follower.Load(); f != nil {
 			f.Wrote(answer.Index)
