@@ -27,6 +27,17 @@ const (
 	Bulk
 )
 
+// Message is what a device sends.
+type Message struct {
+	Lane Lane
+	// Data must not be changed once it has been sent.
+	Data []byte
+	// Deadline, unless zero, is when the message becomes useless. The network stops trying then.
+	Deadline time.Time
+	// Key, unless zero, makes the message replace one with the same key, peer and lane that has yet to leave.
+	Key uint64
+}
+
 // Circle is the part of the network that one strand uses.
 type Circle struct {
 	// Relays are addresses as a relay prints them, with pass and weight.
@@ -76,12 +87,16 @@ type RelayState struct {
 
 // Network carries messages between devices, encrypted end to end.
 type Network interface {
-	// Send queues a message without blocking, and opens a path if there is none. The message must not be changed
-	// afterwards. It may be lost, but outside the Early lane it is delivered at most once.
+	// Send queues a message without blocking, and opens a path if there is none.
+	// It may be lost, but outside the Early lane it is delivered at most once.
 	// A device in no circle can be answered for as long as the path that it opened lasts.
-	Send(to ids.Device, lane Lane, message []byte)
+	Send(to ids.Device, m Message)
 	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave.
 	Unsent(to ids.Device, lane Lane) int
+	// Delay returns the smoothed round trip to a peer, or zero if it is not known. It outlasts sleep.
+	Delay(peer ids.Device) time.Duration
+	// Heard returns when a packet last came from a peer, or the zero time.
+	Heard(peer ids.Device) time.Time
 
 	// SetCircle starts or changes a strand's use of the network; DropCircle ends it. Neither blocks.
 	SetCircle(strand ids.Strand, circle Circle)

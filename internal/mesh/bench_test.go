@@ -30,7 +30,7 @@ func BenchmarkEcho(b *testing.B) {
 			b.RunParallel(func(pb *testing.PB) {
 				d := <-devices
 				for waiting := 0; pb.Next(); {
-					d.Send(leader.id, link.Urgent, request)
+					d.Send(leader.id, link.Message{Lane: link.Urgent, Data: request})
 					if waiting++; waiting == window {
 						<-d.echoes
 						waiting--
@@ -47,10 +47,10 @@ func BenchmarkBulk(b *testing.B) {
 	message := make([]byte, 1<<20)
 	b.SetBytes(int64(len(message)))
 	for range 4 {
-		from.Send(to.id, link.Bulk, message)
+		from.Send(to.id, link.Message{Lane: link.Bulk, Data: message})
 	}
 	for b.Loop() {
-		from.Send(to.id, link.Bulk, message)
+		from.Send(to.id, link.Message{Lane: link.Bulk, Data: message})
 		<-to.inbox
 	}
 }

@@ -19,7 +19,7 @@ func TestADetourCarriesBulkOverTCPAndEndsWithItsSession(t *testing.T) {
 	relays, addresses := startRelays(t, 1)
 	phone, storage := pair(t, addresses, relayedOnly)
 	phone.reach(t, storage.id, time.Minute)
-	phone.Send(storage.id, link.Bulk, []byte("request"))
+	phone.Send(storage.id, link.Message{Lane: link.Bulk, Data: []byte("request")})
 	storage.next(t)
 	old := phone.bulkSession(storage)
 	if err := old.peer.detour(old.route); err != nil {
@@ -29,7 +29,7 @@ func TestADetourCarriesBulkOverTCPAndEndsWithItsSession(t *testing.T) {
 	if s.stream.Conn().OverUDP() {
 		t.Fatal("bulk stayed on QUIC")
 	}
-	storage.Send(phone.id, link.Bulk, pages)
+	storage.Send(phone.id, link.Message{Lane: link.Bulk, Data: pages})
 	if got := phone.next(t); !bytes.Equal(got.message, pages) || s.stream.Conn().Received() < uint64(len(pages)) {
 		t.Errorf("%d bytes arrived, and %d over TCP", len(got.message), s.stream.Conn().Received())
 	}
@@ -49,9 +49,9 @@ func TestOnlyALossyLinkTriesADetourAndLosesNothingIfItFails(t *testing.T) {
 				phone.reach(t, storage.id, time.Second)
 				wires[0].set(func(w *wire) { w.loss = loss })
 				for range 100 {
-					phone.Send(storage.id, link.Bulk, make([]byte, detourAfter/10)) // a device sees only the loss of its own data
+					phone.Send(storage.id, link.Message{Lane: link.Bulk, Data: make([]byte, detourAfter/10)}) // a device sees only the loss of its own data
 					storage.next(t)
-					storage.Send(phone.id, link.Bulk, make([]byte, detourAfter/10))
+					storage.Send(phone.id, link.Message{Lane: link.Bulk, Data: make([]byte, detourAfter/10)})
 					phone.next(t)
 				}
 				p := phone.bulkSession(storage).peer

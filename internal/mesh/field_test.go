@@ -299,7 +299,7 @@ func TestDrainMovesDevicesWithoutLosingAMessage(t *testing.T) {
 		}()
 		sent := 0
 		for after := -1; after != 0; after-- {
-			a.Send(b.id, link.Urgent, []byte{1})
+			a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte{1}})
 			sent++
 			select {
 			case load := <-drained:
@@ -355,7 +355,7 @@ func TestSlowStorageDoesNotSendCallersToEveryRelay(t *testing.T) {
 			w.silence(true)
 		}
 		for range 50 {
-			phone.Send(storage.id, link.Early, []byte("?"))
+			phone.Send(storage.id, link.Message{Lane: link.Early, Data: []byte("?")})
 			time.Sleep(100 * time.Millisecond)
 		}
 		if len(phone.lookup(t, secret, addresses)) != 1 {
@@ -384,7 +384,7 @@ func TestDeviceOnADeadLinkDialsFewRelaysAtOnceAndRecovers(t *testing.T) {
 			w.silence(true)
 		}
 		for range 600 {
-			phone.Send(storage.id, link.Early, []byte("?"))
+			phone.Send(storage.id, link.Message{Lane: link.Early, Data: []byte("?")})
 			time.Sleep(100 * time.Millisecond)
 		}
 		// Each relay once, and then two at a time, for 5 s each.
@@ -408,7 +408,7 @@ func TestSlowPeerIsNotCalledAgainAndAgain(t *testing.T) {
 		// It is slow every other time, so that a new session's handshake says nothing of the next delay.
 		for i := range 12 {
 			w.set(func(w *wire) { w.delay = time.Duration(i%2) * 500 * time.Millisecond })
-			a.Send(b.id, link.Urgent, []byte("?"))
+			a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte("?")})
 			time.Sleep(1500 * time.Millisecond)
 		}
 		if stalls := a.metrics.stalls.Load(); stalls > 1 {

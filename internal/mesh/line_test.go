@@ -17,7 +17,7 @@ func TestADeviceStaysInLineAfterItsCallerHasGivenUp(t *testing.T) {
 		var crowd []*device
 		for _, name := range names {
 			d := startDevice(t, name, relayedOnly).join(addresses, false, "storage")
-			d.Send(storage.id, link.Early, []byte("once"))
+			d.Send(storage.id, link.Message{Lane: link.Early, Data: []byte("once")})
 			crowd = append(crowd, d)
 		}
 		outside := func() (waiting []*device) {

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -94,8 +95,8 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 }
 
 // Send implements [link.Network].
-func (m *Mesh) Send(to ids.Device, lane link.Lane, message []byte) {
-	up := m.awake.Load()
+func (m *Mesh) Send(to ids.Device, out link.Message) {
+	up, lane, message := m.awake.Load(), out.Lane, out.Data
 	if up == nil || lane > link.Bulk || len(message) > link.MaxMessage || !up.send(to, lane, message) {
 		m.metrics.dropped.Add(1)
 	}
@@ -111,6 +112,21 @@ func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
 		}
 	}
 	return 0
+}
+
+// Delay implements [link.Network].
+func (m *Mesh) Delay(device ids.Device) time.Duration { return m.Path(device).RoundTrip }
+
+// Heard implements [link.Network].
+func (m *Mesh) Heard(device ids.Device) time.Time {
+	if up := m.awake.Load(); up != nil {
+		if p := up.findPeer(device); p != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.heardAt
+		}
+	}
+	return time.Time{}
 }
 
 // SetCircle implements [link.Network]. Malformed relay addresses are ignored.

@@ -37,7 +37,7 @@ func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
 					message := make([]byte, size)
 					_, _ = random.Read(message[min(size, 1):])
 					sent[lane] = append(sent[lane], message)
-					a.Send(b.id, lane, message)
+					a.Send(b.id, link.Message{Lane: lane, Data: message})
 					count++
 				}
 			}
@@ -61,7 +61,7 @@ func TestGoingDirectLosesNothing(t *testing.T) {
 		a, b := pair(t, relays, Options{})
 		sent, began := uint32(0), time.Now()
 		for after := 0; after < 100; sent++ {
-			a.Send(b.id, link.Urgent+link.Lane(sent%3), binary.BigEndian.AppendUint32(nil, sent))
+			a.Send(b.id, link.Message{Lane: link.Urgent + link.Lane(sent%3), Data: binary.BigEndian.AppendUint32(nil, sent)})
 			time.Sleep(time.Millisecond)
 			if a.Path(b.id).Kind == "direct" && b.Path(a.id).Kind == "direct" {
 				after++
@@ -144,9 +144,9 @@ func TestColdCallTakesTwoRoundTrips(t *testing.T) {
 		w := startWire(t, relays[0]).set(func(w *wire) { w.gated = true })
 		b := startDevice(t, "b", relayedOnly).join(addresses, true, "a").awaitHomes(t, 1)
 		a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b")
-		a.Send(b.id, link.Early, []byte("question"))
+		a.Send(b.id, link.Message{Lane: link.Early, Data: []byte("question")})
 		b.next(t)
-		b.Send(a.id, link.Urgent, []byte("answer"))
+		b.Send(a.id, link.Message{Lane: link.Urgent, Data: []byte("answer")})
 		w.set(func(w *wire) {
 			w.gated, w.mute = false, true
 			for _, pass := range w.held {
@@ -165,7 +165,7 @@ func TestFirewallThatPassesOnlyTCP(t *testing.T) {
 	a := startDevice(t, "a", relayedOnly).join([]string{passOnlyTCP(t, relays[0]).address}, false, "b").awaitHomes(t, 1)
 	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
 	a.reach(t, b.id, time.Second)
-	b.Send(a.id, link.Bulk, make([]byte, 5<<20))
+	b.Send(a.id, link.Message{Lane: link.Bulk, Data: make([]byte, 5<<20)})
 	if got := a.next(t); len(got.message) != 5<<20 {
 		t.Errorf("got %d bytes", len(got.message))
 	}
@@ -179,7 +179,7 @@ func TestUrgentOvertakesAtACappedRelay(t *testing.T) {
 		const bandwidth = 2 << 20
 		a, b := pair(t, []string{startRelay(t, relay.Config{Bandwidth: bandwidth}).Address()}, relayedOnly)
 		began := time.Now()
-		a.Send(b.id, link.Bulk, make([]byte, 3*bandwidth))
+		a.Send(b.id, link.Message{Lane: link.Bulk, Data: make([]byte, 3*bandwidth)})
 		time.Sleep(300 * time.Millisecond)
 		for range 20 {
 			a.reach(t, b.id, 500*time.Millisecond)
@@ -195,8 +195,8 @@ func TestLargestMessage(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		_, addresses := startRelays(t, 1)
 		a, b := pair(t, addresses, relayedOnly)
-		a.Send(b.id, link.Steady, make([]byte, link.MaxMessage+1))
-		a.Send(b.id, link.Steady, make([]byte, link.MaxMessage))
+		a.Send(b.id, link.Message{Lane: link.Steady, Data: make([]byte, link.MaxMessage+1)})
+		a.Send(b.id, link.Message{Lane: link.Steady, Data: make([]byte, link.MaxMessage)})
 		select {
 		case got := <-b.inbox:
 			if len(got.message) != link.MaxMessage {
@@ -215,13 +215,13 @@ func TestStrangerIsAnsweredButLimited(t *testing.T) {
 		stranger := startDevice(t, "stranger", Options{}).join(addresses, false, "host")
 		stranger.reach(t, host.id, time.Second)
 
-		stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage+1))
-		stranger.Send(host.id, link.Urgent, make([]byte, strangerMessage))
+		stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: make([]byte, strangerMessage+1)})
+		stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: make([]byte, strangerMessage)})
 		if got := host.next(t); len(got.message) != strangerMessage {
 			t.Errorf("a stranger's %d bytes were delivered", len(got.message))
 		}
 		for range 1000 {
-			stranger.Send(host.id, link.Urgent, []byte{1})
+			stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: []byte{1}})
 		}
 		time.Sleep(time.Second) // in which the stranger also offers a direct path
 		if n := len(host.inbox); n < strangerMessageBurst/2 || n > 2*strangerMessageBurst {
@@ -249,7 +249,7 @@ func TestStrangerGetsBulkOnItsOwnPath(t *testing.T) {
 		host := startDevice(t, "host", relayedOnly).join(addresses, true).awaitHomes(t, 1)
 		stranger := startDevice(t, "stranger", relayedOnly).join(addresses, false, "host")
 		stranger.reach(t, host.id, time.Second)
-		host.Send(stranger.id, link.Bulk, make([]byte, 100_000))
+		host.Send(stranger.id, link.Message{Lane: link.Bulk, Data: make([]byte, 100_000)})
 		if got := stranger.next(t); got.lane != link.Bulk || len(got.message) != 100_000 {
 			t.Errorf("got %d bytes in lane %d", len(got.message), got.lane)
 		}
@@ -262,7 +262,7 @@ func TestQueuesAreBoundedAndEmptyInTime(t *testing.T) {
 		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
 		megabyte := make([]byte, 1<<20)
 		for range 100 {
-			a.Send(idOf("b"), link.Urgent, megabyte)
+			a.Send(idOf("b"), link.Message{Lane: link.Urgent, Data: megabyte})
 		}
 		if kept := 100 - a.metrics.dropped.Load(); kept<<20 > int64(queueLimits[link.Urgent]) {
 			t.Errorf("%d MB are queued", kept)
@@ -273,7 +273,7 @@ func TestQueuesAreBoundedAndEmptyInTime(t *testing.T) {
 		}
 		time.Sleep(3 * hold)
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
-		a.Send(b.id, link.Urgent, []byte("after"))
+		a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte("after")})
 		if got := b.next(t); string(got.message) != "after" {
 			t.Errorf("%d bytes were kept for a device that is offline", len(got.message))
 		}
@@ -285,7 +285,7 @@ func TestCloseSendsWhatIsQueued(t *testing.T) {
 		_, addresses := startRelays(t, 1)
 		a, b := pair(t, addresses, relayedOnly)
 		a.reach(t, b.id, time.Second)
-		a.Send(b.id, link.Urgent, []byte("goodbye"))
+		a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte("goodbye")})
 		a.Close()
 		if got := b.next(t); string(got.message) != "goodbye" {
 			t.Errorf("got %q", got.message)
@@ -430,7 +430,7 @@ func TestHeavySteadyLaneGetsItsOwnCircuitAndLosesNothing(t *testing.T) {
 		a, b := pair(t, addresses, relayedOnly)
 		const messages = 300
 		for range messages {
-			a.Send(b.id, link.Steady, make([]byte, 20_000))
+			a.Send(b.id, link.Message{Lane: link.Steady, Data: make([]byte, 20_000)})
 			time.Sleep(time.Millisecond)
 		}
 		for range messages {
@@ -458,7 +458,7 @@ func TestLossyLinkIsMirroredAndNothingArrivesTwice(t *testing.T) {
 					w.silence(n == place("b", addresses, i/200))
 				}
 			}
-			a.Send(b.id, link.Urgent, fmt.Append(nil, i))
+			a.Send(b.id, link.Message{Lane: link.Urgent, Data: fmt.Append(nil, i)})
 			time.Sleep(12 * time.Millisecond)
 		}
 		a.reach(t, b.id, 10*time.Second)

@@ -54,7 +54,7 @@ func TestFedDeviceSeldomAcknowledges(t *testing.T) {
 		time.Sleep(time.Second)
 		before := phone.metrics.sentBytes.Load()
 		for range messages {
-			storage.Send(phone.id, link.Steady, []byte("entry"))
+			storage.Send(phone.id, link.Message{Lane: link.Steady, Data: []byte("entry")})
 			phone.next(t)
 			time.Sleep(time.Second)
 		}
@@ -98,7 +98,7 @@ func TestBulkFillsAnUplinkOfUnknownRateButNotItsQueue(t *testing.T) {
 		capUplink(t, storage.awake.Load().endpoint.Local().String(), uplink)
 		calm := busy.waits(t, storage, time.Second)[0]
 		for range 2 * seconds * uplink / piece {
-			storage.Send(behind.id, link.Bulk, make([]byte, piece))
+			storage.Send(behind.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
 		}
 		waits := busy.waits(t, storage, seconds*time.Second)
 		queued, used := waits[len(waits)*9/10]-calm, float64(len(behind.inbox))*piece/seconds/uplink
@@ -122,7 +122,7 @@ func TestStorageRationsItsSearchesForDevicesThatHaveGone(t *testing.T) {
 		w.set(func(w *wire) { w.bytes = 0 })
 		for range seconds {
 			for _, name := range names {
-				storage.Send(idOf(name), link.Steady, []byte("entry"))
+				storage.Send(idOf(name), link.Message{Lane: link.Steady, Data: []byte("entry")})
 			}
 			time.Sleep(time.Second)
 		}
@@ -202,7 +202,7 @@ func TestSlowNetworkDoesNotSendADeviceToEveryRelay(t *testing.T) {
 				w.set(func(w *wire) { w.delay = min(time.Duration(second)*300*time.Millisecond, 3*time.Second) })
 			}
 			for _, name := range voters {
-				phone.Send(idOf(name), link.Early, []byte("?"))
+				phone.Send(idOf(name), link.Message{Lane: link.Early, Data: []byte("?")})
 			}
 			time.Sleep(time.Second)
 		}
@@ -232,7 +232,7 @@ func TestRelayThatAloneIsSilentIsLeftInPeace(t *testing.T) {
 		wires[place("phone", addresses, 0)].silence(true)
 		eventually(t, heartbeat+5*time.Second, "it has a new home", func() bool { return phone.isAt(addresses[place("phone", addresses, 1)]) })
 		for range 12 {
-			phone.Send(idOf("asleep"), link.Early, nil)
+			phone.Send(idOf("asleep"), link.Message{Lane: link.Early, Data: nil})
 			time.Sleep(time.Second)
 		}
 		if dials := phone.metrics.relayDials.Load(); dials != 2 {
@@ -249,7 +249,7 @@ func TestStarvedDeviceIsSlowToHangUp(t *testing.T) {
 		wires[0].silence(true)
 		for range 8 {
 			a.awake.Load().noteLag(500 * time.Millisecond)
-			a.Send(b.id, link.Urgent, nil)
+			a.Send(b.id, link.Message{Lane: link.Urgent, Data: nil})
 			time.Sleep(time.Second)
 		}
 		if dials := a.metrics.relayDials.Load(); dials != 1 {
@@ -353,11 +353,11 @@ func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
 		x.reach(t, y.id, time.Second)
 		capUplink(t, r.address.HostPort, 250_000)
 		for _, d := range crowd {
-			d.Send(y.id, link.Urgent, make([]byte, 30_000))
+			d.Send(y.id, link.Message{Lane: link.Urgent, Data: make([]byte, 30_000)})
 		}
 		time.Sleep(time.Second)
 		began := time.Now()
-		x.Send(y.id, link.Urgent, make([]byte, 20_000))
+		x.Send(y.id, link.Message{Lane: link.Urgent, Data: make([]byte, 20_000)})
 		for y.next(t).from != x.id {
 		}
 		if took := time.Since(began); took > time.Second {
@@ -393,8 +393,8 @@ func TestTransfersThatBeganTogetherFinishOneByOne(t *testing.T) {
 		b := startDevice(t, names[1], relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
 		capUplink(t, storage.awake.Load().endpoint.Local().String(), uplink)
 		for range pieces {
-			storage.Send(a.id, link.Bulk, make([]byte, piece))
-			storage.Send(b.id, link.Bulk, make([]byte, piece))
+			storage.Send(a.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
+			storage.Send(b.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
 		}
 		for max(len(a.inbox), len(b.inbox)) < pieces {
 			busy.waits(t, storage, 100*time.Millisecond)

@@ -89,6 +89,7 @@ type peer struct {
 	detoured time.Time
 	slowness time.Duration
 	slowAt   time.Time
+	heardAt  time.Time
 	problem  error
 	allowed  *rate.Limiter // of a stranger's messages
 	used     time.Time

@@ -51,7 +51,7 @@ func BenchmarkColdCall(b *testing.B) {
 						phone.Suspend()
 						began := time.Now()
 						phone.Resume()
-						phone.Send(leader.id, link.Early, []byte("?"))
+						phone.Send(leader.id, link.Message{Lane: link.Early, Data: []byte("?")})
 						<-phone.echoes
 						waits[n] = time.Since(began)
 					}
@@ -104,9 +104,9 @@ func BenchmarkBusyStrand(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 1))
 			for tick := time.Tick(time.Second / entriesPerSecond); time.Since(began) < seconds*time.Second; <-tick {
 				for i, entry := 0, stamped(0, entryBytes); i < devices; i++ {
-					leader.Send(phones[i].keys.self, link.Steady, entry)
+					leader.Send(phones[i].keys.self, link.Message{Lane: link.Steady, Data: entry})
 					if random.IntN(40) == 0 {
-						phones[i].Send(leader.id, link.Urgent, stamped('?', 300))
+						phones[i].Send(leader.id, link.Message{Lane: link.Urgent, Data: stamped('?', 300)})
 					}
 				}
 			}

@@ -40,7 +40,7 @@ func (d *device) Receive(from ids.Device, lane link.Lane, message []byte) {
 	<-d.ready
 	if len(message) > 0 && message[0] == '?' {
 		message[0] = '!'
-		d.Send(from, max(lane, link.Urgent), message)
+		d.Send(from, link.Message{Lane: max(lane, link.Urgent), Data: message})
 		return
 	}
 	into := d.inbox
@@ -95,7 +95,7 @@ func (d *device) reach(t testing.TB, to ids.Device, limit time.Duration) time.Du
 	began, body := time.Now(), fmt.Sprint(ids.Nonce())
 	again := time.NewTicker(100 * time.Millisecond)
 	defer again.Stop()
-	d.Send(to, link.Early, []byte("?"+body))
+	d.Send(to, link.Message{Lane: link.Early, Data: []byte("?" + body)})
 	for deadline := time.After(limit); ; {
 		select {
 		case got := <-d.echoes:
@@ -103,7 +103,7 @@ func (d *device) reach(t testing.TB, to ids.Device, limit time.Duration) time.Du
 				return time.Since(began)
 			}
 		case <-again.C:
-			d.Send(to, link.Early, []byte("?"+body))
+			d.Send(to, link.Message{Lane: link.Early, Data: []byte("?" + body)})
 		case <-deadline:
 			t.Fatalf("no echo within %v: path %+v, relays %+v", limit, d.Path(to), d.Relays(ids.Strand{}))
 		}

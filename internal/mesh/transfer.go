@@ -121,6 +121,7 @@ func (r *reader) consume(b []byte) error {
 	// The session is chosen first, so that an answer goes back the way that its request came.
 	p.mu.Lock()
 	r.hear(time.Now(), r.pinged || r.isDawdling(), len(r.arrived))
+	p.heardAt = time.Now()
 	r.considerDetour(len(b))
 	r.arrived = slices.DeleteFunc(r.arrived, func(a arrival) bool { return a.twin != 0 && !r.filter.isFirst(a.twin) })
 	p.mu.Unlock()

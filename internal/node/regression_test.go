@@ -148,7 +148,7 @@ func (d *device) forgeRecovery() (tell func(*device)) {
 	d.Cleanup(func() { liar.Close() })
 	return func(to *device) {
 		liar.SetCircle(id, link.Circle{Peers: []ids.Device{to.id}})
-		liar.Send(to.id, link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Standing{Standing: claim}}))
+		liar.Send(to.id, link.Message{Lane: link.Urgent, Data: wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Standing{Standing: claim}})})
 	}
 }
 

@@ -259,7 +259,7 @@ func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 	}
 	e.Strand = s.id[:]
 	s.device.Metrics.Sent(e)
-	s.device.Network.Send(to, lane, wire.Marshal(e))
+	s.device.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e)})
 }
 
 func (s *Strand) keepLog() (keep bool, pinned uint64) {

@@ -161,7 +161,7 @@ func (w watcher) call(ctx context.Context) (path link.Path, ok bool) {
 	caller := network(fellows[(slices.Index(fellows, w.seat)+1)%len(fellows)])
 	target := node.Unwrap(w.seat.Node.Node).Device()
 	ok = until(ctx, func() bool {
-		caller.Send(target, link.Early, wire.Marshal(&wire.Envelope{}))
+		caller.Send(target, link.Message{Lane: link.Early, Data: wire.Marshal(&wire.Envelope{})})
 		path = caller.Path(target)
 		return path.Kind != "none" && !strings.HasPrefix(w.part.Relays[victim], path.Via)
 	})

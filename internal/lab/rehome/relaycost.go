@@ -181,7 +181,7 @@ func (d *bareDevice) reserve(ctx context.Context, host, relay string) (err error
 
 func (d *bareDevice) call(ctx context.Context, circuits int) error {
 	for _, peer := range d.peers[:circuits] {
-		d.Send(peer, link.Early, nil)
+		d.Send(peer, link.Message{Lane: link.Early, Data: nil})
 	}
 	return await(ctx, "circuits", func() bool { return d.paths(circuits) == circuits })
 }

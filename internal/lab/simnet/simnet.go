@@ -67,7 +67,10 @@ func (n *Net) Unplug(d ids.Device) {
 func (n *Net) Connect(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	p := &port{net: n, self: ids.DeviceOf(key), handler: h, pipes: map[pipeName]*pipe{}}
+	p := &port{
+		net: n, self: ids.DeviceOf(key), handler: h, pipes: map[pipeName]*pipe{},
+		delays: map[ids.Device]time.Duration{}, heard: map[ids.Device]time.Time{},
+	}
 	n.ports[p.self] = p
 	return p, nil
 }
@@ -78,6 +81,9 @@ type port struct {
 	handler   link.Handler
 	suspended bool
 	pipes     map[pipeName]*pipe
+	// delays holds how long the latest Early or Urgent message to each peer took.
+	delays map[ids.Device]time.Duration
+	heard  map[ids.Device]time.Time
 }
 
 type pipeName struct {
@@ -100,7 +106,8 @@ type pipe struct {
 
 func (p *port) up() bool { return p != nil && !p.suspended && p.net.ports[p.self] == p }
 
-func (p *port) Send(to ids.Device, lane link.Lane, message []byte) {
+func (p *port) Send(to ids.Device, m link.Message) {
+	lane, message := m.Lane, m.Data
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
 	if !p.up() {
@@ -110,6 +117,9 @@ func (p *port) Send(to ids.Device, lane link.Lane, message []byte) {
 	delay, lost := p.net.fate(p.self, to, lane, message)
 	if lost {
 		return
+	}
+	if lane <= link.Urgent {
+		p.delays[to] = delay
 	}
 	name := pipeName{to, lane}
 	if p.net.stray != nil {
@@ -139,6 +149,23 @@ func (p *port) Unsent(to ids.Device, lane link.Lane) int {
 	return int(float64(len(through.latest.message)) * float64(time.Until(through.latest.due)) / float64(through.latest.due.Sub(through.sent)))
 }
 
+// Delay adds up the latest delay in each direction, once the peer has been heard.
+func (p *port) Delay(peer ids.Device) time.Duration {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	other := p.net.ports[peer]
+	if other == nil || p.heard[peer].IsZero() {
+		return 0
+	}
+	return p.delays[peer] + other.delays[p.self]
+}
+
+func (p *port) Heard(peer ids.Device) time.Time {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	return p.heard[peer]
+}
+
 func (p *port) carry(name pipeName, through *pipe) {
 	for {
 		p.net.mu.Lock()
@@ -159,6 +186,9 @@ func (p *port) deliver(name pipeName, message []byte) {
 	p.net.mu.Lock()
 	target := p.net.ports[name.to]
 	up := target.up()
+	if up {
+		target.heard[p.self] = time.Now()
+	}
 	p.net.mu.Unlock()
 	if up {
 		target.handler.Receive(p.self, name.lane, slices.Clone(message))
