@@ -120,7 +120,7 @@ func (u *user) interact(t check.Transfer, ask []client.Stmt, decide decider) che
 	}
 	stepwise := u.random.IntN(4) == 0
 	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
-		tx := begin(u.db(client.Fresh))
+		tx := begin(u.db(client.Level(level)))
 		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 		reply, err := tx.Run(ctx, ask...)
 		d, err := decide(reply, err)
@@ -154,7 +154,7 @@ func (u *user) noteLook(of *check.Op, start time.Duration, level check.Level, st
 // peek reads the whole state in a transaction that may be given a place in a chain, and rolls back.
 func (u *user) peek() check.Op {
 	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Optimistic}, func(ctx context.Context, op *check.Op) error {
-		tx := u.db(client.Fresh).BeginImmediate()
+		tx := u.db(client.Level(check.Optimistic)).BeginImmediate()
 		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 		reply, err := tx.Run(ctx, client.SQL(check.SelectTail), client.SQL(check.SelectState))
 		if err != nil {

@@ -57,7 +57,7 @@ func (u *user) trespass() check.Op {
 	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t, Trespass: true}, func(ctx context.Context, op *check.Op) (err error) {
 		var reply client.Reply
 		if interactive {
-			tx := u.db(client.Fresh).BeginImmediate()
+			tx := u.db(client.Level(check.Optimistic)).BeginImmediate()
 			defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 			if _, err = tx.Run(ctx, statements...); err == nil {
 				reply, err = tx.Commit(ctx)
