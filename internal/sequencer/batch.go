@@ -202,7 +202,7 @@ func (s *Sequencer) Applied() {
 }
 
 func (s *Sequencer) announce(b *batch, index uint64) {
-	now, _ := s.Now()
+	now := s.Time()
 	lane := link.Urgent
 	if b.answerBytes > maxUrgentBytes {
 		lane = link.Steady

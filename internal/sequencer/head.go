@@ -75,6 +75,7 @@ func openHead(s *Sequencer) (*head, error) {
 		h.close()
 		return nil, err
 	}
+	s.clock.set(h.memory.clock)
 	return h, nil
 }
 
@@ -100,7 +101,9 @@ func (h *head) runNext() (bool, error) {
 		return false, nil
 	}
 	if h.open == nil {
-		now, latest := h.Now()
+		earliest, latest := h.Now()
+		now := h.clock.read(earliest, latest)
+		h.clock.set(now)
 		h.open = newBatch(began, h.memory.advanceClock(now))
 		if err := h.lapseInvitations(latest); err != nil {
 			return false, err

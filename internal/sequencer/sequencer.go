@@ -50,7 +50,7 @@ type Options struct {
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	Seated    func(ids.Device) bool
-	// Now bounds the time by the voters' clocks. The strand goes by the earliest, since its time never returns from a mistake.
+	// Now bounds the real time by the voters' clocks.
 	Now    func() (earliest, latest time.Time)
 	Send   wire.Sender
 	Logger *slog.Logger
@@ -64,6 +64,7 @@ type Sequencer struct {
 	wake    chan struct{}
 	workers sync.WaitGroup
 	flights flights
+	clock   clock
 	// standstill belongs to the head, but outlasts its idle times.
 	standstill roster.Standstill
 

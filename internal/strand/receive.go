@@ -174,7 +174,7 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 		standing.TimeMs = now.UnixMilli()
 	}
 	if q := s.sequencer.Load(); q != nil {
-		standing.Busy = q.Busy()
+		standing.Busy, standing.TimeMs = q.Busy(), q.Time().UnixMilli()
 	}
 	if state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since

@@ -1,0 +1,70 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// commitWithTime commits an interactive transaction that uses the time, and returns how far that was from the real one.
+func (d *device) commitWithTime() (off time.Duration, err error) {
+	reading, err := d.strand().Read(d.Context(), strand.Fresh)
+	d.must(err)
+	off = time.Until(reading.Env.Now).Abs()
+	tx, err := d.node.Pool().Begin(reading.Base, reading.Env, true)
+	d.must(err)
+	_, err = tx.Run(d.Context(), engine.Statement{SQL: "UPDATE t SET pad = uuid7()"})
+	d.must(err)
+	_, err = d.strand().Commit(d.Context(), reading, tx, true)
+	return off, err
+}
+
+func TestTimeRunsOnWithOneWrongClockAndOneVoterAway(t *testing.T) {
+	for name, wrong := range map[string]struct {
+		voter int // 0 is the leader
+		by    time.Duration
+	}{
+		"slow leader": {0, -time.Hour}, "slow follower": {1, -time.Hour}, "fast leader": {0, time.Hour}, "fast follower": {1, time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) {
+				leader, phone := c.leader(), c.devices[3]
+				voters := append([]*device{leader}, slices.DeleteFunc(slices.Clone(c.devices[:3]), func(d *device) bool { return d == leader })...)
+				voters[wrong.voter].clockError.Store(int64(wrong.by))
+				voters[2].crash()
+				for _, pause := range []time.Duration{0, time.Second, 5 * time.Second, time.Minute, 3 * time.Hour, time.Second} {
+					time.Sleep(pause)
+					if off, err := phone.commitWithTime(); err != nil || off > time.Second {
+						c.Fatalf("after a pause of %v the time is off by %v: %v", pause, off, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestDevicesGoByTheStrandsTimeWhileItStandsStill(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		voter.clockError.Store(int64(-time.Hour))
+		for range 3 {
+			time.Sleep(time.Minute)
+			_, err := phone.commitWithTime()
+			c.must(err)
+		}
+		// A new leader learns the strand's time with its first transaction, whose verdict passes it on.
+		voter.crash()
+		voter.start()
+		c.leader()
+		_, err := phone.commitWithTime()
+		if errors.Is(err, failure.Conflict) {
+			_, err = phone.commitWithTime()
+		}
+		c.must(err)
+	})
+}
