@@ -11,13 +11,17 @@ import (
 type Option func(*options)
 
 type options struct {
-	stale, remote            bool
+	fresh, stale, remote     bool
 	optimism                 strand.Level // or Fresh for none
 	readOnly, foreignKeysOff bool
 	first                    engine.Statement
 	key                      string
 	expires                  time.Time
 }
+
+// Fresh makes every attempt of [Strand.Update] read fresh, committed data, as [Strand.Begin] does by default.
+// That costs a round trip. It is for a function that lets what it reads escape before Update has returned.
+func Fresh() Option { return func(o *options) { o.fresh = true } }
 
 // Stale reads the local replica at once, without asking whether it is current. It works with no network.
 func Stale() Option { return func(o *options) { o.stale = true } }
@@ -31,7 +35,7 @@ func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism
 
 // Chained is [Optimistic], and keeps transactions fast under contention by letting each see this device's pending ones.
 // Those may yet fail, so [Tx.Rollback] validates its reads too, and the caller must check that error as it does that of Commit.
-// It is what BEGIN IMMEDIATE means over HTTP, and what Update does.
+// It is what BEGIN IMMEDIATE means under /optimistic/ over HTTP, and what Update does.
 func Chained() Option { return func(o *options) { o.optimism = strand.Chained } }
 
 // StartsWith names the first query of a [Chained] or [Optimistic] transaction, or of [Strand.Update]. Under contention, transactions that
@@ -52,8 +56,8 @@ func ReadOnly() Option { return func(o *options) { o.readOnly = true } }
 // It takes the schema capability, and the keys are checked at the commit.
 func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true } }
 
-// Key makes a one-shot or queued write safe to repeat: for 30 days,
-// the same key from the same member gives the first outcome again.
+// Key makes a write safe to repeat: for 30 days, the same key from the same member gives the first outcome again.
+// A repeat that runs other statements, or that is shown other answers, commits nothing and fails with [ErrInvalid].
 func Key(key string) Option { return func(o *options) { o.key = key } }
 
 // Expires rejects a queued write that has not committed by t.
@@ -76,7 +80,7 @@ func gather(opts []Option) (o options) {
 
 // level is that of a transaction's snapshot. Only one that will be validated may be optimistic.
 func (o options) level() strand.Level {
-	if o.optimism != strand.Fresh && !o.readOnly && !o.remote {
+	if o.optimism != strand.Fresh && !o.fresh && !o.readOnly && !o.remote {
 		return o.optimism
 	}
 	return o.readLevel()

@@ -146,10 +146,10 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // so fn must have no effect outside the transaction.
 //
 // If fn returns an error nothing is written, and the error is returned once what fn saw is confirmed to be current.
-// So "insufficient funds" never rests on an old snapshot.
+// So "insufficient funds" never rests on an old snapshot. It takes [Fresh], [Key], [StartsWith] and [ForeignKeysOff].
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
 	given := gather(opts)
-	o := options{optimism: strand.Retried, foreignKeysOff: given.foreignKeysOff, first: given.first}
+	o := options{optimism: strand.Retried, foreignKeysOff: given.foreignKeysOff, first: given.first, fresh: given.fresh, key: given.key}
 	var fresh uint64
 	for {
 		tx, err := s.begin(ctx, o)

@@ -22,6 +22,7 @@ type Tx struct {
 	// managed says that Update or View ends it.
 	managed bool
 	ended   bool
+	key     string
 
 	// A transaction is either local, on a snapshot,
 	part       *part
@@ -42,7 +43,7 @@ var (
 )
 
 func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
-	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), optimistic: o.level() >= strand.Optimistic}
+	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), key: o.key, optimistic: o.level() >= strand.Optimistic}
 	if o.remote {
 		return t, nil
 	}
@@ -69,6 +70,9 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 func (t *Tx) Stamp() Stamp {
 	return t.stamp
 }
+
+// SetKey has the effect of [Key], for a caller that learns the key only after the transaction has begun.
+func (t *Tx) SetKey(key string) { t.key = key }
 
 // Exec runs a statement. A statement that fails is undone, and the transaction goes on.
 func (t *Tx) Exec(text string, args ...any) (*Result, error) {
@@ -216,7 +220,7 @@ func (t *Tx) finish(ctx context.Context, write bool) (strand.Receipt, error) {
 	if !write && !t.optimistic {
 		return strand.Receipt{Position: t.stamp.Position}, nil
 	}
-	t.ended = true
+	t.ended, t.reading.Key = true, t.key
 	return t.part.Commit(ctx, t.reading, t.local, write)
 }
 

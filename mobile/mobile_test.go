@@ -295,3 +295,16 @@ func TestValuesAndMistakes(t *testing.T) {
 func TestTheLargestTimeoutMeansNone(t *testing.T) {
 	check(startPair(t).phoneNode.SyncOnce(math.MaxInt64))
 }
+
+func TestUpdateReadsFreshUnlessItIsOptimistic(t *testing.T) {
+	p := startPair(t)
+	var stale bool
+	look := transaction(func(tx *mobile.Tx) error {
+		stale = must(tx.Run(sql("SELECT coins FROM jar"))).Stamp().Stale
+		return nil
+	})
+	must(p.phone.Update(look))
+	equal(t, stale, false)
+	must(p.phone.UpdateOptimistically(look))
+	equal(t, stale, true)
+}

@@ -130,10 +130,16 @@ func (t *Tx) Run(statement *Statement) (*Result, error) {
 }
 
 // Update runs body in a serializable transaction, again after each conflict, and returns the commit's position.
-// If body fails, nothing is written, and its own error is returned once what it saw is confirmed to be current.
-func (s *Strand) Update(body Transaction) (int64, error) {
+// body reads fresh, committed data. If it fails, nothing is written, and its own error is returned.
+func (s *Strand) Update(body Transaction) (int64, error) { return s.update(body, strandline.Fresh()) }
+
+// UpdateOptimistically is Update, but saves a round trip by starting at once on the local replica. body may then see
+// old data, or this device's pending writes, so nothing that it reads may be used until the call has returned.
+func (s *Strand) UpdateOptimistically(body Transaction) (int64, error) { return s.update(body) }
+
+func (s *Strand) update(body Transaction, opts ...strandline.Option) (int64, error) {
 	return transact(s, body, func(ctx context.Context, fn func(*strandline.Tx) error) (int64, error) {
-		return position(s.strand.Update(ctx, fn))
+		return position(s.strand.Update(ctx, fn, opts...))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
@@ -28,6 +29,9 @@ type hammer struct {
 	warmup, duration time.Duration
 	profiles         string
 }
+
+// urlLevels gives the URL that each --via uses, unless it is go.
+var urlLevels = map[string]client.Level{"http": client.Fresh, "optimistic": client.Optimistic}
 
 type hammerResult struct {
 	Shape       load.Shape `json:"shape"`
@@ -58,7 +62,7 @@ func hammerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Var(&h.shape, "shape", "how a payment is written")
 	flags.Var(&h.profile, "profile", "the links' delay and loss; only loopback runs without root")
-	flags.StringVar(&h.via, "via", "go", "go (devices embedded in this process) or http (a process each)")
+	flags.StringVar(&h.via, "via", "go", "go (devices embedded in this process), or a process each and http (the default URL) or optimistic (/optimistic/)")
 	flags.BoolVar(&h.fee, "fee", false, "also credit one fee account with every payment")
 	flags.IntVar(&h.members, "members", 40, "members who pay, each on a device")
 	flags.IntVar(&h.relays, "relays", 2, "relays")
@@ -67,8 +71,8 @@ func hammerCommand() *cobra.Command {
 	flags.DurationVar(&h.duration, "duration", 20*time.Second, "load to measure")
 	flags.StringVar(&h.profiles, "cpu-profiles", "", "a folder for CPU profiles")
 	cmd.Args = cobra.MatchAll(positive("members", "relays", "rate", "duration"), func(*cobra.Command, []string) error {
-		if h.via != "go" && h.via != "http" {
-			return errors.New("--via must be go or http")
+		if h.via != "go" && urlLevels[h.via] == "" {
+			return errors.New("--via must be go, http or optimistic")
 		}
 		return nil
 	})
@@ -92,7 +96,7 @@ func (h *hammer) economy() load.Economy {
 func (h *hammer) run(ctx context.Context, env rig.Env) (r hammerResult, err error) {
 	o := testbed.Options{Seed: env.Seed, Profile: h.profile, Bare: h.profile == netlab.Loopback}
 	o.Options = devnet.Options{Dir: env.Dir, Program: env.Program, Relays: h.relays, Storage: 3, Devices: 1, Relayed: true}
-	if h.via == "http" {
+	if h.via != "go" {
 		o.Devices += h.members
 	}
 	log.Printf("starting %d relays, 3 storage nodes and %d devices on %s", h.relays, h.members+1, h.profile)
@@ -105,7 +109,7 @@ func (h *hammer) run(ctx context.Context, env rig.Env) (r hammerResult, err erro
 		return r, err
 	}
 	// The first device only watches.
-	payers, replicas := bed.Applications(bed.Processes(devnet.Device)[1:]...), bed.DBs(bed.Nodes()...)
+	payers, replicas := bed.Applications(urlLevels[h.via], bed.Processes(devnet.Device)[1:]...), bed.DBs(bed.Nodes()...)
 	if h.via == "go" {
 		if payers, err = bed.Embed(ctx, h.members); err != nil {
 			return r, err

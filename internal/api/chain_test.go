@@ -12,7 +12,7 @@ import (
 
 // Each writer sets a balance to a mark of its own, and a one-shot keeps spoiling their chains. It runs until a provisional rollback fails.
 func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
-	db := startBank(t).DB("bank", client.Fresh)
+	db := startBank(t).DB("bank", client.Optimistic)
 	ctx, told := context.WithCancel(t.Context())
 	defer told()
 	var committed, trusted sync.Map
@@ -60,7 +60,7 @@ func TestRollbackTellsOfPendingWritesThatFailed(t *testing.T) {
 
 // This is how an application written for SQLite declines a payment.
 func TestRollbackTellsOfADeclineThatNoLongerHolds(t *testing.T) {
-	db := startBank(t).DB("bank", client.Fresh)
+	db := startBank(t).DB("bank", client.Optimistic)
 	const withdraw = "UPDATE accounts SET balance = balance - 150 WHERE id = 1"
 	for _, credited := range []bool{false, true} {
 		tx := db.BeginImmediate()

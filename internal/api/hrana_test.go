@@ -119,9 +119,9 @@ func TestChainsAreOneShot(t *testing.T) {
 func TestInteractiveTransactions(t *testing.T) {
 	t.Parallel()
 	d, ctx := startBank(t), t.Context()
-	db := d.DB("bank", client.Fresh)
+	db, eager := d.DB("bank", client.Fresh), d.DB("bank", client.Optimistic)
 
-	raw, guarded, reader, optimistic := db.Begin(), db.BeginImmediate(), db.Begin(), db.BeginImmediate()
+	raw, guarded, reader, optimistic := db.Begin(), eager.BeginImmediate(), db.Begin(), eager.BeginImmediate()
 	before := must(raw.Exec(ctx, balance))
 	equal(t, before.Stale, false)
 	equal(t, must(guarded.Exec(ctx, "SELECT balance >= 10 FROM accounts WHERE id = 1")).Stale, true)
@@ -196,9 +196,11 @@ func TestIdempotencyKey(t *testing.T) {
 	}
 	d.wantBalances(t, 70, 110)
 
-	got, _ := runBatch(t, db, "three", loose("BEGIN", debit, "COMMIT"))
-	equal(t, got, "ok ok invalid")
-	d.wantBalances(t, 70, 110)
+	for range 2 {
+		got, _ := runBatch(t, db, "three", loose("BEGIN", debit, "COMMIT"))
+		equal(t, got, "ok ok ok")
+	}
+	d.wantBalances(t, 60, 110)
 }
 
 func TestBatons(t *testing.T) {

@@ -20,7 +20,9 @@ type hranaPath struct {
 	name, version, endpoint string
 }
 
-var levels = map[string]jsonapi.Level{"strands": jsonapi.Fresh, "stale": jsonapi.Stale, "remote": jsonapi.Remote}
+var levels = map[string]jsonapi.Level{
+	"strands": jsonapi.Fresh, "stale": jsonapi.Stale, "remote": jsonapi.Remote, "optimistic": jsonapi.Optimistic,
+}
 
 // parseHranaPath reports whether path is meant for Hrana, even if it is incomplete.
 // It allows the doubled slash that some clients make from a URL's trailing one, where a ServeMux would redirect.
@@ -112,6 +114,7 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string, buffe
 
 func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, requests []hrana.Request, header http.Header) hrana.Reply {
 	stream.turn = turn{key: key}
+	stream.keyTransaction()
 	responses := make([]hrana.Response, len(requests))
 	for i := range requests {
 		responses[i] = stream.handle(ctx, &requests[i])

@@ -26,6 +26,7 @@ type stream struct {
 
 	tx         *strandline.Tx
 	optimistic bool // tx is validated at its commit even if it only read
+	keyed      bool // tx has an idempotency key
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
 	aborted        bool
@@ -41,9 +42,7 @@ type stream struct {
 type turn struct {
 	key        string     // the Idempotency-Key
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
-	oneShots   int
-	began      bool // tx started in this request, so repeating the request would repeat tx
-	wrote      bool // tx has run a write in this request
+	keysUsed   int
 	replyBytes int
 	last       strandline.Stamp
 	stamped    bool
@@ -80,12 +79,12 @@ func (s *stream) stamp() (strandline.Stamp, bool) {
 	return s.last, s.stamped
 }
 
-// nextKey gives each one-shot write of a request its own key. No header holds a newline, so these collide with none.
+// nextKey gives each transaction of a request its own key. No header holds a newline, so these collide with none.
 func (t *turn) nextKey() string {
-	if t.oneShots++; t.oneShots == 1 {
+	if t.keysUsed++; t.keysUsed == 1 {
 		return t.key
 	}
-	return t.key + "\n" + strconv.Itoa(t.oneShots)
+	return t.key + "\n" + strconv.Itoa(t.keysUsed)
 }
 
 func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
@@ -166,7 +165,6 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	case s.replyBytes > maxReplyBytes:
 		err = errReplyTooLarge
 	case s.tx != nil:
-		s.wrote = s.wrote || engine.Writes(statement.SQL)
 		result, err = s.tx.Run(ctx, statement)
 	default:
 		var reply strandline.Reply

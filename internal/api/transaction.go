@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -42,22 +43,34 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 		return failure.New(failure.SQL, "cannot start a transaction within a transaction")
 	}
 	var opts []strandline.Option
-	switch kind {
-	case engine.BeginImmediate:
+	optimistic := kind == engine.BeginImmediate && s.level == jsonapi.Optimistic
+	switch {
+	case optimistic:
 		opts = append(s.writeOptions(), strandline.Chained())
 		if first, err := s.resolve(&s.upcoming); err == nil && first.SQL != "" && !engine.Writes(first.SQL) {
 			opts = append(opts, strandline.StartsWith(first))
 		}
-	case engine.BeginReadOnly:
+	case kind == engine.BeginImmediate: // it means to write, so it reads fresh under /stale/ and /remote/ too
+		opts = s.writeOptions()
+	case kind == engine.BeginReadOnly:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:
 		opts = withLevel(s.writeOptions(), s.level)
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
 	if s.unbegun = err; err == nil {
-		s.tx, s.optimistic, s.began, s.wrote = tx, kind == engine.BeginImmediate, true, false
+		s.tx, s.optimistic, s.keyed = tx, optimistic, false
+		s.keyTransaction()
 	}
 	return err
+}
+
+// keyTransaction gives the open transaction the first Idempotency-Key that any of its requests carries.
+func (s *stream) keyTransaction() {
+	if s.tx != nil && !s.keyed && s.key != "" {
+		s.tx.SetKey(s.nextKey())
+		s.keyed = true
+	}
 }
 
 func (s *stream) commit(ctx context.Context) error {
@@ -69,9 +82,6 @@ func (s *stream) commit(ctx context.Context) error {
 		return s.unbegun
 	case s.tx == nil:
 		return failure.New(failure.SQL, "cannot commit - no transaction is active")
-	case s.key != "" && s.began && s.wrote:
-		return failure.New(failure.Invalid, "an Idempotency-Key can't protect a transaction that runs step by step, so it was not committed; "+
-			"send it as one batch in which each step's condition is that the one before is ok")
 	}
 	stamp := s.tx.Stamp()
 	position, err := s.tx.Commit(ctx)
@@ -83,7 +93,7 @@ func (s *stream) commit(ctx context.Context) error {
 	return err
 }
 
-// rollback fails if what a BEGIN IMMEDIATE saw is not current, since the client may be declining something because of it.
+// rollback fails if what an optimistic transaction saw is not current, since the client may be declining something because of it.
 func (s *stream) rollback() error {
 	defer s.discard()
 	if s.tx == nil {

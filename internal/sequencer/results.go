@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -77,11 +79,15 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 	if row == nil || err != nil {
 		return nil, err
 	}
-	if column[int64](row, 0) != int64(digest(tx)) {
-		return rejection(failure.Invalid, "this idempotency key was already used for a different transaction"), nil
+	first := new(wire.Verdict)
+	if err := wire.Unmarshal(column[[]byte](row, 1), first); err != nil || column[int64](row, 0) == int64(digest(tx)) {
+		return first, err
 	}
-	verdict := new(wire.Verdict)
-	return verdict, wire.Unmarshal(column[[]byte](row, 1), verdict)
+	outcome := fmt.Sprintf("committed at position %d", first.GetPosition())
+	if first.GetFailure() != nil {
+		outcome = "was rejected"
+	}
+	return rejection(failure.Invalid, "this idempotency key was already used for a different transaction, or for one that read other answers, which "+outcome), nil
 }
 
 // recordKey stores a verdict under its key, and drops the oldest keys faster than they are added.

@@ -17,6 +17,9 @@ import (
 // The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
 func (s *Strand) Commit(ctx context.Context, r *Reading, tx *engine.Tx, write bool) (Receipt, error) {
 	began, request := time.Now(), Request{Program: tx.Program(write), Harmless: !write}
+	if write {
+		request.Key = r.Key
+	}
 	asked := r.asked
 	r.asked = nil // it outlives the reading
 	defer asked.drop()

@@ -52,6 +52,8 @@ type Reading struct {
 	// Fresh may be set to a log index that covers every commit acknowledged before the application's call began.
 	// Reads of a snapshot that has reached it need no validation.
 	Fresh uint64
+	// Key may be set to an idempotency key for the commit.
+	Key string
 
 	snapshot replica.Snapshot
 	level    Level

@@ -33,11 +33,7 @@ type Receipt struct {
 // Submit sends a transaction to the leader and waits for its verdict.
 // Any error but unknown_outcome means that it has not committed and never will.
 func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
-	receipt, err := s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
-	if r.Key != "" && errors.Is(err, failure.NoQuorum) {
-		err = failure.New(failure.NoQuorum, "%v; an earlier attempt under this key, if there was one, may still have committed", err)
-	}
-	return receipt, err
+	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
 }
 
 func (r Request) transaction() *wire.Transaction {
@@ -57,6 +53,9 @@ func (s *Strand) request(ctx context.Context, r Request, deliver func(context.Co
 	receipt, err := deliver(ctx)
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
+	}
+	if r.Key != "" && errors.Is(err, failure.NoQuorum) {
+		err = failure.New(failure.NoQuorum, "%v; an earlier attempt under this key, if there was one, may still have committed", err)
 	}
 	s.device.Metrics.observe(err, time.Since(began))
 	return receipt, err

@@ -41,6 +41,8 @@ const (
 	Fresh  = jsonapi.Fresh
 	Stale  = jsonapi.Stale
 	Remote = jsonapi.Remote
+
+	Optimistic = jsonapi.Optimistic
 )
 
 // ErrNoNode reports that no connection could be made, so nothing was sent.

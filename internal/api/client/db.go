@@ -41,7 +41,7 @@ type DB struct {
 // DB names a strand, by name or id. It makes no request.
 func (c *Client) DB(name string, level Level) *DB {
 	root := "strands"
-	if level == Stale || level == Remote {
+	if level != "" && level != Fresh {
 		root = string(level)
 	}
 	return &DB{pool: &c.pool, head: "POST /" + root + "/" + url.PathEscape(name) + "/v3/pipeline HTTP/1.1\r\n" +
@@ -74,7 +74,7 @@ func (db *DB) Batch(ctx context.Context, key string, statements ...Stmt) (Reply,
 // Begin returns a transaction that reads at the DB's level. Nothing is sent until its first statement.
 func (db *DB) Begin() *Tx { return &Tx{db: db, begin: "BEGIN"} }
 
-// BeginImmediate returns a transaction that starts at once on the local snapshot and is validated at its commit.
+// BeginImmediate returns a transaction that is declared to write. It reads fresh, committed data, unless the DB is Optimistic.
 func (db *DB) BeginImmediate() *Tx { return &Tx{db: db, begin: "BEGIN IMMEDIATE"} }
 
 // Tx is an interactive transaction. Each call is one request. End it with Commit or Rollback.
@@ -100,7 +100,7 @@ func (t *Tx) Run(ctx context.Context, statements ...Stmt) (Reply, error) {
 func (t *Tx) Commit(ctx context.Context, last ...Stmt) (Reply, error) { return t.send(ctx, last, true) }
 
 // Rollback ends the transaction. It does nothing if the transaction has ended.
-// After BeginImmediate, an error says that what the transaction saw may not be current.
+// After an Optimistic BeginImmediate, an error says that what the transaction saw may not be current.
 func (t *Tx) Rollback(ctx context.Context) error {
 	baton := t.baton
 	t.begin, t.baton = "", ""

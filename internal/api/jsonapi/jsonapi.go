@@ -34,6 +34,8 @@ const (
 	Fresh  Level = "fresh"
 	Stale  Level = "stale"
 	Remote Level = "remote"
+	// Optimistic is for Hrana only. It is Fresh, except that BEGIN IMMEDIATE starts at once on the local snapshot.
+	Optimistic Level = "optimistic"
 )
 
 // Failure is the body of every answer that is not a success.

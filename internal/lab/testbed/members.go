@@ -16,24 +16,25 @@ import (
 
 const joinsAtOnce = 20
 
-// DBs reaches the strand over HTTP on each of the nodes.
+// DBs reaches the strand over HTTP on each of the nodes, under /optimistic/.
 func (b *Bed) DBs(nodes ...*devnet.Process) []load.DB {
 	dbs := make([]load.DB, len(nodes))
 	for i, p := range nodes {
-		dbs[i] = load.HTTP{DB: p.Client().DB(b.Strand(), client.Fresh)}
+		dbs[i] = load.HTTP{DB: p.Client().DB(b.Strand(), client.Optimistic)}
 	}
 	return dbs
 }
 
-// Applications is DBs from inside each node's own host, as on a real device. The forwarder that DBs goes through
-// adds a hop to each request, which matters where requests wait for each other.
-func (b *Bed) Applications(nodes ...*devnet.Process) []load.DB {
-	if b.Lab == nil {
-		return b.DBs(nodes...)
-	}
+// Applications is DBs at any level, from inside each node's own host, as on a real device. The forwarder that DBs
+// goes through adds a hop to each request, which matters where requests wait for each other.
+func (b *Bed) Applications(level client.Level, nodes ...*devnet.Process) []load.DB {
 	dbs := make([]load.DB, len(nodes))
 	for i, p := range nodes {
-		dbs[i] = load.HTTP{DB: p.Client().Through(b.Host(p).DialContext).DB(b.Strand(), client.Fresh)}
+		c := p.Client()
+		if b.Lab != nil {
+			c = c.Through(b.Host(p).DialContext)
+		}
+		dbs[i] = load.HTTP{DB: c.DB(b.Strand(), level)}
 	}
 	return dbs
 }
