@@ -45,7 +45,6 @@ func (c *Courier) elect() {
 	if c.answering() < council.Majority(c.Council) {
 		return
 	}
-	c.searching = time.Time{}
 	best, claim := c.bestClaim()
 	if !claim.standing.GetLeading() {
 		if best.term > c.route.term || c.answers[c.route.leader].at.After(c.heard) {
@@ -53,6 +52,7 @@ func (c *Courier) elect() {
 		}
 		return
 	}
+	c.searching = time.Time{}
 	c.vouched, c.quickest = time.Now(), c.majorityWith(best.leader)
 	if claim.standing.GetBusy() {
 		c.busy = claim.at

@@ -4,6 +4,7 @@ package failure
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code classifies a failure. It is an error itself, so that errors.Is(err, failure.Conflict) works.
@@ -42,6 +43,8 @@ type Error struct {
 	SQLite int
 	// Statement counts, from 1, the statement of the transaction that failed. It is 0 if no single one did.
 	Statement int
+	// RetryAfter, if set on an overloaded error, is how long to wait before trying again.
+	RetryAfter time.Duration
 }
 
 // New returns an error with a formatted message.

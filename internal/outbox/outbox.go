@@ -61,8 +61,8 @@ type Options struct {
 	Courier *courier.Courier
 	Now     func() time.Time
 	Logger  *slog.Logger
-	// Joined reports whether the device may send yet. Call Kick once it may.
-	Joined func() bool
+	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
+	MaySend func() bool
 	// Settled is called with each verdict, once it is on disk.
 	Settled func(ID, courier.Answer)
 }
@@ -81,8 +81,10 @@ type Outbox struct {
 	last     ID
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
-	failures int
-	underWay bool // the leader has been told of the present backlog; only the sender touches this
+	failures int      // in a row
+	// unreachable says that the pause after the last failure may be cut short once a leader is heard.
+	unreachable bool
+	underWay    bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
 }

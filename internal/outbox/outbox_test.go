@@ -18,7 +18,7 @@ func TestCloseEndsADrain(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer disk.Close()
-		o, err := Open(Options{Disk: disk, Now: time.Now, Joined: func() bool { return false }})
+		o, err := Open(Options{Disk: disk, Now: time.Now, MaySend: func() bool { return false }})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -2,10 +2,12 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -33,7 +35,7 @@ func (o *Outbox) Kick() {
 }
 
 func (o *Outbox) send() {
-	if !o.Joined() {
+	if !o.MaySend() {
 		return
 	}
 	if hold := time.Until(o.Courier.Appointment()); hold > 0 {
@@ -43,15 +45,17 @@ func (o *Outbox) send() {
 	err := o.sendOldest()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	switch {
-	case err != nil:
+	o.unreachable = errors.Is(err, failure.NoQuorum)
+	if err != nil {
 		o.failures++
-		o.retry.Reset(task.Backoff(o.failures, firstRetry, lastRetry))
+		o.retry.Reset(max(task.Backoff(o.failures, firstRetry, lastRetry), failure.From(err).RetryAfter))
 		o.Logger.Debug("queued writes stay queued", "reason", err)
-	case len(o.waiting) > 0:
-		o.failures = 0
+		return
+	}
+	o.failures = 0
+	if len(o.waiting) > 0 {
 		o.sender.Kick()
-	default:
+	} else {
 		o.underWay = false
 	}
 }
@@ -151,9 +155,13 @@ func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
 	return nil
 }
 
-// Retry cuts short the pause after a failure, because a leader has been heard from.
+// Retry says that a leader has been heard from. That cuts short the pause after a failure to reach one,
+// but not the pause after a refusal.
 func (o *Outbox) Retry() {
-	if o.retry.Stop() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.unreachable && o.retry.Stop() {
+		o.unreachable = false
 		o.retry.Reset(firstRetry)
 	}
 }

@@ -169,6 +169,10 @@ func (h *head) judge(j *job) error {
 
 func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if err == nil {
+		if verdict.GetResultsLost() {
+			verdict.Results = h.large.get(verdict.GetPosition())
+			verdict.ResultsLost = verdict.GetResults() == nil
+		}
 		verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
 		if j.chain != nil {
 			j.chain.add(j, verdict)
@@ -304,6 +308,8 @@ func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
 		h.open.commits++
 		if h.open.keepResults(h.position, o.Results) {
 			h.memory.remember(h.position, o.Results)
+		} else {
+			h.large.keep(h.position, o.Results)
 		}
 	}
 	return &wire.Verdict{Position: h.position, Results: o.Results}, nil

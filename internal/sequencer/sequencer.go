@@ -64,6 +64,7 @@ type Sequencer struct {
 	wake    chan struct{}
 	workers sync.WaitGroup
 	flights flights
+	large   largeResults
 	clock   clock
 	// standstill belongs to the head, but outlasts its idle times.
 	standstill roster.Standstill

@@ -148,7 +148,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp, Crowded: s.isCrowded,
 		})
 		s.outbox, err = outbox.Open(outbox.Options{
-			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, Joined: s.Joined, Settled: s.settled,
+			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend, Settled: s.settled,
 		})
 	}
 	if err != nil {

@@ -87,6 +87,9 @@ func (s *Strand) deliver(ctx context.Context, tx *wire.Transaction, settle bool)
 	return receipt, err
 }
 
+// maySend reports whether queued writes can leave the device.
+func (s *Strand) maySend() bool { return s.Joined() && !s.device.Suspended.Load() }
+
 func idIn(m *wire.Submit, i int) outbox.ID {
 	return outbox.ID{Incarnation: m.GetIncarnation(), Sequence: m.GetTransactions()[i].GetSequence()}
 }

@@ -56,6 +56,13 @@ func (n *Net) Sent() int {
 	return n.sent
 }
 
+// Tried counts the messages that a connected device has tried to send, suspended or not.
+func (n *Net) Tried(d ids.Device) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ports[d].tried
+}
+
 // Unplug cuts a device's present connection off for good, as a crash does.
 func (n *Net) Unplug(d ids.Device) {
 	n.mu.Lock()
@@ -80,6 +87,7 @@ type port struct {
 	self      ids.Device
 	handler   link.Handler
 	suspended bool
+	tried     int
 	pipes     map[pipeName]*pipe
 	// delays holds how long the latest Early or Urgent message to each peer took.
 	delays map[ids.Device]time.Duration
@@ -110,6 +118,7 @@ func (p *port) Send(to ids.Device, m link.Message) {
 	lane, message := m.Lane, m.Data
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
+	p.tried++
 	if !p.up() {
 		return
 	}
