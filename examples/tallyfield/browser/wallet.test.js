@@ -19,7 +19,7 @@ before(async () => {
   const { value: greeting } = await createInterface(village.stdout)[Symbol.asyncIterator]().next();
   browser = await chromium.launch({
     executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic"],
+    args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"],
   });
   [ada, ben, newcomer] = await Promise.all(
     ["ada", "ben", "new-phone"].map(async (phone) => {
@@ -58,6 +58,15 @@ test("the payee sees a payment live", async () => {
   await sees(ben, "#balance", /^−57$/);
 });
 
+test("the page never picks a payee", async () => {
+  const payee = (page) => page.locator("#pay select option:checked").textContent();
+  assert.equal(await payee(ada), "Choose…");
+  await pay(ben, "Cleo", 1, "A stamp");
+  await sees(ben, "#balance", /^−58$/);
+  assert.equal(await payee(ben), "Cleo");
+  assert.equal(await ben.getByLabel("Amount").inputValue(), "");
+});
+
 test("a newcomer joins by link, and can spend once given credit", async () => {
   await ada.getByRole("button", { name: "Invite" }).click();
   await sees(ada, "#invitation", "admits one person");
@@ -88,7 +97,7 @@ test("offline payments wait, then settle or are declined, while the others carry
   await pay(ada, "Cleo", 900, "The old tractor");
   await sees(ada, ".waiting", /Firewood.*Waiting for a connection/);
   await pay(ben, "Ada", 15, "Fiddle lesson");
-  await sees(ben, "#balance", /^−72$/);
+  await sees(ben, "#balance", /^−73$/);
   assert.equal(await ada.locator("#balance").textContent(), "+73");
 
   await ada.getByRole("switch").uncheck();

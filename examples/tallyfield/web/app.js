@@ -77,7 +77,8 @@ function onSubmit(form, send) {
     event.submitter.disabled = true;
     try {
       await send({ id, ...fieldsOf(form) }, event.submitter.value);
-      form.reset();
+      for (const input of form.querySelectorAll("input, textarea")) input.value = ""; // reset() would change the payee too
+      id = crypto.randomUUID();
     } catch (error) {
       complain(error);
     }

@@ -90,9 +90,10 @@ function paymentRow({ amount, memo, at }, payer, payee, me) {
 }
 
 // Redrawing the list would close it under the member's finger, so it changes only when the members do.
+// The page never picks a payee: if the chosen one has left, nobody is chosen.
 function drawPayees(payees) {
   const select = $("#pay select");
-  if ([...select.options].map((o) => o.value).join() === payees.map((m) => m.id).join()) return;
+  if ([...select.options].slice(1).map((o) => o.value).join() === payees.map((m) => m.id).join()) return;
   const chosen = select.value;
-  select.replaceChildren(...payees.map((m) => new Option(m.name, m.id, false, m.id === chosen)));
+  select.replaceChildren(select.options[0], ...payees.map((m) => new Option(m.name, m.id, false, m.id === chosen)));
 }
