@@ -56,7 +56,7 @@ var hints = map[failure.Code]string{
 	failure.InviteInvalid:  "Check that the whole link was copied, or ask for a new one.",
 	failure.TooLarge:       "Nothing was changed. Do the work in smaller parts.",
 	failure.Overloaded:     "Nothing was changed. Try again in a moment.",
-	failure.DiskFull:       "Free some space on that disk. The node resumes by itself.",
+	failure.DiskFull:       "Nothing was changed. Writes work again by themselves once there is room.",
 }
 
 // problem is a failure as it is reported.

@@ -103,6 +103,8 @@ type Outcome struct {
 	Err error
 	// OutOfTime reports that Err is too_large only because the budget's Time or Elapsed ran out.
 	OutOfTime bool
+	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages.
+	OutOfPages bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool
 }

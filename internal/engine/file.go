@@ -33,6 +33,8 @@ type file struct {
 
 	// err explains the last I/O error that SQLite was given: a limit that was passed, or a fault of the source.
 	err error
+	// outOfPages says that the limit was maxCount or maxWritten.
+	outOfPages bool
 }
 
 // maxSpare bounds the page buffers kept for the next transaction.
@@ -73,7 +75,7 @@ func (f *file) stock() {
 // schemaCookie is the base's count of schema changes. It is comparable only along one history.
 func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
 
-func (f *file) freePages() uint32 { return binary.BigEndian.Uint32(f.first[36:]) }
+func (f *file) freePages() uint32 { return freePages(&f.first) }
 
 // moveTo hands the written pages to changes, which must be the top layer of the file's base.
 func (f *file) moveTo(changes *pages.Changes) {
@@ -129,6 +131,7 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 	page := f.written[n]
 	if page == nil {
 		if err := f.checkLimits(n); err != nil {
+			f.outOfPages = true
 			return 0, f.refuse(err)
 		}
 		if last := len(f.spare) - 1; last >= 0 {

@@ -35,7 +35,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 		return err
 	})
 	if err != nil {
-		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut}
+		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages}
 	}
 	if r.mode == modeOneShot {
 		o.Results = bytes.Clone(c.out.buf)

@@ -11,9 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -148,6 +150,107 @@ func TestACallThatIsCutOffByAStopIsNoInternalError(t *testing.T) {
 			if why := e.GetReply().GetFailure(); why != nil && !why.Is(failure.NoQuorum) {
 				c.Error("the host answered", why)
 			}
+		}
+	})
+}
+
+// hostedOnly leaves a strand with three hosts of one size as its only voters.
+func (c *cluster) hostedOnly(maxBytes int64) (hosts []*device) {
+	admin := c.devices[0]
+	for range 3 {
+		hosts = append(hosts, c.newHost(node.HostQuota{MaxBytes: maxBytes}))
+		c.must(admin.enlist(hosts[len(hosts)-1], 0))
+	}
+	c.awaitVoters(4, hosts...)
+	c.must(admin.op(roster.Grant(admin.id.String(), caps.MustParse("admin"))))
+	c.awaitVoters(3, hosts...)
+	return hosts
+}
+
+// fill adds rows until one is refused, which must be quickly and as disk_full.
+func (d *device) fill(step int) {
+	d.Helper()
+	for range 1000 {
+		began := time.Now()
+		if _, err := d.exec(grow(step)); err != nil {
+			if !errors.Is(err, failure.DiskFull) || time.Since(began) > time.Second {
+				d.Fatal("a full strand gave", err, "after", time.Since(began))
+			}
+			return
+		}
+	}
+	d.Fatal("the strand never filled")
+}
+
+func TestAStrandThatFillsItsHostsCanDigItselfOut(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		const limit = 6 << 20
+		admin, member, hosts := c.devices[0], c.devices[1], c.hostedOnly(limit)
+		member.fill(500 << 10)
+		member.fill(20 << 10)
+		member.mustExec(increment)
+		c.must(member.strand().Poll(c.Context()))
+		if warnings := strings.Join(member.strand().Status().Warnings, " "); !strings.Contains(warnings, "nearly full") {
+			c.Fatal("a member is warned only that", warnings)
+		}
+		admin.fill(100 << 10) // which takes every host past its room
+		admin.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+		member.mustExec(grow(2 << 20))
+		member.fill(500 << 10)
+
+		for _, full := range hosts[:2] {
+			roomy := c.newHost(node.HostQuota{})
+			c.must(admin.enlist(roomy, admin.strand().Status().Bytes))
+			c.awaitVoters(4, roomy)
+			admin.remove(full)
+		}
+		member.mustExec(grow(limit))
+	})
+}
+
+func TestAWriteThatWaitsForRoomCommitsOnceThereIsSome(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		member, hosts := c.devices[1], c.hostedOnly(4<<20)
+		member.fill(500 << 10)
+		leader := c.leader()
+		time.Sleep(time.Minute)
+		for _, host := range hosts {
+			if host != leader {
+				host.stop()
+				host.quota.MaxBytes *= 10
+				host.start()
+			}
+		}
+		member.mustExec(grow(500 << 10))
+	})
+}
+
+func TestAnIdleStrandLearnsThatOthersHaveTakenItsRoom(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		idle, greedy, host := c.devices[0], c.newFounder(), c.newHost(node.HostQuota{MaxBytes: 20 << 20})
+		for _, d := range []*device{idle, greedy} {
+			c.must(d.enlist(host, 0))
+			c.awaitVoters(2, d)
+		}
+		time.Sleep(time.Minute)
+		greedy.fill(1 << 20)
+		idle.fill(3 << 20)
+		idle.mustExec("DELETE FROM t")
+	})
+}
+
+func TestAnOutgrownHostIsNoPartOfAMajority(t *testing.T) {
+	run(t, 2, 0, func(c *cluster) {
+		founder, host := c.devices[0], c.newHost(node.HostQuota{MaxBytes: 2 << 20})
+		c.must(founder.enlist(host, 0))
+		c.awaitVoters(3, founder, host)
+		for range 10 {
+			founder.mustExec(grow(500 << 10))
+		}
+		c.devices[1].stop()
+		time.Sleep(time.Minute)
+		if _, err := founder.exec(increment); !errors.Is(err, failure.NoQuorum) {
+			c.Fatal("with one voter gone and one full, a write gave", err)
 		}
 	})
 }

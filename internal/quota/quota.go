@@ -1,7 +1,8 @@
-// Package quota keeps count of what a host stores, and says which strands it must stop storing more of.
+// Package quota keeps count of what a host stores, and of how far a strand's voters will let it grow.
 package quota
 
 import (
+	"math"
 	"sync"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -26,22 +27,43 @@ type Quota struct {
 
 type share struct {
 	bytes int64
-	// overdrawn says that the strand last grew when there was no room for it.
-	overdrawn bool
+	// ceiling is set when the strand has grown without room. It is the size past which even a curbed strand is stopped.
+	ceiling int64
+	// curbed says that the strand's leader is keeping it from growing past this host's room.
+	curbed bool
 }
+
+// grace is how far a curbed strand may pass its room: by the writes that were under way when its leader learned of
+// the room, by an admin's deletions, and by the leader's own records.
+func (q *Quota) grace() int64 { return min(max(q.maxBytes/10, 2<<20), 128<<20) }
 
 // New returns a quota. Zero bytes means any number.
 func New(strands int, bytes int64) *Quota {
 	return &Quota{maxStrands: strands, maxBytes: bytes, shares: map[ids.Strand]share{}}
 }
 
-// fits reports whether there is room for a counted strand to have a size.
-func (q *Quota) fits(id ids.Strand, bytes int64) bool {
-	total, limit := q.total-q.shares[id].bytes+bytes, q.maxBytes
-	if bytes > total/int64(len(q.shares)) {
-		limit -= limit / 10
+// room returns the largest size that a counted strand may have.
+func (q *Quota) room(id ids.Strand) int64 {
+	if q.maxBytes == 0 {
+		return math.MaxInt64
 	}
-	return q.maxBytes == 0 || total <= limit
+	free, average := q.maxBytes-q.total+q.shares[id].bytes, int64(math.MaxInt64)
+	if others := int64(len(q.shares) - 1); others > 0 {
+		average = (q.total - q.shares[id].bytes) / others
+	}
+	return max(free-q.maxBytes/10, min(free, average))
+}
+
+func (q *Quota) fits(id ids.Strand, bytes int64) bool { return bytes <= q.room(id) }
+
+// Room returns the size in bytes to which a strand may grow.
+func (q *Quota) Room(id ids.Strand) int64 {
+	if q == nil {
+		return math.MaxInt64
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.room(id)
 }
 
 func (q *Quota) set(id ids.Strand, s share) {
@@ -67,7 +89,7 @@ func (q *Quota) Reserve(id ids.Strand, bytes int64) error {
 		}
 		return ErrFull
 	}
-	q.set(id, share{bytes: bytes})
+	q.set(id, share{bytes: bytes, curbed: held.curbed})
 	return nil
 }
 
@@ -85,7 +107,27 @@ func (q *Quota) note(id ids.Strand, bytes int64, grew bool) {
 	defer q.mu.Unlock()
 	if held, known := q.shares[id]; !known || bytes > held.bytes {
 		q.shares[id] = held
-		q.set(id, share{bytes, grew && !q.fits(id, bytes)})
+		if !grew || q.fits(id, bytes) {
+			held.ceiling = 0
+		} else if held.ceiling == 0 {
+			held.ceiling = bytes + q.grace()
+		}
+		held.bytes = bytes
+		q.set(id, held)
+	}
+}
+
+// Curb notes whether a strand's leader is keeping it from growing past this host's room. The host then goes on taking
+// its commits, since the strand needs this host to commit anything, a deletion included.
+func (q *Quota) Curb(id ids.Strand, curbed bool) {
+	if q == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if held, known := q.shares[id]; known && held.curbed != curbed {
+		held.curbed = curbed
+		q.shares[id] = held
 	}
 }
 
@@ -97,7 +139,10 @@ func (q *Quota) Over(id ids.Strand) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	held := q.shares[id]
-	return held.overdrawn && !q.fits(id, held.bytes)
+	if held.ceiling == 0 || q.fits(id, held.bytes) {
+		return false
+	}
+	return !held.curbed || held.bytes > held.ceiling
 }
 
 // Release gives a strand's room back.

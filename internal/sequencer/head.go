@@ -231,14 +231,7 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried != nil {
 		return h.runTried(j, env)
 	}
-	budget := j.budget()
-	budget.Elapsed = firstBudget
-	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
-	if outcome.OutOfTime {
-		h.startTrial(j, env)
-		return nil, errNoVerdict
-	}
-	return h.concludeProgram(j, outcome)
+	return h.runFirst(j, env)
 }
 
 // concludeProgram refuses a program for which this machine lacks the means. A verdict would be final, and ending the

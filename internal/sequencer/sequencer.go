@@ -47,6 +47,7 @@ type Options struct {
 	Abandon func()
 	// Short is called when a transaction has been refused because this machine lacks the means to run it.
 	Short func(cause error)
+	Room  Room
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	Seated    func(ids.Device) bool

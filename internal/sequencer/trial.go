@@ -16,6 +16,20 @@ type trial struct {
 	position uint64 // of that state
 	// shortage is set instead if this machine lacked the means to run it.
 	shortage error
+	// noRoom says that it would succeed, if the voters had room for it.
+	noRoom bool
+}
+
+// runFirst runs a program in its place, unless it proves slow or short of room. Then it goes on trial.
+func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
+	budget := j.budget()
+	budget.Elapsed, budget.MaxPages = firstBudget, min(budget.MaxPages, h.roomFor(env.Caps))
+	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
+	if outcome.OutOfTime || outcome.OutOfPages {
+		h.startTrial(j, env)
+		return nil, errNoVerdict
+	}
+	return h.concludeProgram(j, outcome)
 }
 
 // startTrial runs a slow program on the committed state, while other members go on. Only its own member waits.
@@ -45,12 +59,17 @@ func (s *Sequencer) try(j *job, env engine.Env) *trial {
 	}
 	defer committed.Release()
 	env.Position = committed.Position
-	err = s.Pool.Trial(s.ctx, committed.Base(), env, j.tx.GetProgram(), false, j.budget()).Err
+	changes, outcome := s.Pool.Preview(s.ctx, committed.Base(), env, j.tx.GetProgram(), j.budget())
+	err = outcome.Err
 	result := &trial{position: committed.Position}
-	if errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) {
+	switch {
+	case errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL):
 		result.failure = err
-	} else if engine.IsShortage(err) {
+	case engine.IsShortage(err):
 		result.shortage = err
+	case changes.Count > committed.Count():
+		s.Room.Refresh(s.ctx, changes.Count)
+		result.noRoom = changes.Count > s.roomFor(env.Caps)
 	}
 	return result
 }
@@ -63,5 +82,14 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	if j.tried.shortage != nil {
 		return h.concludeProgram(j, engine.Outcome{Err: j.tried.shortage})
 	}
-	return h.concludeProgram(j, h.writer.Run(env, j.tx.GetProgram(), j.budget()))
+	if !j.tried.noRoom {
+		budget, room := j.budget(), h.roomFor(env.Caps)
+		cramped := room < budget.MaxPages
+		budget.MaxPages = min(budget.MaxPages, room)
+		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfPages || !cramped {
+			return h.concludeProgram(j, outcome)
+		}
+	}
+	h.refuse(j, h.errNoRoom())
+	return nil, errNoVerdict
 }

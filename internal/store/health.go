@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// reserve is the space kept for finishing work that was already accepted. Small disks keep an eighth.
 	reserve = 64 << 20
+	// writeCost is how many times a new byte is on the disk for a while: in Pebble's log, in a table, and in a page.
+	writeCost = 3
 	// recheck is how often free space is measured while someone asks, and how often a failed write is tried again.
 	recheck = 100 * time.Millisecond
 	// Ample space is measured again only when a quick disk could have filled it, or after longestTrust.
@@ -30,6 +33,7 @@ type health struct {
 
 	mu        sync.Mutex
 	low       bool
+	spare     int64 // bytes that strands may grow by
 	measured  time.Time
 	trusted   time.Duration        // how long after that low surely holds
 	refused   time.Time            // when a write last failed for lack of space
@@ -62,9 +66,20 @@ func (h *health) lowOnSpace() bool {
 		usage, err := h.folder.fs.GetDiskUsage(h.folder.dir)
 		h.mu.Lock()
 		h.low = err == nil && usage.AvailBytes < min(reserve, usage.TotalBytes/8)
+		if h.spare = math.MaxInt64 / 2; err == nil {
+			h.spare = max(int64(usage.AvailBytes)-2*int64(min(reserve, usage.TotalBytes/8)), 0) / writeCost
+		}
 		h.trusted = min(time.Duration(usage.AvailBytes/quickDiskBytesPerS)*time.Second, longestTrust)
 	}
 	return h.low
+}
+
+// Spare returns by how many bytes a strand may grow and still leave the disk well short of [health.Full].
+func (h *health) Spare() int64 {
+	h.lowOnSpace()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.spare
 }
 
 // Size returns the size of the file system in bytes, or 0 if it won't say.

@@ -69,6 +69,13 @@ func (p *Pages) Head() *Snapshot {
 	return p.head
 }
 
+// Count returns the number of pages in the latest state.
+func (p *Pages) Count() uint32 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.head.count
+}
+
 // Advance applies changes in memory, and takes their pages. Added pages that weren't written are zero.
 func (p *Pages) Advance(m Mark, c pages.Changes) {
 	p.mu.Lock()

@@ -99,6 +99,7 @@ func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 		return
 	}
 	if v := s.voter.Load(); v != nil {
+		v.hearRoom(from, m)
 		v.group.Receive(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.need(0) // the feed has the entry that gives this device its seat, or takes it away
@@ -170,6 +171,8 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()
 		standing.Term, standing.Leading, standing.Voting = status.Term, status.Leading, seatIn(state, v.seat).GetVoting()
+		// A host that the strand has outgrown takes no commits, so it is no part of a majority.
+		standing.Voting = standing.GetVoting() && !s.device.Quota.Over(s.id)
 		now, _ := s.votersTime()
 		standing.TimeMs = now.UnixMilli()
 	}
@@ -179,7 +182,7 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	if state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since
 	} else if state.Usable() && state.Admits(to) {
-		standing.Applied = state.Index
+		standing.Applied, standing.RoomPages = state.Index, s.room()
 	}
 	for _, seat := range state.Config.GetSeats() {
 		if bytes.Equal(seat.GetDevice(), to[:]) {

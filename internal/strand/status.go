@@ -41,7 +41,7 @@ func (s *Strand) Status() Status {
 		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), int64(head.Count())*pages.Size
 		head.Release()
 	}
-	status.Warnings = s.warnings(status)
+	status.Warnings = append(s.warnings(status), s.roomWarnings()...)
 	if v != nil {
 		status.Leader = v.group.Status().Leader
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -25,6 +26,7 @@ type voter struct {
 	disk      uint64
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
+	rooms     quota.Rooms
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
@@ -87,6 +89,7 @@ func (v *voter) Halt(why consensus.Trouble, err error) { v.stop(halt{trouble: wh
 
 // Send implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
 func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
+	v.tellRoom(to, m)
 	if m.Stamp = v.device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && to != v.device.Self {
 		v.send(to, lane, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}})
 	}
@@ -113,6 +116,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:   func() { v.group.Abandon(t) },
 		Short:     v.short,
+		Room:      v,
 		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, Send: v.send, Logger: v.log,
 	}))
 	v.device.Metrics.tenures.Inc()

@@ -684,8 +684,10 @@ type Standing struct {
 	// The asker's Raft ids as of applied.
 	Seats []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
 	// The leader is held up by long work, such as a change of schema, so verdicts are worth waiting for.
-	Busy          bool   `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
-	ProbeSent     uint64 `protobuf:"varint,10,opt,name=probe_sent,json=probeSent,proto3" json:"probe_sent,omitempty"`
+	Busy      bool   `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	ProbeSent uint64 `protobuf:"varint,10,opt,name=probe_sent,json=probeSent,proto3" json:"probe_sent,omitempty"`
+	// As in Peer.
+	RoomPages     uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *Standing) GetBusy() bool {
 func (x *Standing) GetProbeSent() uint64 {
 	if x != nil {
 		return x.ProbeSent
+	}
+	return 0
+}
+
+func (x *Standing) GetRoomPages() uint32 {
+	if x != nil {
+		return x.RoomPages
 	}
 	return 0
 }
@@ -1655,7 +1664,13 @@ type Peer struct {
 	// The sender's round trip to its relay, by which the best-connected voter is found. 0 if unknown.
 	DistanceMs uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	// Answers a nudge: the sender doesn't lead, whatever else it is heard to do.
-	NotLeading    bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
+	NotLeading bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
+	// The size to which the sender's disk and quota let the strand grow. 0 if they set no limit.
+	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	// Asks for a message in return, for the sake of its room_pages.
+	AskRoom bool `protobuf:"varint,21,opt,name=ask_room,json=askRoom,proto3" json:"ask_room,omitempty"`
+	// From a leader: whether it keeps the strand from growing past the receiver's room.
+	Curbed        *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1735,6 +1750,27 @@ func (x *Peer) GetDistanceMs() uint32 {
 func (x *Peer) GetNotLeading() bool {
 	if x != nil {
 		return x.NotLeading
+	}
+	return false
+}
+
+func (x *Peer) GetRoomPages() uint32 {
+	if x != nil {
+		return x.RoomPages
+	}
+	return 0
+}
+
+func (x *Peer) GetAskRoom() bool {
+	if x != nil {
+		return x.AskRoom
+	}
+	return false
+}
+
+func (x *Peer) GetCurbed() bool {
+	if x != nil && x.Curbed != nil {
+		return *x.Curbed
 	}
 	return false
 }
@@ -2457,7 +2493,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xa1\x02\n" +
+	"\tINSISTENT\x10\x02\"\xc0\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2471,7 +2507,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x04busy\x18\t \x01(\bR\x04busy\x12\x1d\n" +
 	"\n" +
 	"probe_sent\x18\n" +
-	" \x01(\x04R\tprobeSent\"\t\n" +
+	" \x01(\x04R\tprobeSent\x12\x1d\n" +
+	"\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\"\t\n" +
 	"\aSummons\"\xe9\x01\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -2536,7 +2574,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xed\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xcf\x02\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x17\n" +
@@ -2546,7 +2584,12 @@ const file_messages_proto_rawDesc = "" +
 	"\vdistance_ms\x18\x06 \x01(\rR\n" +
 	"distanceMs\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\"\x83\x01\n" +
+	"notLeading\x12\x1d\n" +
+	"\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x19\n" +
+	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12\x1b\n" +
+	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01B\t\n" +
+	"\a_curbed\"\x83\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +
@@ -2699,6 +2742,7 @@ func file_messages_proto_init() {
 		(*Envelope_StaleDisk)(nil),
 		(*Envelope_Summons)(nil),
 	}
+	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[20].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),

@@ -1,0 +1,26 @@
+package engine
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// Preview is a [Pool.Trial] that also returns the pages written, whatever they do to the schema.
+func (p *Pool) Preview(ctx context.Context, base Base, env Env, program []byte, budget Budget) (changes pages.Changes, o Outcome) {
+	changes = pages.Changes{Count: base.Pages.Count(), Pages: map[uint32]*pages.Page{}}
+	o = p.try(ctx, base, env, program, false, budget, func(c *conn) { c.file.moveTo(&changes) })
+	return changes, o
+}
+
+// FreePages returns how many of a database's pages hold nothing. If it can't be read, it has none.
+func FreePages(src pages.Source) uint32 {
+	var first pages.Page
+	if src.Count() == 0 || src.Read(0, &first) != nil {
+		return 0
+	}
+	return freePages(&first)
+}
+
+func freePages(first *pages.Page) uint32 { return binary.BigEndian.Uint32(first[36:]) }

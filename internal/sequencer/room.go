@@ -1,0 +1,36 @@
+package sequencer
+
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// Room knows how far the voters' disks and quotas let the strand grow.
+type Room interface {
+	// MaxPages returns the largest size for which a majority of the voters last had room.
+	MaxPages() uint32
+	// Refresh asks the voters again, and returns once it is known whether they have room for the wanted size.
+	Refresh(ctx context.Context, wanted uint32)
+}
+
+// adminOverdraft is how many pages an admin may add past the voters' room, since a deletion may need a few before it
+// frees any: for a trigger's rows, say, or a full-text index.
+const adminOverdraft = 1 << 20 / pages.Size
+
+// roomFor returns the size to which the voters let a member bring the strand.
+func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
+	room := min(s.Room.MaxPages(), MaxStrandPages)
+	if allowed.Has(caps.Admin) {
+		room += adminOverdraft
+	}
+	return room
+}
+
+// errNoRoom is a refusal and no verdict, so a queued write waits until there is room.
+func (s *Sequencer) errNoRoom() error {
+	return failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
+		"Delete something to make room, or have an admin replace them with larger hosts", float64(s.Room.MaxPages())*pages.Size/1e6)
+}
