@@ -66,8 +66,9 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	var err error
 	if wake {
 		err = s.confirm(ctx, options{})
-	} else {
-		err = s.strand().Poll(ctx)
+	}
+	if err == nil {
+		err = s.strand().Poll(ctx) // the voters' answers also say how much room they have
 	}
 	status := s.status()
 	findings := []Finding{diagnose(status, err, wake)}
