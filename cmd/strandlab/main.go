@@ -18,6 +18,7 @@ func commands() []*cobra.Command {
 		upCommand(),
 		hammerCommand(),
 		peakCommand(),
+		overloadCommand(),
 		coldCommand(),
 		natCommand(),
 		rehomeCommand(),

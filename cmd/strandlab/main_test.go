@@ -46,6 +46,7 @@ func TestWrongUsageIsExplained(t *testing.T) {
 		"idle --events eclipse":                   "--events takes",
 		"sizes --megabytes 20,0":                  "--megabytes must be above zero",
 		"tallyfield --phases dusk":                "no phase",
+		"overload --bottlenecks moon":             "--bottlenecks takes",
 		"up":                                      `"dir" not set`,
 	} {
 		if status, _, stderr := strandlab(t, line); status != 2 || !strings.Contains(stderr, want) {

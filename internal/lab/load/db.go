@@ -20,6 +20,11 @@ type DB interface {
 	Query(ctx context.Context, query Statement) ([][]any, error)
 }
 
+// KeyedDB is a DB that commits at most one batch under each key.
+type KeyedDB interface {
+	BatchOnce(ctx context.Context, key string, statements []Statement) error
+}
+
 // Tx is an interactive transaction.
 type Tx interface {
 	// Read returns the one integer that a query gives.
@@ -36,6 +41,12 @@ type Embedded struct{ *strandline.Strand }
 // Batch implements DB.
 func (e Embedded) Batch(ctx context.Context, statements []Statement) error {
 	_, err := e.Strand.Batch(ctx, statements)
+	return err
+}
+
+// BatchOnce implements KeyedDB.
+func (e Embedded) BatchOnce(ctx context.Context, key string, statements []Statement) error {
+	_, err := e.Strand.Batch(ctx, statements, strandline.Key(key))
 	return err
 }
 

@@ -23,7 +23,12 @@ func forHrana(statements ...Statement) []client.Stmt {
 
 // Batch implements DB.
 func (h HTTP) Batch(ctx context.Context, statements []Statement) error {
-	_, err := h.DB.Batch(ctx, "", forHrana(statements...)...)
+	return h.BatchOnce(ctx, "", statements)
+}
+
+// BatchOnce implements KeyedDB.
+func (h HTTP) BatchOnce(ctx context.Context, key string, statements []Statement) error {
+	_, err := h.DB.Batch(ctx, key, forHrana(statements...)...)
 	return err
 }
 

@@ -56,6 +56,10 @@ type Record struct {
 	// Code says why it was missed.
 	Code   failure.Code
 	Aborts int
+	// Repeats counts the times that an impatient payer sent it again.
+	Repeats int
+	// ShedAfter is how long it took until the first try was refused as overloaded, or zero if it wasn't.
+	ShedAfter time.Duration
 	// Class lets a scenario report some payments apart from others.
 	Class uint8
 	// Shape says what Saw holds: the payer's balance for Payer and Both, and the row id for RowID.

@@ -16,6 +16,12 @@ type Summary struct {
 	// The rates count answers that came in the window, so a backlog that drains afterwards adds nothing.
 	AnsweredPerS float64 `json:"answered_per_s"`
 	CommitsPerS  float64 `json:"commits_per_s"`
+	// Goodput is the payments answered within a second. Its rate goes by when they were offered.
+	GoodputShare float64 `json:"goodput_share"`
+	GoodputPerS  float64 `json:"goodput_per_s"`
+	// ShedShare is, of the other payments, those whose first try was refused as overloaded within half a second.
+	ShedShare         float64 `json:"shed_share,omitempty"`
+	RepeatsPerPayment float64 `json:"repeats_per_payment,omitempty"`
 	// A miss counts as having waited at least Patience.
 	P50Ms           float64              `json:"p50_ms"`
 	P99Ms           float64              `json:"p99_ms"`
@@ -29,7 +35,7 @@ func Summarize(records []Record, w Window) Summary {
 	s := Summary{Misses: map[failure.Code]int{}}
 	var waits Durations
 	var offered, ended [Unknown + 1]int
-	aborts := 0
+	var aborts, repeats, good, shed int
 	for _, r := range records {
 		if w.holds(r.End) {
 			ended[r.Outcome]++
@@ -38,7 +44,12 @@ func Summarize(records []Record, w Window) Summary {
 			continue
 		}
 		offered[r.Outcome]++
-		aborts += r.Aborts
+		aborts, repeats = aborts+r.Aborts, repeats+r.Repeats
+		if r.Good() {
+			good++
+		} else if 0 < r.ShedAfter && r.ShedAfter <= promptShed {
+			shed++
+		}
 		waits = append(waits, r.Wait())
 		if !r.Answered() {
 			s.Misses[r.Code]++
@@ -49,6 +60,8 @@ func Summarize(records []Record, w Window) Summary {
 	s.DeclinedShare = Ratio(offered[Declined], s.Offered)
 	s.AnsweredPerS = Ratio(float64(ended[Committed]+ended[Declined]), w.Seconds())
 	s.CommitsPerS = Ratio(float64(ended[Committed]), w.Seconds())
+	s.GoodputShare, s.GoodputPerS = Ratio(good, s.Offered), Ratio(float64(good), w.Seconds())
+	s.ShedShare, s.RepeatsPerPayment = Ratio(shed, s.Offered-good), Ratio(repeats, s.Offered)
 	s.P50Ms, s.P99Ms, s.MaxMs = waits.Ms(0.5), waits.Ms(0.99), waits.Ms(1)
 	s.AbortsPerCommit = Ratio(aborts, max(offered[Committed], 1))
 	return s

@@ -12,30 +12,48 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Pin confines this process, and those that it starts, to the first n of its cores. It returns how many it got.
-func Pin(n int) (int, error) {
-	var allowed, chosen unix.CPUSet
+// Cores lists the cores on which this process may run.
+func Cores() (cores []int, err error) {
+	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return 0, err
+		return nil, err
 	}
-	n = min(n, allowed.Count())
-	for core := 0; chosen.Count() < n; core++ {
+	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
-			chosen.Set(core)
+			cores = append(cores, core)
 		}
 	}
+	return cores, nil
+}
+
+// Confine keeps a process, and those that it starts from now on, to some cores.
+func Confine(pid int, cores ...int) error {
+	var chosen unix.CPUSet
+	for _, core := range cores {
+		chosen.Set(core)
+	}
 	for range 2 { // the second pass catches a thread that was born during the first
-		threads, err := os.ReadDir("/proc/self/task")
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		if err != nil {
-			return 0, err
+			return err
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
 			_ = unix.SchedSetaffinity(id, &chosen) // it may have ended
 		}
 	}
+	return nil
+}
+
+// Pin confines this process, and those that it starts, to the first n of its cores. It returns how many it got.
+func Pin(n int) (int, error) {
+	cores, err := Cores()
+	if err != nil {
+		return 0, err
+	}
+	n = min(n, len(cores))
 	runtime.GOMAXPROCS(n)
-	return n, nil
+	return n, Confine(os.Getpid(), cores[:n]...)
 }
 
 // UsageOf reads a process's usage. It is zero if the process has gone.

@@ -12,6 +12,12 @@ import (
 // Pin confines nothing here, and returns the number of cores.
 func Pin(int) (int, error) { return runtime.NumCPU(), nil }
 
+// Cores needs Linux.
+func Cores() ([]int, error) { return nil, errors.ErrUnsupported }
+
+// Confine needs Linux.
+func Confine(int, ...int) error { return errors.ErrUnsupported }
+
 // UsageOf is zero here.
 func UsageOf(int) Usage { return Usage{} }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,4 +74,32 @@ func (b *Bed) Embed(ctx context.Context, count int) ([]load.DB, error) {
 		})
 	}
 	return dbs, group.Wait()
+}
+
+// AddStrand has the admin create a further strand, and returns once every node has joined it and the storage nodes vote.
+func (b *Bed) AddStrand(ctx context.Context, name string) error {
+	admin := b.Admin().Client()
+	if _, err := admin.Create(ctx, name, strandline.CreateOptions{}); err != nil {
+		return fmt.Errorf("create %s: %w", name, err)
+	}
+	for _, p := range b.Nodes()[1:] {
+		can := "write"
+		if p.Role == devnet.Storage {
+			can += ",storage"
+		}
+		invitation, err := admin.Strand(name).Invite(ctx, strandline.InviteOptions{Name: p.Name, Can: can})
+		if err == nil {
+			_, err = p.Client().Join(ctx, invitation.Link, strandline.JoinOptions{})
+		}
+		if err != nil {
+			return fmt.Errorf("join %s to %s: %w", p.Name, name, err)
+		}
+	}
+	for {
+		status, err := admin.Strand(name).Status(ctx)
+		if err != nil || len(status.Storage) == len(b.Processes(devnet.Storage)) {
+			return err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
 }

@@ -1,0 +1,216 @@
+package overload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/rig"
+	"github.com/strandline/strandline/internal/lab/testbed"
+)
+
+// usualSlowdown lowers each capacity until one machine can offer ten times as much, three times over.
+var usualSlowdown = map[string]int{Leader: 4, Relay: 16, Device: 4}
+
+const quietStrand = "quiet"
+
+// network is one relay, three voters, and one device as processes, and any further devices embedded in this one.
+type network struct {
+	env        rig.Env
+	bed        *testbed.Bed
+	bottleneck string
+	slowdown   int
+	leader     *devnet.Process
+	busy       *ledger
+	quiet      *ledger
+	streams    int
+}
+
+// ledger is a strand, and all that was offered to it.
+type ledger struct {
+	economy          load.Economy
+	payers, replicas []load.DB
+	journal          load.Journal
+	// places bounds the payments in flight.
+	places chan struct{}
+}
+
+func (s *Scenario) start(ctx context.Context, env rig.Env, bottleneck string) (*network, error) {
+	n := &network{env: env, bottleneck: bottleneck, slowdown: 1}
+	o := testbed.Options{Seed: env.Seed, Profile: s.Profile, Bare: s.Profile == netlab.Loopback}
+	o.Options = devnet.Options{Dir: filepath.Join(env.Dir, bottleneck), Program: env.Program, Relays: 1, Storage: 3, Devices: 1, Relayed: true}
+	if bottleneck != Link {
+		n.slowdown = cmp.Or(s.Slowdown, usualSlowdown[bottleneck])
+	}
+	o.Place = func(_ string, role devnet.Role) (at devnet.Placement, _ error) {
+		if role == devnet.Relay && bottleneck == Link {
+			at.Flags = []string{"--bandwidth", fmt.Sprint(s.LinkMbit, "Mbit")}
+		}
+		return at, nil
+	}
+	var err error
+	if n.bed, err = testbed.Start(ctx, o); err != nil {
+		return nil, err
+	}
+	if err := n.populate(ctx, s.Members); err != nil {
+		return nil, errors.Join(err, n.bed.Close())
+	}
+	return n, nil
+}
+
+func (n *network) populate(ctx context.Context, members int) (err error) {
+	// Over HTTP each payment in flight holds a socket, and a process may open only so many.
+	const mostOverHTTP, mostEmbedded = 8000, 200_000
+	n.busy = &ledger{economy: load.Economy{Accounts: max(60, members), Members: members}, places: make(chan struct{}, mostOverHTTP)}
+	n.busy.replicas, n.busy.payers = n.bed.DBs(n.bed.Nodes()...), n.bed.Applications(client.Fresh, n.device())
+	if n.bottleneck != Device {
+		if n.busy.payers, err = n.bed.Embed(ctx, members); err != nil {
+			return err
+		}
+		n.busy.replicas, n.busy.places = append(n.busy.replicas, n.busy.payers...), make(chan struct{}, mostEmbedded)
+	}
+	if err := n.bed.AddStrand(ctx, quietStrand); err != nil {
+		return err
+	}
+	n.quiet = &ledger{economy: load.Economy{Accounts: 6, Members: 4}, places: make(chan struct{}, mostOverHTTP)}
+	for _, p := range n.bed.Nodes() {
+		db := load.HTTP{DB: p.Client().DB(quietStrand, client.Fresh)}
+		if n.quiet.replicas = append(n.quiet.replicas, db); p == n.device() {
+			n.quiet.payers = []load.DB{db}
+		}
+	}
+	for _, l := range []*ledger{n.busy, n.quiet} {
+		if err := l.replicas[0].Batch(ctx, l.economy.Schema()); err != nil {
+			return err
+		}
+	}
+	n.leader, err = n.bed.Leader(ctx)
+	return err
+}
+
+func (n *network) device() *devnet.Process { return n.bed.Processes(devnet.Device)[0] }
+
+// constrict gives the bottleneck a core that only busy loops share with it, and everything else the other cores.
+func (n *network) constrict(ctx context.Context) (release func() error, err error) {
+	victim := map[string]*devnet.Process{Leader: n.leader, Relay: n.bed.Processes(devnet.Relay)[0], Device: n.device()}[n.bottleneck]
+	if victim == nil {
+		return func() error { return nil }, nil
+	}
+	cores, err := rig.Cores()
+	if err != nil || len(cores) < 2 {
+		return nil, errors.Join(err, errors.New("a bottleneck needs a core of its own, and the rest another"))
+	}
+	own := cores[os.Getpid()%len(cores)] // so that runs side by side seldom collide
+	others := slices.DeleteFunc(slices.Clone(cores), func(core int) bool { return core == own })
+	confineAll := func(cores []int) error {
+		err := rig.Confine(os.Getpid(), cores...)
+		for _, p := range n.bed.Processes() {
+			if p.Running() {
+				err = errors.Join(err, rig.Confine(p.PID(), cores...))
+			}
+		}
+		return err
+	}
+	err = errors.Join(confineAll(others), rig.Confine(victim.PID(), own))
+
+	ctx, stop := context.WithCancel(ctx)
+	var loops sync.WaitGroup
+	for i := 1; i < n.slowdown && err == nil; i++ {
+		loop := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
+		loop.SysProcAttr = rig.Tethered()
+		if err = loop.Start(); err == nil {
+			loops.Go(func() { _ = loop.Wait() }) // it ends only by being killed
+			err = rig.Confine(loop.Process.Pid, own)
+		}
+	}
+	release = func() error {
+		stop()
+		loops.Wait()
+		return confineAll(cores)
+	}
+	if err != nil {
+		return nil, errors.Join(err, release())
+	}
+	time.Sleep(1500 * time.Millisecond) // Go notices within a second that it has other cores
+	return release, nil
+}
+
+// meter returns at once. Its result gives each process's cores in each window, and the most that any grew from a moment on.
+func (n *network) meter(ctx context.Context, from time.Time, windows ...load.Window) func() ([]map[string]float64, float64) {
+	cores, peaks := make([]map[string]float64, len(windows)), map[*devnet.Process]int64{}
+	var metering sync.WaitGroup
+	metering.Go(func() {
+		load.SleepUntil(ctx, from)
+		for _, p := range n.bed.Processes() {
+			peaks[p] = rig.PeakMemory(p.PID())
+		}
+	})
+	for i, w := range windows {
+		metering.Go(func() {
+			load.SleepUntil(ctx, w.From)
+			meters := map[string]func() rig.Cost{"lab": rig.Meter(os.Getpid())}
+			for _, p := range n.bed.Processes() {
+				meters[n.nameOf(p)] = rig.Meter(p.PID())
+			}
+			load.SleepUntil(ctx, w.To)
+			cores[i] = map[string]float64{}
+			for name, read := range meters {
+				cores[i][name] = read().Cores
+			}
+		})
+	}
+	return func() (_ []map[string]float64, ratio float64) {
+		metering.Wait()
+		for p, before := range peaks {
+			ratio = max(ratio, load.Ratio(rig.PeakMemory(p.PID()), before))
+		}
+		return cores, ratio
+	}
+}
+
+func (n *network) nameOf(p *devnet.Process) string {
+	if p == n.leader {
+		return Leader
+	}
+	return p.Name
+}
+
+// audit checks both strands on every replica. A process that has crashed is a violation.
+func (n *network) audit(ctx context.Context) (v rig.Verdict, err error) {
+	for _, p := range n.bed.Processes() {
+		if !p.Running() {
+			v.Violate("%s crashed while the %s was overloaded; see %s", p.Name, n.bottleneck, p.Log)
+		}
+	}
+	if v.Violations > 0 {
+		return v, nil
+	}
+	if err := n.awaitCalm(ctx); err != nil {
+		v.Violate("%s: %v", n.bottleneck, err)
+		return v, ctx.Err()
+	}
+	for _, l := range []*ledger{n.busy, n.quiet} {
+		race, err := l.economy.RaceForLastCredit(ctx, n.random(), load.OneShot, l.replicas, &l.journal)
+		if err != nil {
+			return v, err
+		}
+		_, audit, err := load.Audit{Economy: l.economy, Records: l.journal.Records()}.Replicas(ctx, l.replicas)
+		if err != nil {
+			return v, err
+		}
+		v.Add(race)
+		v.Add(audit)
+	}
+	return v, nil
+}

@@ -1,0 +1,219 @@
+// Package overload offers a strand several times what it can take, with each part of the network in turn as the bottleneck.
+// It measures what still gets through, and how soon all is well again.
+package overload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+// The bottlenecks.
+const (
+	Leader = "leader"
+	Relay  = "relay"
+	Link   = "link"
+	Device = "device"
+)
+
+// Bottlenecks lists them all.
+var Bottlenecks = []string{Leader, Relay, Link, Device}
+
+// Scenario describes a run.
+type Scenario struct {
+	Bottlenecks []string
+	Profile     netlab.Profile
+	// Members pay from a device each, unless one device is the bottleneck.
+	Members int
+	// Slowdown is how many busy processes share the bottleneck's core, itself included. Zero chooses by the bottleneck.
+	Slowdown int
+	// LinkMbit is the relay's bandwidth when that is the bottleneck.
+	LinkMbit int
+	// Capacity skips the search for it, unless it is zero.
+	Capacity float64
+	// Pulse is the length of each overload, and Rest that of the half load around it.
+	Pulse, Rest time.Duration
+}
+
+// Figures are those that have targets.
+type Figures struct {
+	// Goodput is a share of the capacity.
+	Goodput2x  float64 `json:"goodput_2x"`
+	Goodput10x float64 `json:"goodput_10x"`
+	// ShedShare is, of the payments that were no goodput, those refused as overloaded within half a second.
+	ShedShare float64 `json:"shed_share"`
+	// RecoveredS is the whole rest if that was not enough.
+	RecoveredS float64 `json:"recovered_s"`
+	Elections  int64   `json:"elections"`
+	// MemoryRatio is the most that a process grew, from the largest that it was while the capacity was found.
+	MemoryRatio float64 `json:"memory_ratio"`
+	// QuietGoodput is the share of goodput in another strand on the same nodes.
+	QuietGoodput float64 `json:"quiet_goodput"`
+}
+
+func (f Figures) worst(g Figures) Figures {
+	return Figures{
+		min(f.Goodput2x, g.Goodput2x), min(f.Goodput10x, g.Goodput10x), min(f.ShedShare, g.ShedShare), max(f.RecoveredS, g.RecoveredS),
+		max(f.Elections, g.Elections), max(f.MemoryRatio, g.MemoryRatio), min(f.QuietGoodput, g.QuietGoodput),
+	}
+}
+
+var perfect = Figures{Goodput2x: math.MaxFloat64, Goodput10x: math.MaxFloat64, ShedShare: 1, QuietGoodput: 1}
+
+// Result is a run's last line. Each of its own figures is that of the worst bottleneck.
+type Result struct {
+	Figures
+	Profile     string  `json:"profile"`
+	Trials      []Trial `json:"bottlenecks"`
+	LoadAverage float64 `json:"load_average"`
+	rig.Verdict
+}
+
+// Trial is what happened at one bottleneck.
+type Trial struct {
+	Bottleneck string  `json:"bottleneck"`
+	Slowdown   int     `json:"slowdown"`
+	Capacity   float64 `json:"capacity_per_s"`
+	Figures
+	Calm   load.Summary `json:"calm"`
+	Pulses []Pulse      `json:"pulses"`
+}
+
+// Pulse is one period of overload.
+type Pulse struct {
+	Multiple float64 `json:"multiple"`
+	load.Summary
+	RecoveredS float64 `json:"recovered_s"`
+	Recovered  bool    `json:"recovered"`
+	// Cores shows whether the intended process was the one that ran out. "lab" makes the load, and holds the embedded devices.
+	Cores map[string]float64 `json:"cores"`
+}
+
+// Run tries each bottleneck on a network of its own.
+func (s *Scenario) Run(ctx context.Context, env rig.Env) (Result, error) {
+	r := Result{Figures: perfect, Profile: s.Profile.Name}
+	for _, bottleneck := range s.Bottlenecks {
+		n, err := s.start(ctx, env, bottleneck)
+		if err != nil {
+			return r, fmt.Errorf("start the network for the %s: %w", bottleneck, err)
+		}
+		trial, verdict, err := s.try(ctx, n)
+		r.LoadAverage = max(r.LoadAverage, rig.LoadAverage())
+		if closeErr := n.bed.Close(); closeErr != nil {
+			verdict.Violate("%v", closeErr)
+		}
+		if err != nil {
+			return r, fmt.Errorf("overload the %s: %w", bottleneck, err)
+		}
+		r.Figures, r.Trials = r.worst(trial.Figures), append(r.Trials, trial)
+		r.Add(verdict)
+	}
+	return r, nil
+}
+
+func (s *Scenario) try(ctx context.Context, n *network) (t Trial, v rig.Verdict, err error) {
+	release, err := n.constrict(ctx)
+	if err != nil {
+		return t, v, err
+	}
+	t, err = s.measure(ctx, n)
+	if err := errors.Join(err, release()); err != nil {
+		return t, v, err
+	}
+	log.Printf("%s: %+v; auditing", n.bottleneck, t.Figures)
+	v, err = n.audit(ctx)
+	return t, v, err
+}
+
+func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error) {
+	t = Trial{Bottleneck: n.bottleneck, Slowdown: n.slowdown, Capacity: s.Capacity, Figures: perfect}
+	if t.Capacity == 0 {
+		if t.Capacity, err = n.findCapacity(ctx); err != nil {
+			return t, err
+		}
+	}
+	leaderships, err := n.bed.Leaderships(ctx)
+	if err != nil {
+		return t, err
+	}
+	if err := n.awaitCalm(ctx); err != nil {
+		return t, err
+	}
+	log.Printf("%s: the capacity is %.0f a second", n.bottleneck, t.Capacity)
+
+	calm := load.Window{To: time.Now()}.After(s.Pulse)
+	steps, whole := []step{{calm, t.Capacity / 2}}, calm
+	for _, multiple := range []float64{2, 10} {
+		pulse := whole.After(s.Pulse)
+		rest := pulse.After(s.Rest)
+		steps, whole.To = append(steps, step{pulse, multiple * t.Capacity}, step{rest, t.Capacity / 2}), rest.To
+		t.Pulses = append(t.Pulses, Pulse{Multiple: multiple})
+	}
+	meters := n.meter(ctx, calm.To, steps[1].Window, steps[3].Window)
+	busy, quiet := n.offer(ctx, whole, steps...)
+	cores, memoryRatio := meters()
+
+	t.Calm, t.MemoryRatio = load.Summarize(busy, calm), memoryRatio
+	for i := range t.Pulses {
+		p, pulse, rest := &t.Pulses[i], steps[2*i+1].Window, steps[2*i+2].Window
+		p.Summary, p.Cores = load.Summarize(busy, pulse), cores[i]
+		p.RecoveredS, p.Recovered = load.Recovery(busy, rest, t.Calm.P99Ms)
+		t.RecoveredS = max(t.RecoveredS, p.RecoveredS)
+		t.QuietGoodput = min(t.QuietGoodput, load.Summarize(quiet, pulse).GoodputShare)
+		if p.GoodputShare < 1 {
+			t.ShedShare = min(t.ShedShare, p.ShedShare)
+		}
+	}
+	t.Goodput2x, t.Goodput10x = load.Ratio(t.Pulses[0].GoodputPerS, t.Capacity), load.Ratio(t.Pulses[1].GoodputPerS, t.Capacity)
+	after, err := n.bed.Leaderships(ctx)
+	t.Elections = after - leaderships
+	return t, errors.Join(err, ctx.Err())
+}
+
+// findCapacity returns the highest rate at which goodput is sustained, to within a tenth.
+// It starts from what closed-loop clients get, since a long search from above would itself be an overload.
+func (n *network) findCapacity(ctx context.Context) (float64, error) {
+	const stride, precision, leastRate = 1.5, 1.11, 5
+	held, failed := 0.0, math.Inf(1)
+	for rate := max(n.saturate(ctx), leastRate); failed > held*precision; {
+		if rate < leastRate {
+			return 0, errors.New("no rate was sustained")
+		}
+		ok, err := n.sustainsOnce(ctx, rate)
+		if err != nil {
+			return 0, err
+		}
+		log.Printf("%s: %.0f a second is sustained: %v", n.bottleneck, rate, ok)
+		if ok {
+			held = rate
+		} else {
+			failed = rate
+		}
+		switch {
+		case held == 0:
+			rate /= stride
+		case math.IsInf(failed, 1):
+			rate *= stride
+		default:
+			rate = math.Sqrt(held * failed)
+		}
+	}
+	return math.Round(held), nil
+}
+
+// sustainsOnce gives a rate two trials. A hiccup of the machine's would otherwise lower the capacity, and flatter every figure.
+func (n *network) sustainsOnce(ctx context.Context, rate float64) (bool, error) {
+	for range 2 {
+		if err := n.awaitCalm(ctx); err != nil || n.sustains(ctx, rate) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
