@@ -3,10 +3,10 @@ package load
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestRecoveryCountsFromTheLastBadSpell(t *testing.T) {
@@ -49,7 +49,7 @@ func (s *scripted) BatchOnce(ctx context.Context, _ string, _ []Statement) error
 
 func TestAnImpatientPayerStaysInDoubtAfterARefusal(t *testing.T) {
 	shed, unknown := failure.New(failure.Overloaded, "busy"), failure.New(failure.UnknownOutcome, "late")
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for want, db := range map[Outcome]scripted{Refused: {shed, shed, shed}, Unknown: {shed, unknown, shed}, Committed: {shed, unknown, nil}} {
 			r := Economy{Accounts: 2}.Teller(OneShot).PayImpatiently(t.Context(), &db, Payment{Payer: 1, Payee: 2}, time.Now())
 			if r.Outcome != want || r.Repeats != 2 || r.ShedAfter != time.Millisecond {
