@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
@@ -51,10 +52,13 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 		return err
 	}
 	if _, _, stranger := r.Authority(host.Device); stranger == nil {
-		if r.Devices[host.Device].Host {
-			return nil
+		switch device := r.Devices[host.Device]; {
+		case !device.Host:
+			return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
+		case !device.Storage: // a recovery has taken it away
+			_, err = s.change(ctx, roster.Grant(device.ID.String(), caps.Set{}.With(caps.Storage)))
 		}
-		return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
+		return err
 	}
 	if len(r.Relays) == 0 {
 		for _, address := range host.Relays {

@@ -135,7 +135,7 @@ func (g *Group) arrangeSeats() {
 // The signatures come first, since a voter that has been removed may never be heard from again.
 func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 	current := g.council()
-	next := council.New(current.GetEpoch(), current.GetNumber()+1, voters...)
+	next := council.Renumbered(current, current.GetNumber()+1, voters...)
 	if g.endorsing == nil || !sameCouncil(g.endorsing, next) {
 		g.endorsing, g.askedAt = next, time.Time{}
 		next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
@@ -147,7 +147,7 @@ func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 		g.askedAt = time.Now()
 		for _, d := range council.Devices(current) {
 			if d != g.devices[g.Seat] {
-				g.Host.Send(d, link.Urgent, &wire.Peer{Endorse: council.New(next.GetEpoch(), next.GetNumber(), voters...)})
+				g.Host.Send(d, link.Urgent, &wire.Peer{Endorse: council.Renumbered(next, next.GetNumber(), voters...)})
 			}
 		}
 	}
@@ -162,7 +162,7 @@ func sameCouncil(a, b *wire.Council) bool {
 func (g *Group) endorse(from ids.Device, next *wire.Council) {
 	current := g.council()
 	switch {
-	case next.GetEpoch() != current.GetEpoch() || next.GetNumber() != current.GetNumber()+1 || !council.Has(current, from):
+	case !council.Follows(current, next) || !council.Has(current, from):
 	case len(next.GetSignatures()) == 0:
 		if from == g.devices[g.role.Lead] {
 			next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}

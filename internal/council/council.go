@@ -19,8 +19,8 @@ import (
 // MaxVoters bounds a council.
 const MaxVoters = 64
 
-// EpochShift places the epoch above the bits that count log indexes, terms and positions,
-// so that everything after a recovery is numbered above everything before it.
+// EpochShift places the epoch above the bits that count log indexes and terms,
+// so that a recovery numbers them above those of the history that it continues.
 const EpochShift = 40
 
 // New returns an unsigned council.
@@ -30,6 +30,20 @@ func New(epoch, number uint64, devices ...ids.Device) *wire.Council {
 		c.Devices = append(c.Devices, d[:])
 	}
 	return c
+}
+
+// Renumbered returns an unsigned council of c's history.
+func Renumbered(c *wire.Council, number uint64, devices ...ids.Device) *wire.Council {
+	next := New(c.GetEpoch(), number, devices...)
+	if c.GetEpoch() > 0 {
+		next.Salt, next.Origin = c.GetSalt(), c.GetOrigin()
+	}
+	return next
+}
+
+// Follows reports whether next comes straight after prev, in the same history.
+func Follows(prev, next *wire.Council) bool {
+	return compareHistories(prev, next) == 0 && next.GetNumber() == prev.GetNumber()+1
 }
 
 // First returns a new strand's first council, and the strand's id, which is a hash of it.
@@ -65,7 +79,12 @@ func Majority(c *wire.Council) int { return len(c.GetDevices())/2 + 1 }
 
 // Compare orders councils by age, oldest first.
 func Compare(a, b *wire.Council) int {
-	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetNumber(), b.GetNumber()))
+	return cmp.Or(compareHistories(a, b), cmp.Compare(a.GetNumber(), b.GetNumber()))
+}
+
+// compareHistories puts a history after its ancestors, and of two that are unrelated the one that was started later.
+func compareHistories(a, b *wire.Council) int {
+	return cmp.Or(cmp.Compare(a.GetOrigin(), b.GetOrigin()), cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(History(a), History(b)))
 }
 
 // After returns the part of chain that is newer than known.
@@ -101,6 +120,13 @@ func statement(strand ids.Strand, c *wire.Council) []byte {
 	if term := c.GetAdoptedTerm(); term != 0 {
 		b = append(binary.BigEndian.AppendUint64([]byte("strandline recovery 1\x00"), term), b...)
 	}
+	if c.GetEpoch() > 0 && c.GetSalt()|c.GetOrigin()|c.GetParent() != 0 {
+		prefix := []byte("strandline history 1\x00")
+		for _, field := range []uint64{c.GetSalt(), c.GetOrigin(), c.GetParent()} {
+			prefix = binary.BigEndian.AppendUint64(prefix, field)
+		}
+		b = append(prefix, b...)
+	}
 	return b
 }
 
@@ -126,22 +152,33 @@ func Signers(strand ids.Strand, c *wire.Council, eligible func(ids.Device) bool)
 
 // HandsOver reports whether a majority of prev has signed next as its successor.
 func HandsOver(strand ids.Strand, prev, next *wire.Council) bool {
-	return next.GetEpoch() == prev.GetEpoch() && next.GetNumber() == prev.GetNumber()+1 &&
-		Signers(strand, next, func(d ids.Device) bool { return Has(prev, d) }) >= Majority(prev)
+	return Follows(prev, next) && Signers(strand, next, func(d ids.Device) bool { return Has(prev, d) }) >= Majority(prev)
 }
 
-// MayRecover reports whether a device's signature alone starts a new epoch. votes says that it is in the council before.
+// MayRecover reports whether a device's signature alone starts a new history. votes says that it is in the council before.
 type MayRecover func(d ids.Device, votes bool) bool
 
 // Advance returns the newest council that chain proves to descend from known, or known itself.
+// If mayRecover is nil, it stays within known's history.
 func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayRecover MayRecover) *wire.Council {
-	eligible := func(d ids.Device) bool { return mayRecover(d, Has(known, d)) }
-	for _, next := range After(chain, known) {
-		recovered := next.GetEpoch() > known.GetEpoch() && next.GetNumber() == 0 && Signers(strand, next, eligible) > 0
+	if proved := Proved(strand, known, chain, mayRecover); len(proved) > 0 {
+		return proved[len(proved)-1]
+	}
+	return known
+}
+
+// Proved returns the steps that [Advance] takes.
+func Proved(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayRecover MayRecover) []*wire.Council {
+	chain = After(chain, known)
+	for i, next := range chain {
+		eligible := func(d ids.Device) bool {
+			return mayRecover != nil && d == Founder(next) && mayRecover(d, Has(known, d))
+		}
+		recovered := IsRecovery(next) && compareHistories(next, known) > 0 && Signers(strand, next, eligible) > 0
 		if !recovered && !HandsOver(strand, known, next) {
-			break
+			return chain[:i]
 		}
 		known = next
 	}
-	return known
+	return chain
 }

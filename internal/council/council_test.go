@@ -25,6 +25,9 @@ func TestOnlyAMajorityHandsOverAndOnlyAVoterOrAdminRecovers(t *testing.T) {
 	next := func(epoch, number uint64, signers ...byte) *wire.Council {
 		return signed(strand, council.New(epoch, number, device(stranger)), signers...)
 	}
+	recovery := func(founder, signer byte) *wire.Council {
+		return signed(strand, council.New(1, 0, device(founder)), signer)
+	}
 	altered := next(0, 6, 1, 2)
 	altered.Devices = known.GetDevices()
 	cases := map[string]struct {
@@ -40,8 +43,9 @@ func TestOnlyAMajorityHandsOverAndOnlyAVoterOrAdminRecovers(t *testing.T) {
 		"other devices than signed": {altered, false},
 		"another strand's":          {signed(ids.Strand{2}, council.New(0, 6, device(1)), 1, 2), false},
 		"no voters":                 {signed(strand, council.New(0, 6), 1, 2), false},
-		"an admin's recovery":       {next(1, 0, admin), true},
-		"a voter's recovery":        {next(1, 0, 3), true},
+		"an admin's recovery":       {recovery(admin, admin), true},
+		"a voter's recovery":        {recovery(3, 3), true},
+		"a recovery for another":    {recovery(stranger, admin), false},
 		"a stranger's recovery":     {next(1, 0, stranger), false},
 	}
 	for name, c := range cases {

@@ -2,7 +2,6 @@ package council
 
 import (
 	"crypto/ed25519"
-	"slices"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/wire"
@@ -12,16 +11,6 @@ import (
 // that didn't vote: only a roster shows who was one. So a storage device signs the recovery that it believes, and the
 // strand keeps that signature for it.
 
-// sinceRecovery returns the councils of the last epoch, or nil if there has been only one.
-func sinceRecovery(chain []*wire.Council) []*wire.Council {
-	for i, c := range slices.Backward(chain) {
-		if c.GetEpoch() > 0 && c.GetNumber() == 0 {
-			return chain[i:]
-		}
-	}
-	return nil
-}
-
 // endorsed is not the council's statement, or an admin that had been fooled by a recovery would be signing it for everyone.
 func endorsed(strand ids.Strand, recovery *wire.Council) []byte {
 	return append([]byte("strandline endorsement\x00"), statement(strand, recovery)...)
@@ -29,7 +18,7 @@ func endorsed(strand ids.Strand, recovery *wire.Council) []byte {
 
 // Endorse returns a device's note to itself that it believes chain's last recovery, or nil if there is none.
 func Endorse(key ed25519.PrivateKey, strand ids.Strand, chain []*wire.Council) []byte {
-	if epoch := sinceRecovery(chain); epoch != nil {
+	if epoch := SinceRecovery(chain); epoch != nil {
 		return ed25519.Sign(key, endorsed(strand, epoch[0]))
 	}
 	return nil
@@ -43,7 +32,7 @@ func believes(d ids.Device, strand ids.Strand, recovery *wire.Council, endorseme
 
 // ForTicket returns the councils by which d, having lost its disk, can find the voters. endorsement may be empty or old.
 func ForTicket(strand ids.Strand, chain []*wire.Council, d ids.Device, endorsement []byte) []*wire.Council {
-	if epoch := sinceRecovery(chain); epoch != nil && believes(d, strand, epoch[0], endorsement) {
+	if epoch := SinceRecovery(chain); epoch != nil && believes(d, strand, epoch[0], endorsement) {
 		return Page(epoch)
 	}
 	return Page(chain)

@@ -42,10 +42,8 @@ type Options struct {
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.
 	JoinedAt func() uint64
-	// MayRecover says whose recovery to believe.
-	MayRecover council.MayRecover
-	// Learned is called with each newer council that voters prove, and the chain that proved it.
-	Learned func(newest *wire.Council, chain []*wire.Council)
+	// Learned is called with each newer council of the same history that voters prove.
+	Learned func(newest *wire.Council)
 	// Heard is called with each answer from a voter.
 	Heard func(from ids.Device, s *wire.Standing)
 	// LookUp asks the relays for the strand's storage members, and passes them to Introduce. It must not block.
@@ -126,7 +124,11 @@ func (c *Courier) adopt(next *wire.Council) bool {
 	if next == nil || c.Council != nil && council.Compare(next, c.Council) <= 0 {
 		return false
 	}
-	if next.GetEpoch() != c.Council.GetEpoch() || !council.Has(next, c.route.leader) {
+	if council.History(next) != council.History(c.Council) {
+		c.switchTo(next)
+		return true
+	}
+	if !council.Has(next, c.route.leader) {
 		c.setRoute(route{})
 	}
 	c.Council, c.quickest = next, nil
@@ -136,6 +138,19 @@ func (c *Courier) adopt(next *wire.Council) bool {
 		}
 	}
 	return true
+}
+
+// Switch takes a council of another history, whether that is a later one or not.
+func (c *Courier) Switch(next *wire.Council) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.switchTo(next)
+}
+
+func (c *Courier) switchTo(next *wire.Council) {
+	c.Council, c.quickest, c.probed = next, nil, time.Time{}
+	clear(c.answers)
+	c.setRoute(route{})
 }
 
 // Forget drops what is known of the leader, after the device has slept or changed networks.

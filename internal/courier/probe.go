@@ -133,9 +133,9 @@ func (c *Courier) answering() (n int) {
 // Standing takes an answer to a probe.
 func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	known := c.Voters()
-	newest := council.Advance(c.Strand, known, s.GetCouncils(), c.MayRecover)
+	newest := council.Advance(c.Strand, known, s.GetCouncils(), nil)
 	c.mu.Lock()
-	learned := c.adopt(newest)
+	learned := council.History(newest) == council.History(c.Council) && c.adopt(newest)
 	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()
 	var spared []ids.Device
 	if s.GetTerm() != c.route.term || from == c.route.leader && !s.GetLeading() { // something has changed after all
@@ -156,7 +156,7 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 		c.ask(d, wire.Probe_EXPECTANT)
 	}
 	if learned {
-		c.Learned(newest, s.GetCouncils())
+		c.Learned(newest)
 		c.Probe(wire.Probe_EXPECTANT)
 		if !voter {
 			c.Introduce(from) // it may know of later councils than fitted in its answer

@@ -132,6 +132,13 @@ func (f *Follower) wantsSooner(now time.Time, watched bool) bool {
 // readUnchecked reports whether the strand has been read since its source's silence grew long enough to doubt.
 func (f *Follower) readUnchecked() bool { return f.read.Sub(f.heard) > livelyCheck }
 
+// Source returns the voter that feeds the replica, or zero.
+func (f *Follower) Source() ids.Device {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.source
+}
+
 // Poke says that there may be new sources.
 func (f *Follower) Poke() {
 	f.mu.Lock()

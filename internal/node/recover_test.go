@@ -3,7 +3,6 @@ package node_test
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -93,20 +92,12 @@ func TestRecoveryPrefersCommitsToADeposedLeadersLog(t *testing.T) {
 func TestRecoveryFromADeposedLeadersLogLeavesACopyOfWhatItLacks(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		admin, phone := c.devices[0], c.devices[3]
-		// SQLite writes the copy, so the folder must exist on the real disk too.
-		phone.stop()
-		phone.dir = c.TempDir()
-		c.must(phone.fs.MkdirAll(filepath.Dir(phone.dir), 0o700))
-		c.must(phone.fs.Rename("/data", phone.dir))
-		phone.start()
+		phone.useRealFolder()
 		c.outrunLeader()
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)
 		c.net.SetFate(healthy)
-		c.eventually("a copy of the lost commit", func() bool {
-			copies, _ := filepath.Glob(filepath.Join(phone.dir, "abandoned-*.sqlite"))
-			return len(copies) == 1
-		})
+		c.eventually("a copy of the lost commit", func() bool { return len(phone.abandoned()) == 1 })
 		c.converge(0, admin, phone)
 	})
 }

@@ -87,6 +87,9 @@ type Outbox struct {
 	underWay    bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
+	// held counts the calls of Recheck that keep writes back. outdated says that one has overtaken the delivery in progress.
+	held     int
+	outdated bool
 }
 
 // Entries are stored by ordinal, and found by id or by key through an index.
@@ -129,7 +132,7 @@ func Open(options Options) (*Outbox, error) {
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
 	return o, o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		if o.ordinal = ordinal; w.GetVerdict() == nil {
+		if o.ordinal = ordinal; awaitsVerdict(w) {
 			o.waiting = append(o.waiting, ordinal)
 		}
 	})
@@ -355,6 +358,9 @@ func (o *Outbox) Dismiss(id string) error {
 	return o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
 		if w.GetVerdict() == nil {
 			return failure.New(failure.Invalid, "write %s is still queued; cancel it or wait for its outcome", id)
+		}
+		if w.GetRecheck() {
+			return failure.New(failure.CatchingUp, "write %s is being checked against the recovered strand; try again soon", id)
 		}
 		for _, key := range append(o.indexKeys(w), storeKey(o.Strand, byOrdinal, ordinal)) {
 			batch.Delete(key)

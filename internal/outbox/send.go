@@ -53,7 +53,7 @@ func (o *Outbox) send() {
 		return
 	}
 	o.failures = 0
-	if len(o.waiting) > 0 {
+	if len(o.waiting) > 0 && o.held == 0 {
 		o.sender.Kick()
 	} else {
 		o.underWay = false
@@ -93,7 +93,10 @@ func (o *Outbox) sendOldest() error {
 func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.Submit, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.recall = recall
+	if o.held > 0 {
+		return nil, nil, nil
+	}
+	o.recall, o.outdated = recall, false
 	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(o.waiting) > smallBacklog
 	if opening {
 		count = 1
@@ -130,6 +133,10 @@ func skips(m *wire.Submit, tx *wire.Transaction) bool {
 func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.outdated {
+		clear(answers) // they may be the old history's, so the writes stay queued
+		return nil
+	}
 	var settled []*wire.QueuedWrite
 	var done []uint64
 	for i, answer := range answers {
@@ -138,7 +145,7 @@ func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
 			if err != nil {
 				return err
 			}
-			w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure()}
+			setVerdict(w, v)
 			settled, done = append(settled, w), append(done, ordinals[i])
 		}
 	}

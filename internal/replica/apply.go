@@ -48,6 +48,9 @@ func (r *Replica) Apply(entries []*raftpb.Entry) error {
 	if r.State().Damaged {
 		return errDamaged
 	}
+	if r.State().Diverged {
+		return errDiverged
+	}
 	if err := r.applyAll(entries); err != nil {
 		return r.Damage(err)
 	}
@@ -100,7 +103,7 @@ func (r *Replica) apply(e *raftpb.Entry, secure func() error) error {
 	if changes.Count > head.Count() {
 		r.Quota.Grew(r.Strand, int64(changes.Count)*pages.Size)
 	}
-	r.publish(&next, &changes, tables)
+	r.announceDivergence(r.publish(&next, changes, tables))
 	if reshaped {
 		r.Changed()
 	}
@@ -169,20 +172,24 @@ func changeSeats(next *State, data []byte) error {
 	return nil
 }
 
-// publish makes next the state, and with changes also advances the pages.
-func (r *Replica) publish(next *State, changes *pages.Changes, tables []string) {
+// publish makes next the state, and advances the pages. It returns an error if that shows the replica to have diverged.
+func (r *Replica) publish(next *State, changes pages.Changes, tables []string) (divergence error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if changes != nil {
-		next.Damaged = r.State().Damaged // a reader may have found damage meanwhile
-		r.pages.Advance(next.Mark, *changes)
+	// Either may have been found while the entry was being applied.
+	next.Damaged, next.Diverged = r.State().Damaged, r.State().Diverged
+	if err := r.record(next); err != nil && !next.Diverged {
+		divergence, next.Diverged = err, true
+		next.lineage.abandoned.Store(true)
 	}
+	r.pages.Advance(next.Mark, changes)
 	r.state.Store(next)
 	if len(tables) > 0 {
 		for w := range r.watchers {
 			w.note(tables)
 		}
 	}
+	return divergence
 }
 
 // NextHandOver returns the index of the first stored entry that changes the voters and is not yet applied, or 0.

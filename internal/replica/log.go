@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -117,10 +118,36 @@ func (l *Log) restartAt(index, term uint64) error {
 		}
 		return l.Append(nil, &raftpb.HardState{Commit: &index})
 	}
-	return l.update(nil, func(s *wire.LogState, batch *store.Batch) {
-		batch.DeleteRange(entryKey(l.strand, 0), entryKey(l.strand, s.GetLastIndex()+1))
-		s.BaseIndex, s.BaseTerm, s.LastIndex, s.LastTerm, s.Commit, s.Bytes = index, term, index, term, index, 0
+	return l.update(nil, func(s *wire.LogState, batch *store.Batch) { l.empty(s, batch, index, term) })
+}
+
+func (l *Log) empty(s *wire.LogState, batch *store.Batch, index, term uint64) {
+	batch.DeleteRange(entryKey(l.strand, 0), entryKey(l.strand, s.GetLastIndex()+1))
+	s.BaseIndex, s.BaseTerm, s.LastIndex, s.LastTerm, s.Commit, s.Bytes = index, term, index, term, index, 0
+}
+
+// startOver durably drops the entries of an abandoned history. A voter's term and vote still bind it, unless they are
+// of a later epoch than the one that it has gone back to.
+func (l *Log) startOver(index, term uint64) error {
+	err := l.update(nil, func(s *wire.LogState, batch *store.Batch) {
+		l.empty(s, batch, index, term)
+		s.Divergence = wire.LogState_NONE
+		if s.GetTerm()>>council.EpochShift > term>>council.EpochShift {
+			s.Term, s.Vote = 0, 0
+		}
 	})
+	l.rest()
+	if err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
+func (l *Log) setDivergence(d wire.LogState_Divergence) error {
+	if err := l.update(nil, func(s *wire.LogState, _ *store.Batch) { s.Divergence = d }); err != nil {
+		return err
+	}
+	return l.Sync()
 }
 
 // trim drops the oldest entries until keepBytes remain, but none after upTo.

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -35,13 +34,14 @@ type State struct {
 	Roster *roster.Roster
 	// Damaged says that the pages are not to be trusted until they have been repaired from a peer.
 	Damaged bool
+	// Diverged says that the pages hold commits which the strand lacks.
+	Diverged bool
+
+	lineage *lineage
 }
 
-// Usable reports whether the replica holds a whole, sound database.
-func (s *State) Usable() bool { return s.Roster != nil && !s.Damaged }
-
-// Epoch counts the strand's recoveries.
-func (s *State) Epoch() uint64 { return s.Index >> council.EpochShift }
+// Usable reports whether the replica holds a whole, sound database of the strand's history.
+func (s *State) Usable() bool { return s.Roster != nil && !s.Damaged && !s.Diverged }
 
 // Council returns the voters.
 func (s *State) Council() *wire.Council {
@@ -98,6 +98,9 @@ type Replica struct {
 	watchers map[*Watcher]struct{}
 	tables   []string // changed by the last batch that named any
 	advanced task.Signal
+	// recent holds the checksums of the latest states, ending with the head's, and expected those of some to come.
+	recent   []pages.Checksum
+	expected []point
 
 	// safe is the newest snapshot that a restart is sure to reach. Guarded by mu.
 	safe     Snapshot
@@ -124,7 +127,7 @@ func Open(o Options) (*Replica, error) {
 		return nil, fmt.Errorf("open the pages: %w", err)
 	}
 	r.state.Store(new(State))
-	if err := r.Reload(); err != nil && !r.State().Damaged {
+	if err := r.reload(); err != nil && !r.State().Damaged {
 		return nil, err
 	}
 	if !r.awake.Load() {
@@ -133,13 +136,18 @@ func Open(o Options) (*Replica, error) {
 	return r, nil
 }
 
-// Reload continues from the pages' head, after they were opened or replaced.
-func (r *Replica) Reload() error {
+// reload continues from the pages' head, after they were opened or replaced.
+func (r *Replica) reload() error {
 	r.Pool.Rest(r.Strand)
 	head := r.pages.Head()
 	defer head.Release()
 	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
-	next := &State{Mark: head.Mark(), Config: new(wire.Config)}
+	next := &State{Mark: head.Mark(), Config: new(wire.Config), lineage: newLineage()}
+	divergence := r.log.State().GetDivergence()
+	next.Diverged = divergence != wire.LogState_NONE
+	if divergence == wire.LogState_KEPT {
+		return r.reloadAbandoned(next, head)
+	}
 	if next.Index < r.log.State().GetBaseIndex() {
 		return r.Damage(errors.New("the pages are older than the log"))
 	}
@@ -160,7 +168,7 @@ func (r *Replica) Reload() error {
 	next.Damaged = next.Index < commit
 	r.checkpointed.Store(next.Index)
 	r.tables = []string{engine.AnyTable}
-	r.publish(next, nil, r.tables)
+	r.begin(next)
 	for r.State().Index < commit {
 		entries, err := r.log.Entries(r.State().Index+1, commit+1, tailBytes)
 		if err == nil {
@@ -170,13 +178,39 @@ func (r *Replica) Reload() error {
 			return r.Damage(err)
 		}
 	}
+	r.mu.Lock()
 	sound := *r.State()
 	sound.Damaged = false
-	r.publish(&sound, nil, nil)
+	r.state.Store(&sound)
+	r.mu.Unlock()
 	r.secureHead()
 	r.advanced.Broadcast()
 	r.Changed()
 	return nil
+}
+
+// reloadAbandoned reads only the roster, by which the device finds its voters. The log may not belong to these pages.
+func (r *Replica) reloadAbandoned(next *State, head pages.Source) error {
+	next.Damaged = wire.Unmarshal(next.Meta, next.Config) != nil || r.loadRoster(next, head, nil) != nil
+	r.begin(next)
+	return nil
+}
+
+// begin makes the first state of a lineage the replica's.
+func (r *Replica) begin(first *State) {
+	if r.State().Diverged {
+		r.setSafe(Snapshot{}) // the new history may not have got as far
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if old := r.State(); old.Diverged || old.History() != first.History() {
+		r.expected = nil
+	}
+	r.recent = []pages.Checksum{first.Checksum}
+	r.state.Store(first)
+	for w := range r.watchers {
+		w.note(r.tables)
+	}
 }
 
 // loadRoster reads the rows of the touched ids into s, or all rows given none.
@@ -192,7 +226,7 @@ func (r *Replica) loadRoster(s *State, src pages.Source, touched []string) error
 }
 
 func (r *Replica) base(s *State, src pages.Source) engine.Base {
-	return engine.Base{Strand: r.Strand, Epoch: s.Epoch(), Index: s.Index, Pages: src}
+	return engine.Base{Strand: r.Strand, Epoch: s.lineage.id, Index: s.Index, Pages: src}
 }
 
 // Damage takes the replica out of service until its pages are replaced, and returns cause.
@@ -220,7 +254,7 @@ func (r *Replica) Full() bool { return r.Disk.Full() || r.Quota.Over(r.Strand) }
 // Log returns the replica's log.
 func (r *Replica) Log() *Log { return r.log }
 
-// Pages returns the page store, for copying. After installing pages in it, call Reload.
+// Pages returns the page store, for copying. After installing pages in it, call Replaced.
 func (r *Replica) Pages() *store.Pages { return r.pages }
 
 // Advanced is broadcast whenever the state changes.

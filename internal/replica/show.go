@@ -19,7 +19,7 @@ func (r *Replica) Show(ctx context.Context, index uint64) (Snapshot, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.safe.Snapshot == nil || !r.State().Usable() {
+	if r.safe.Snapshot == nil || !r.State().Usable() || r.safe.lineage.abandoned.Load() {
 		return Snapshot{}, ErrCopying
 	}
 	r.safe.Retain()
@@ -54,7 +54,7 @@ func (r *Replica) secureHead() {
 func (r *Replica) setSafe(s Snapshot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s.State == nil || r.safe.State == nil || s.Index >= r.safe.Index {
+	if s.State == nil || s.lineage == r.State().lineage && (r.safe.State == nil || r.safe.lineage != s.lineage || s.Index >= r.safe.Index) {
 		r.safe, s = s, r.safe
 	}
 	if s.Snapshot != nil {

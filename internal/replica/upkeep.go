@@ -53,10 +53,11 @@ func (r *Replica) rest() {
 	r.Pool.Rest(r.Strand)
 	r.pages.Rest()
 	r.log.rest()
+	r.forgetRecent()
 }
 
 func (r *Replica) checkpoint() error {
-	if state := r.State(); state.Damaged || state.Index == r.checkpointed.Load() {
+	if state := r.State(); state.Damaged || state.Diverged || state.Index == r.checkpointed.Load() {
 		return nil
 	}
 	mark, err := r.pages.Checkpoint()

@@ -1,22 +1,16 @@
 package strand
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -34,13 +28,14 @@ func (s *Strand) copyPages(ctx context.Context) error {
 	}
 	s.dropRole()
 	s.device.Metrics.copies.Inc()
-	if err := s.keepAbandoned(ctx); err != nil {
+	if err := s.leaveHistory(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.stopCopy.Store(&cancel)
 	go func() {
-		_ = s.replica.Advanced().Until(ctx, s.Removed) // either way the copy is over
+		_ = s.replica.Advanced().Until(ctx, func() bool { return s.Removed() || s.replica.MustAbandon() }) // either way the copy is over
 		cancel()
 	}()
 	s.copying.Store(new(catchup.Progress))
@@ -63,7 +58,7 @@ type catchingUp struct {
 // Applied offers the log only to a device that would take it from the feed. One with a seat gets it from Raft.
 func (c catchingUp) Applied() uint64 {
 	s, state := c.strand, c.Replica.State()
-	if !state.Usable() || s.courier.Voters().GetEpoch() > state.Epoch() || seatIn(state, s.seat()) != nil {
+	if !state.Usable() || state.History() != s.history() || seatIn(state, s.seat()) != nil {
 		return 0
 	}
 	return state.Index
@@ -71,7 +66,7 @@ func (c catchingUp) Applied() uint64 {
 
 func (c catchingUp) Installed() error {
 	s := c.strand
-	if err := s.replica.Reload(); err != nil {
+	if err := s.replica.Replaced(); err != nil {
 		return err
 	}
 	if s.membership.Load().GetLink() == "" {
@@ -87,7 +82,11 @@ func (s *Strand) Repair() { _ = s.replica.Damage(store.ErrDamaged) }
 // lowestAcceptable is the least index that keeps this device's positions from moving backwards.
 func (s *Strand) lowestAcceptable() uint64 {
 	state := s.replica.State()
-	lowest := max(state.Index, s.mustReach.Load(), s.replica.Log().State().GetCommit(), s.courier.Voters().GetEpoch()<<council.EpochShift, 1)
+	lowest := s.courier.Voters().GetEpoch()<<council.EpochShift + 1
+	if state.Diverged {
+		return lowest
+	}
+	lowest = max(lowest, state.Index, s.mustReach.Load(), s.replica.Log().State().GetCommit())
 	if state.Roster == nil {
 		lowest = max(lowest, s.acknowledged.Load()) // its own redemption
 	}
@@ -114,7 +113,7 @@ func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 		if err != nil {
 			return nil, err
 		}
-		reply, err := s.device.Call(ctx, peer, lane, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}}, nil)
+		reply, err := s.device.Call(ctx, peer, lane, s.id, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: s.history()}, nil)
 		size := int64(len(reply.GetBody()))
 		if all.Add(size); s.device.Network.Path(peer).Kind == link.Direct {
 			direct.Add(size)
@@ -135,31 +134,4 @@ func (s *Strand) donors() []ids.Device {
 		voters = append(slices.Delete(voters, i, i+1), leader)
 	}
 	return voters
-}
-
-// keepAbandoned saves the replica to a file if it holds commits that a recovery went on without.
-func (s *Strand) keepAbandoned(ctx context.Context) error {
-	known, m := s.courier.Voters(), s.membership.Load()
-	head, err := s.replica.Head()
-	if err != nil {
-		return nil //nolint:nilerr // there is nothing sound to keep
-	}
-	defer head.Release()
-	if known.GetEpoch() == head.Epoch() {
-		return nil
-	}
-	if m.GetCouncil().GetEpoch() != known.GetEpoch() {
-		return replica.ErrCopying // where the recovery went on from is still being saved
-	}
-	path := filepath.Join(s.device.Dir, fmt.Sprintf("abandoned-%s-%d.sqlite", s.id, head.Position))
-	// The recovery may have gone on from a deposed leader's log, which is long but lacks the later terms.
-	if head.Index <= m.GetAdopted() && head.Term <= cmp.Or(m.GetAdoptedTerm(), head.Term) || m.GetAbandonedCopy() == path {
-		return nil
-	}
-	_ = os.Remove(path) // an earlier attempt may have left half of it
-	if err := engine.Export(ctx, head, path); err != nil {
-		return err
-	}
-	s.log.Warn("the strand was recovered without some commits that this device holds", "copy", path)
-	return s.remember(func(m *wire.Membership) { m.AbandonedCopy = path })
 }

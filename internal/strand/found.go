@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -73,7 +74,7 @@ func (d *Device) beginEpoch(ctx context.Context, p *store.Pages, from pages.Sour
 	voters := chain[len(chain)-1]
 	first := voters.GetEpoch()<<council.EpochShift + 1
 	config := &wire.Config{Seats: []*wire.Seat{{Id: seat, Device: voters.GetDevices()[0], Voting: true}}, Councils: chain}
-	return staging.Install(store.Mark{Index: first, Term: first, Position: first, Checksum: sum, Meta: wire.Marshal(config)}, whole.Count())
+	return staging.Install(store.Mark{Index: first, Term: first, Position: max(voters.GetOrigin(), first), Checksum: sum, Meta: wire.Marshal(config)}, whole.Count())
 }
 
 // Invited returns the membership of a device that is about to redeem a link.
@@ -107,8 +108,10 @@ func (s *Strand) ReturnIfRemoved(ctx context.Context, l invite.Link, memberName 
 		return err
 	}
 	// An emptied device may be stuck before a recovery that it can't check. It has no more to lose than a newcomer.
-	if voters := invited.GetCouncil(); s.replica.State().Roster == nil && voters.GetEpoch() > s.courier.Voters().GetEpoch() {
-		s.courier.Adopt(voters)
+	if voters := invited.GetCouncil(); s.replica.State().Roster == nil && council.History(voters) != s.history() && council.Compare(voters, s.courier.Voters()) > 0 {
+		if err := s.move(ctx, recovery.Move{From: s.courier.Voters(), To: voters, Steps: []*wire.Council{voters}}); err != nil {
+			return err
+		}
 		s.Hint(council.Devices(voters)[0], l.Relays)
 	}
 	if !s.Removed() {
@@ -139,7 +142,7 @@ func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
 	s.redeeming.Add(1)
 	defer s.redeeming.Add(-1)
 	receipt, err := s.awaitTurn(ctx, roster.Redeem(l, s.device.Key, s.membership.Load().GetMemberName()))
-	if errors.Is(err, failure.NoQuorum) && lately(&s.inquiry.unproven) {
+	if errors.Is(err, failure.NoQuorum) && s.arbiter.Unproven() {
 		return errLinkPredatesRecovery
 	}
 	if err != nil {

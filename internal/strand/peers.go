@@ -46,8 +46,8 @@ func (p *peerDonors) greet(ctx context.Context, d ids.Device) {
 	defer cancel()
 	s := p.strand
 	for range greetings {
-		reply, err := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil)
-		if err != nil || reply.GetIndex() <= s.replica.State().Index {
+		reply, err := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: s.history()}, nil)
+		if state := s.replica.State(); err != nil || reply.GetHistory() != s.history() || reply.GetIndex() <= state.Index && !state.Diverged {
 			return
 		}
 	}

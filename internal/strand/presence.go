@@ -45,7 +45,7 @@ func (s *Strand) noteRoster() {
 	defer s.noting.Unlock()
 	state := s.replica.State()
 	r, voters := state.Roster, s.courier.Voters()
-	if r != nil && council.Compare(state.Council(), voters) >= 0 {
+	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
 		me := r.Devices[s.device.Self]
 		_ = s.remember(func(m *wire.Membership) { // if this fails, the replica says it again after a restart
 			// A device that has joined again may be replaying its earlier removal.

@@ -194,7 +194,11 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 		return 0, errRemoved
 	}
 	s.need(0)
+	before := s.replica.State()
 	index, err := s.courier.ReadIndex(ctx)
+	if err == nil {
+		s.replica.ExpectAtLeast(before, index)
+	}
 	if errors.Is(err, failure.Removed) {
 		s.NoteRemoval()
 	}

@@ -25,13 +25,14 @@ const (
 )
 
 type asker struct {
-	probe *wire.Probe
-	at    time.Time
+	probe   *wire.Probe
+	history uint64
+	at      time.Time
 }
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
 func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
-	if s.ctx.Err() != nil {
+	if s.ctx.Err() != nil || !s.admit(from, e) {
 		return
 	}
 	switch body := e.GetBody().(type) {
@@ -49,10 +50,9 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 		s.source.Follow(from, body.Follow)
 		s.confirmSeat(from, body.Follow)
 	case *wire.Envelope_Probe:
-		s.receiveProbe(from, body.Probe)
+		s.receiveProbe(from, asker{probe: body.Probe, history: e.GetHistory()})
 	case *wire.Envelope_Standing:
 		s.courier.Standing(from, body.Standing)
-		s.noteClaim(from, body.Standing.GetCouncils())
 	case *wire.Envelope_ReadIndex:
 		s.receiveReadIndex(from, body.ReadIndex)
 	case *wire.Envelope_ReadIndexReply:
@@ -124,7 +124,8 @@ func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
 	}
 }
 
-func (s *Strand) receiveProbe(from ids.Device, p *wire.Probe) {
+func (s *Strand) receiveProbe(from ids.Device, a asker) {
+	p := a.probe
 	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS {
 		if p.GetNeed() == wire.Probe_EXPECTANT {
 			v.group.Warm()
@@ -132,21 +133,22 @@ func (s *Strand) receiveProbe(from ids.Device, p *wire.Probe) {
 			v.group.Wake()
 		}
 		if q := s.sequencer.Load(); q == nil {
-			s.noteAsker(from, p)
+			s.noteAsker(from, a)
 		} else if !p.GetReading() {
 			defer q.Warm()
 		}
 	}
-	s.answerProbe(from, p)
+	s.answerProbe(from, a)
 }
 
-func (s *Strand) noteAsker(from ids.Device, p *wire.Probe) {
+func (s *Strand) noteAsker(from ids.Device, a asker) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.askers) >= maxAskers {
 		clear(s.askers) // they probe again anyway
 	}
-	s.askers[from] = asker{p, time.Now()}
+	a.at = time.Now()
+	s.askers[from] = a
 }
 
 func (s *Strand) answerAskers() {
@@ -156,17 +158,22 @@ func (s *Strand) answerAskers() {
 	s.mu.Unlock()
 	for d, a := range askers {
 		if time.Since(a.at) < askerLife {
-			s.answerProbe(d, a.probe)
+			s.answerProbe(d, a)
 		}
 	}
 }
 
-func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
+func (s *Strand) answerProbe(to ids.Device, a asker) {
+	p := a.probe
 	state, known := s.replica.State(), s.courier.Voters()
 	standing := &wire.Standing{
 		ProbeSent: p.GetSent(),
-		Term:      max(state.Term, known.GetEpoch()<<council.EpochShift),
-		Councils:  council.Page(council.After(state.Config.GetCouncils(), &wire.Council{Epoch: p.GetEpoch(), Number: p.GetNumber()})),
+		Term:      known.GetEpoch() << council.EpochShift,
+	}
+	current := state.History() == council.History(known) && !state.Diverged
+	if current {
+		standing.Term = max(standing.GetTerm(), state.Term)
+		standing.Councils = council.Page(council.Since(state.Config.GetCouncils(), a.history, p.GetNumber()))
 	}
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()
@@ -179,9 +186,9 @@ func (s *Strand) answerProbe(to ids.Device, p *wire.Probe) {
 	if q := s.sequencer.Load(); q != nil {
 		standing.Busy, standing.TimeMs = q.Busy(), q.Time().UnixMilli()
 	}
-	if state.Removed(to) {
+	if current && state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since
-	} else if state.Usable() && state.Admits(to) {
+	} else if current && state.Usable() && state.Admits(to) {
 		standing.Applied, standing.RoomPages = state.Index, s.room()
 	}
 	for _, seat := range state.Config.GetSeats() {
@@ -204,7 +211,13 @@ func (s *Strand) receiveReadIndex(from ids.Device, m *wire.ReadIndex) {
 		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_ReadIndexReply{ReadIndexReply: reply}})
 	}
 	if v := s.voter.Load(); v != nil {
-		v.group.ReadIndex(answer)
+		v.group.ReadIndex(func(index uint64, err error) {
+			if err != nil {
+				answer(0, err)
+				return
+			}
+			s.whenNameable(index, func(index uint64) { answer(index, nil) })
+		})
 	} else {
 		answer(0, sequencer.ErrNotLeading)
 	}
@@ -220,12 +233,15 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if program := call.GetRemoteRead(); program != nil {
 		return s.serveRemote(ctx, from, program, promise)
 	}
+	if appeal := call.GetAppeal(); appeal != nil {
+		return s.arbiter.Rule(ctx, from, appeal), nil
+	}
 	if err := s.checkMember(from); err != nil {
 		return nil, err
 	}
 	switch {
 	case call.GetProgress():
-		return &wire.Reply{Index: s.replica.State().Index}, nil
+		return progressOf(s.replica.State(), call.GetHistory()), nil
 	case call.GetLogEnd() != nil:
 		return s.serveLogEnd(call.GetLogEnd())
 	case call.GetLogEntries() != nil:
@@ -237,6 +253,9 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	body, err := s.device.Donor.Serve(ctx, from, s.id, s.holdings(from), call.GetPages())
 	if err != nil {
 		return nil, err
+	}
+	if s.replica.State().History() != call.GetHistory() {
+		return nil, failure.New(failure.CatchingUp, "this device holds another history of the strand")
 	}
 	// The pages may be newer than the roster that admitted the request.
 	return &wire.Reply{Body: body}, s.checkMember(from)

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
@@ -57,9 +58,9 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	if err := s.adoptStored(ctx, draft, answers); err != nil {
 		return Recovery{}, err
 	}
-	recovery, err := s.refound(ctx, draft)
-	recovery.Unvouched = unvouched
-	return recovery, err
+	result, err := s.refound(ctx, draft)
+	result.Unvouched = unvouched
+	return result, err
 }
 
 var errNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand")
@@ -103,17 +104,21 @@ func (s *Strand) refound(ctx context.Context, head *replica.Draft) (Recovery, er
 		return Recovery{}, err
 	}
 	seat, disk := ids.Nonce(), s.device.Witness.Disk()
-	next := council.New(max(s.replica.State().Epoch(), s.courier.Voters().GetEpoch())+1, 0, s.device.Self)
-	next.Adopted, next.AdoptedTerm = head.Index, head.Term
-	next.Signatures = []*wire.Signature{council.Sign(s.device.Key, s.id, next)}
+	known, councils := s.courier.Voters(), head.Config.GetCouncils()
+	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position}
+	next := council.NewRecovery(s.device.Key, s.id, councils[len(councils)-1], known, from, s.device.Now())
 	// The seat is saved first: after a crash in between, the recovery has either not happened or is whole.
 	if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk, m.VerifiedDisk = seat, disk, disk }); err != nil {
 		return Recovery{}, err
 	}
-	chain := append(append([]*wire.Council{}, head.Config.GetCouncils()...), next)
+	chain, before := append(slices.Clone(councils), next), s.replica.State()
 	err := s.device.beginEpoch(ctx, s.replica.Pages(), head, seat, chain, func(sys engine.System) error { return roster.Recover(sys, s.device.Self, seat) })
 	if err == nil {
-		err = s.replica.Reload()
+		err = s.replica.Replaced()
+	}
+	if err == nil {
+		// The admin may have been removed without knowing it, so it appeals against its own recovery as others do.
+		err = s.enterHistory(recovery.Move{From: known, To: next, Steps: []*wire.Council{next}}, before)
 	}
 	if err != nil {
 		return Recovery{}, err
@@ -128,11 +133,7 @@ func (s *Strand) refound(ctx context.Context, head *replica.Draft) (Recovery, er
 // so that old voters that return don't carry on by themselves.
 func (s *Strand) summon() {
 	const rounds = 100
-	state := s.replica.State()
-	founder := func(c *wire.Council) bool {
-		return c.GetEpoch() == state.Epoch() && c.GetNumber() == 0 && council.Has(c, s.device.Self)
-	}
-	if state.Epoch() == 0 || !slices.ContainsFunc(state.Config.GetCouncils(), founder) {
+	if own := council.SinceRecovery(s.replica.State().Config.GetCouncils()); len(own) == 0 || council.Founder(own[0]) != s.device.Self {
 		return
 	}
 	s.chore(&s.chores.summon, func(ctx context.Context) error {

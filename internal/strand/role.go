@@ -29,7 +29,7 @@ import (
 
 // chores are the background jobs, of which one of each kind runs at a time.
 type chores struct {
-	redeem, copy, verify, takeSeat, lookUp, summon, probe, inquire, recall atomic.Bool
+	redeem, copy, verify, takeSeat, lookUp, summon, probe, recheck, recall atomic.Bool
 }
 
 const (
@@ -47,7 +47,7 @@ func (s *Strand) chore(running *atomic.Bool, fn func(context.Context) error) {
 		defer s.steward.Kick()
 		defer running.Store(false)
 		for failures := 1; !s.Removed(); failures++ {
-			err := s.device.NetworkChanged.Until(s.ctx, func() bool { return !s.device.Suspended.Load() })
+			err := s.device.awake(s.ctx)
 			if err == nil {
 				err = fn(s.ctx)
 			}
@@ -86,7 +86,7 @@ func (s *Strand) adjust() {
 }
 
 func (s *Strand) needsCopy(state *replica.State) bool {
-	return !state.Usable() || s.mustCopy.Load() || s.courier.Voters().GetEpoch() > state.Epoch()
+	return !state.Usable() || s.mustCopy.Load() || state.History() != s.history()
 }
 
 // verified reports whether the replica has been current at some time since its disk was last restored or copied.
@@ -121,7 +121,9 @@ func (s *Strand) takeRole() {
 		v = nil
 	}
 	state, seat := s.replica.State(), s.seat()
-	s.courier.Adopt(state.Council())
+	if !state.Diverged {
+		s.courier.Adopt(state.Council())
+	}
 	switch {
 	case s.Removed() || s.needsCopy(state):
 		s.dropRole()
@@ -274,17 +276,12 @@ func (s *Strand) chooseSeat() (uint64, error) {
 }
 
 // learned records voters that the replica doesn't know of yet.
-func (s *Strand) learned(newest *wire.Council, chain []*wire.Council) {
+func (s *Strand) learned(newest *wire.Council) {
 	s.spawn(func() {
-		epoch := s.replica.State().Epoch()
 		_ = s.remember(func(m *wire.Membership) { // if this fails, they are learned again after a restart
-			if council.Compare(newest, m.GetCouncil()) <= 0 {
-				return
+			if council.History(newest) == council.History(m.GetCouncil()) && council.Compare(newest, m.GetCouncil()) > 0 {
+				m.Council = newest
 			}
-			if i := slices.IndexFunc(chain, func(c *wire.Council) bool { return c.GetEpoch() > epoch }); i >= 0 && m.GetCouncil().GetEpoch() == epoch {
-				m.Adopted, m.AdoptedTerm = chain[i].GetAdopted(), chain[i].GetAdoptedTerm()
-			}
-			m.Council = newest
 		})
 	})
 	s.steward.Kick()

@@ -5,6 +5,7 @@ package strand
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -24,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -79,12 +81,13 @@ type Strand struct {
 	steward *task.Worker
 	busy    sync.WaitGroup
 	chores  chores
-	inquiry inquiry
+	arbiter *recovery.Arbiter
 
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]
 	follower  atomic.Pointer[feed.Follower]
 	copying   atomic.Pointer[catchup.Progress]
+	stopCopy  atomic.Pointer[context.CancelFunc]
 	opened    atomic.Bool
 	mustCopy  atomic.Bool
 	mustReach atomic.Uint64
@@ -145,16 +148,22 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.courier = courier.New(courier.Options{
 			Unsent: d.Network.Unsent,
 			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
-			MayRecover: s.mayRecover, Learned: s.learned, Heard: s.heard, LookUp: s.lookUp, Crowded: s.isCrowded,
+			Learned: s.learned, Heard: s.heard, LookUp: s.lookUp, Crowded: s.isCrowded,
 		})
+		s.arbiter = s.newArbiter()
 		s.outbox, err = outbox.Open(outbox.Options{
 			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend, Settled: s.settled,
 		})
 	}
 	if err != nil {
 		s.cancel(err)
+		if s.replica != nil {
+			s.source.Close()
+			err = errors.Join(err, s.replica.Close())
+		}
 		return nil, err
 	}
+	s.finishOldMove(m)
 	s.exclusive.Lock()
 	s.takeRole()
 	s.exclusive.Unlock()
@@ -176,6 +185,7 @@ func (s *Strand) Start() {
 	}
 	s.outbox.Kick()
 	s.summon()
+	s.arbiter.Appeal()
 }
 
 // Close stops the strand. Transactions still in doubt go to the outbox first.
@@ -253,6 +263,7 @@ func (s *Strand) remember(change func(*wire.Membership)) error {
 }
 
 func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
+	s.stamp(e)
 	if to == s.device.Self {
 		s.Receive(to, e)
 		return
@@ -296,7 +307,7 @@ func (s *Strand) Roster() (*roster.Roster, error) {
 // View describes the voters for an invitation, whose holder starts trusting from there.
 func (s *Strand) View() []byte {
 	c := s.courier.Voters()
-	return wire.Marshal(council.New(c.GetEpoch(), c.GetNumber(), council.Devices(c)...))
+	return wire.Marshal(council.Renumbered(c, c.GetNumber(), council.Devices(c)...))
 }
 
 // Outbox returns the strand's queued writes.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
@@ -37,6 +39,25 @@ const (
 type progress struct {
 	device ids.Device
 	index  uint64
+	// move is set if the device is on a later history than this one.
+	move *recovery.Move
+}
+
+// voters returns the council of a later history that the device is on, or nil.
+func (p progress) voters() *wire.Council {
+	if p.move == nil {
+		return nil
+	}
+	return council.Renumbered(p.move.To, 0)
+}
+
+// progressOf answers a survey by a device on the given history.
+func progressOf(state *replica.State, asker uint64) *wire.Reply {
+	reply := &wire.Reply{Index: state.Index, History: state.History()}
+	if state.History() != asker {
+		reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), asker, math.MaxUint64))
+	}
+	return reply
 }
 
 // holders lists the other devices that are known to have a replica, the voters first.
@@ -56,12 +77,19 @@ func (s *Strand) survey(ctx context.Context, devices []ids.Device) []progress {
 	var asking sync.WaitGroup
 	for i, d := range devices {
 		asking.Go(func() {
-			reply, _ := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil) // silence counts as 0
-			answers[i] = progress{d, reply.GetIndex()}
+			call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: s.history()}
+			reply, _ := s.device.Call(ctx, d, link.Urgent, s.id, call, nil) // silence counts as 0
+			if reply.GetHistory() == call.GetHistory() {
+				answers[i] = progress{d, reply.GetIndex(), nil}
+			} else if move, ok := s.arbiter.Later(reply.GetCouncils()); ok {
+				answers[i] = progress{d, reply.GetIndex(), &move}
+			}
 		})
 	}
 	asking.Wait()
-	slices.SortStableFunc(answers, func(a, b progress) int { return cmp.Compare(b.index, a.index) })
+	slices.SortStableFunc(answers, func(a, b progress) int {
+		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
+	})
 	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 })
 }
 
@@ -73,8 +101,18 @@ func (s *Strand) adoptCommitted(ctx context.Context) (answers []progress, unvouc
 		asked := s.holders()
 		answers = s.survey(ctx, asked)
 		state := s.replica.State()
-		if len(answers) == 0 || answers[0].index <= state.Index {
+		if len(answers) > 0 && answers[0].move != nil {
+			if err := s.moveExclusively(*answers[0].move); err != nil {
+				return nil, "", err
+			}
+			continue
+		}
+		sound := state.Usable() && state.History() == s.history()
+		if len(answers) == 0 || sound && answers[0].index <= state.Index {
 			return answers, unvouched, nil
+		}
+		if err := s.leaveHistory(ctx); err != nil {
+			return nil, "", err
 		}
 		best := answers[0]
 		if d := state.Roster.Devices[best.device]; !d.Storage && !council.Has(s.courier.Voters(), best.device) && d.Member != s.Member() {
@@ -83,7 +121,7 @@ func (s *Strand) adoptCommitted(ctx context.Context) (answers []progress, unvouc
 		if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best.device} }, AtLeast: best.index}); err != nil {
 			return nil, "", err
 		}
-		if err := s.replica.Reload(); err != nil {
+		if err := s.replica.Replaced(); err != nil {
 			return nil, "", err
 		}
 		// The copy may name devices that joined since this one last heard, and they may hold more.

@@ -77,6 +77,10 @@ func (Probe_Need) EnumDescriptor() ([]byte, []int) {
 type Envelope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Strand []byte                 `protobuf:"bytes,1,opt,name=strand,proto3" json:"strand,omitempty"`
+	// The history that the sender is on: 0, or the salt of the last recovery. Calls and replies leave it out.
+	History uint64 `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
+	// The checksum of the sender's pages at the committed index that the body names, if it still knows that.
+	Checksum *uint64 `protobuf:"fixed64,31,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Probe
@@ -134,6 +138,20 @@ func (x *Envelope) GetStrand() []byte {
 		return x.Strand
 	}
 	return nil
+}
+
+func (x *Envelope) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Envelope) GetChecksum() uint64 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -453,7 +471,12 @@ type Council struct {
 	Adopted     uint64 `protobuf:"varint,5,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	AdoptedTerm uint64 `protobuf:"varint,7,opt,name=adopted_term,json=adoptedTerm,proto3" json:"adopted_term,omitempty"`
 	// In a strand's first council: what makes the strand's id, which is a hash of that council, unique.
-	Salt          uint64 `protobuf:"fixed64,6,opt,name=salt,proto3" json:"salt,omitempty"`
+	// In every council after a recovery: the random name of the history that it started.
+	Salt uint64 `protobuf:"fixed64,6,opt,name=salt,proto3" json:"salt,omitempty"`
+	// In every council after a recovery: that history's first position, by which histories are ordered.
+	Origin uint64 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	// In the first council of an epoch: the history from which the recovery went on.
+	Parent        uint64 `protobuf:"fixed64,9,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +556,20 @@ func (x *Council) GetAdoptedTerm() uint64 {
 func (x *Council) GetSalt() uint64 {
 	if x != nil {
 		return x.Salt
+	}
+	return 0
+}
+
+func (x *Council) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Council) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
 	}
 	return 0
 }
@@ -1910,7 +1947,10 @@ type Call struct {
 	//	*Call_Progress
 	//	*Call_LogEnd
 	//	*Call_LogEntries
-	Request       isCall_Request `protobuf_oneof:"request"`
+	//	*Call_Appeal
+	Request isCall_Request `protobuf_oneof:"request"`
+	// With pages: the history whose pages are wanted.
+	History       uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2013,6 +2053,22 @@ func (x *Call) GetLogEntries() *LogAfter {
 	return nil
 }
 
+func (x *Call) GetAppeal() *Appeal {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Appeal); ok {
+			return x.Appeal
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -2041,6 +2097,10 @@ type Call_LogEntries struct {
 	LogEntries *LogAfter `protobuf:"bytes,7,opt,name=log_entries,json=logEntries,proto3,oneof"` // the next entries, committed or not, for an admin who recovers the strand
 }
 
+type Call_Appeal struct {
+	Appeal *Appeal `protobuf:"bytes,30,opt,name=appeal,proto3,oneof"`
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -2053,6 +2113,71 @@ func (*Call_LogEnd) isCall_Request() {}
 
 func (*Call_LogEntries) isCall_Request() {}
 
+func (*Call_Appeal) isCall_Request() {}
+
+// Appeal asks a voter that was said to be lost whether it disputes a recovery.
+type Appeal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest council that the asker knows of the history that the recovery went on from.
+	History uint64 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Number  uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The device that made the recovery.
+	Founder       []byte `protobuf:"bytes,3,opt,name=founder,proto3" json:"founder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appeal) Reset() {
+	*x = Appeal{}
+	mi := &file_messages_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appeal) ProtoMessage() {}
+
+func (x *Appeal) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
+func (*Appeal) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Appeal) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Appeal) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Appeal) GetFounder() []byte {
+	if x != nil {
+		return x.Founder
+	}
+	return nil
+}
+
 // LogAfter names an entry, and so all those before it.
 type LogAfter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2064,7 +2189,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2201,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2214,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2119,7 +2244,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2256,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2269,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2178,15 +2303,21 @@ type Reply struct {
 	// If set, this is only a promise: the reply, or another promise, follows within so long.
 	WithinMs uint32 `protobuf:"varint,6,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`
 	// The term of the entry at index.
-	Term          uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	Entries       [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
+	Term    uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Entries [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
+	// To an appeal, and to a question about progress: the sender's history, and councils that the asker may lack.
+	History  uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
+	Councils []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
+	// To an appeal: by a fresh read, the founder had no right to recover the strand; and the asker has been removed.
+	Disputed      bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Removed       bool `protobuf:"varint,33,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2329,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2342,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2270,6 +2401,34 @@ func (x *Reply) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *Reply) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Reply) GetCouncils() []*Council {
+	if x != nil {
+		return x.Councils
+	}
+	return nil
+}
+
+func (x *Reply) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
+func (x *Reply) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 // Unknown says that the sender doesn't hold the strand it was just treated as a member of.
 type Unknown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2279,7 +2438,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2450,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2463,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2325,7 +2484,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2496,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2509,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ticket) GetName() string {
@@ -2405,7 +2564,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2576,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2589,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -2444,9 +2603,11 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xcf\x06\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\x97\a\n" +
 	"\bEnvelope\x12\x16\n" +
-	"\x06strand\x18\x01 \x01(\fR\x06strand\x12.\n" +
+	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
+	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
+	"\bchecksum\x18\x1f \x01(\x06H\x01R\bchecksum\x88\x01\x01\x12.\n" +
 	"\x05probe\x18\x02 \x01(\v2\x16.strandline.wire.ProbeH\x00R\x05probe\x127\n" +
 	"\bstanding\x18\x03 \x01(\v2\x19.strandline.wire.StandingH\x00R\bstanding\x121\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitH\x00R\x06submit\x127\n" +
@@ -2465,12 +2626,13 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"stale_disk\x18\x0f \x01(\v2\x1a.strandline.wire.StaleDiskH\x00R\tstaleDisk\x124\n" +
 	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummonsB\x06\n" +
-	"\x04body\"m\n" +
+	"\x04bodyB\v\n" +
+	"\t_checksum\"m\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
-	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\xde\x01\n" +
+	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\x8e\x02\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2480,7 +2642,9 @@ const file_messages_proto_rawDesc = "" +
 	"signatures\x12\x18\n" +
 	"\aadopted\x18\x05 \x01(\x04R\aadopted\x12!\n" +
 	"\fadopted_term\x18\a \x01(\x04R\vadoptedTerm\x12\x12\n" +
-	"\x04salt\x18\x06 \x01(\x06R\x04salt\"A\n" +
+	"\x04salt\x18\x06 \x01(\x06R\x04salt\x12\x16\n" +
+	"\x06origin\x18\b \x01(\x04R\x06origin\x12\x16\n" +
+	"\x06parent\x18\t \x01(\x06R\x06parent\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc7\x01\n" +
@@ -2597,7 +2761,7 @@ const file_messages_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x1d\n" +
 	"\tStaleDisk\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\"\xa1\x02\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\"\xee\x02\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -2607,15 +2771,21 @@ const file_messages_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\bH\x00R\bprogress\x124\n" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
-	"logEntriesB\t\n" +
-	"\arequest\"4\n" +
+	"logEntries\x121\n" +
+	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x18\n" +
+	"\ahistory\x18\x1f \x01(\x06R\ahistoryB\t\n" +
+	"\arequest\"T\n" +
+	"\x06Appeal\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\afounder\x18\x03 \x01(\fR\afounder\"4\n" +
 	"\bLogAfter\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"H\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xdc\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xe2\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -2624,7 +2794,11 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1b\n" +
 	"\twithin_ms\x18\x06 \x01(\rR\bwithinMs\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
-	"\aentries\x18\b \x03(\fR\aentries\"\t\n" +
+	"\aentries\x18\b \x03(\fR\aentries\x12\x18\n" +
+	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
+	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x1a\n" +
+	"\bdisputed\x18  \x01(\bR\bdisputed\x12\x18\n" +
+	"\aremoved\x18! \x01(\bR\aremoved\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2649,7 +2823,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),        // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),       // 1: strandline.wire.Envelope
@@ -2673,12 +2847,13 @@ var file_messages_proto_goTypes = []any{
 	(*Stamp)(nil),          // 19: strandline.wire.Stamp
 	(*StaleDisk)(nil),      // 20: strandline.wire.StaleDisk
 	(*Call)(nil),           // 21: strandline.wire.Call
-	(*LogAfter)(nil),       // 22: strandline.wire.LogAfter
-	(*Enlist)(nil),         // 23: strandline.wire.Enlist
-	(*Reply)(nil),          // 24: strandline.wire.Reply
-	(*Unknown)(nil),        // 25: strandline.wire.Unknown
-	(*Ticket)(nil),         // 26: strandline.wire.Ticket
-	(*Whereabouts)(nil),    // 27: strandline.wire.Whereabouts
+	(*Appeal)(nil),         // 22: strandline.wire.Appeal
+	(*LogAfter)(nil),       // 23: strandline.wire.LogAfter
+	(*Enlist)(nil),         // 24: strandline.wire.Enlist
+	(*Reply)(nil),          // 25: strandline.wire.Reply
+	(*Unknown)(nil),        // 26: strandline.wire.Unknown
+	(*Ticket)(nil),         // 27: strandline.wire.Ticket
+	(*Whereabouts)(nil),    // 28: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -2691,9 +2866,9 @@ var file_messages_proto_depIdxs = []int32{
 	15, // 7: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	18, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	21, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	24, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	25, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	26, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	25, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	26, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	27, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	20, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 14: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
@@ -2708,16 +2883,18 @@ var file_messages_proto_depIdxs = []int32{
 	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
 	19, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
 	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	23, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	22, // 28: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	22, // 29: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	2,  // 30: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 31: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	23, // 28: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	23, // 29: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	22, // 30: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	2,  // 31: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 32: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 33: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -2750,6 +2927,7 @@ func file_messages_proto_init() {
 		(*Call_Progress)(nil),
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
+		(*Call_Appeal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2757,7 +2935,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LogState_Divergence int32
+
+const (
+	LogState_NONE LogState_Divergence = 0
+	// The replica holds commits that the strand lacks.
+	LogState_FOUND LogState_Divergence = 1
+	// They have been saved to a file, and the log no longer says anything about the pages.
+	LogState_KEPT LogState_Divergence = 2
+)
+
+// Enum value maps for LogState_Divergence.
+var (
+	LogState_Divergence_name = map[int32]string{
+		0: "NONE",
+		1: "FOUND",
+		2: "KEPT",
+	}
+	LogState_Divergence_value = map[string]int32{
+		"NONE":  0,
+		"FOUND": 1,
+		"KEPT":  2,
+	}
+)
+
+func (x LogState_Divergence) Enum() *LogState_Divergence {
+	p := new(LogState_Divergence)
+	*p = x
+	return p
+}
+
+func (x LogState_Divergence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LogState_Divergence) Descriptor() protoreflect.EnumDescriptor {
+	return file_records_proto_enumTypes[0].Descriptor()
+}
+
+func (LogState_Divergence) Type() protoreflect.EnumType {
+	return &file_records_proto_enumTypes[0]
+}
+
+func (x LogState_Divergence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LogState_Divergence.Descriptor instead.
+func (LogState_Divergence) EnumDescriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{5, 0}
+}
+
 // Batch is the part of a log entry that every replica gets.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -345,11 +396,12 @@ type LogState struct {
 	Vote   uint64                 `protobuf:"fixed64,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The entry before the first that is kept, and the last.
-	BaseIndex     uint64 `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	BaseTerm      uint64 `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Bytes         uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	BaseIndex     uint64              `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseTerm      uint64              `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
+	LastIndex     uint64              `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64              `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Bytes         uint64              `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Divergence    LogState_Divergence `protobuf:"varint,30,opt,name=divergence,proto3,enum=strandline.wire.LogState_Divergence" json:"divergence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +492,13 @@ func (x *LogState) GetBytes() uint64 {
 	return 0
 }
 
+func (x *LogState) GetDivergence() LogState_Divergence {
+	if x != nil {
+		return x.Divergence
+	}
+	return LogState_NONE
+}
+
 // Membership is what a node knows of a strand without opening it.
 type Membership struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -461,7 +520,7 @@ type Membership struct {
 	// A file with commits that a recovery left behind.
 	AbandonedCopy string `protobuf:"bytes,12,opt,name=abandoned_copy,json=abandonedCopy,proto3" json:"abandoned_copy,omitempty"`
 	Member        string `protobuf:"bytes,13,opt,name=member,proto3" json:"member,omitempty"`
-	// The index and term of the entry from which a recovery went on, until this replica has followed it.
+	// The index and term of the entry from which a recovery went on, if an earlier version stopped before it had followed it.
 	Adopted     uint64 `protobuf:"varint,14,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	AdoptedTerm uint64 `protobuf:"varint,18,opt,name=adopted_term,json=adoptedTerm,proto3" json:"adopted_term,omitempty"`
 	// When the node's records were last found damaged, and queued writes may have been lost.
@@ -469,7 +528,9 @@ type Membership struct {
 	// The log index of a commit that this device had made, but not applied, when it last stopped.
 	Acknowledged uint64 `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// There may be later ones: the device had crashed, and stopped again before it had reached a majority.
-	Forgetful     bool `protobuf:"varint,17,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	Forgetful bool `protobuf:"varint,17,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
+	Doubts        []*Doubt `protobuf:"bytes,30,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +691,92 @@ func (x *Membership) GetForgetful() bool {
 	return false
 }
 
+func (x *Membership) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+// Doubt is how to find the voters that a recovery went on without.
+type Doubt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Former *Council               `protobuf:"bytes,1,opt,name=former,proto3" json:"former,omitempty"`
+	// The device that made the recovery.
+	Founder []byte   `protobuf:"bytes,2,opt,name=founder,proto3" json:"founder,omitempty"`
+	Relays  []string `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
+	// The discovery keys under which their successors publish.
+	Secrets       [][]byte `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	SinceMs       int64    `protobuf:"varint,5,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Doubt) GetFormer() *Council {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Doubt) GetFounder() []byte {
+	if x != nil {
+		return x.Founder
+	}
+	return nil
+}
+
+func (x *Doubt) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *Doubt) GetSecrets() [][]byte {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *Doubt) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 // Session is what the leader remembers of one incarnation.
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -646,7 +793,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +805,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +818,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+	return file_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Session) GetFloor() uint64 {
@@ -723,7 +870,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +882,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +895,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -788,19 +935,21 @@ func (x *Outcome) GetHasResults() bool {
 
 // QueuedWrite is an entry of the outbox.
 type QueuedWrite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Ordered       bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	Transaction   *Transaction           `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	QueuedMs      int64                  `protobuf:"varint,4,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
-	Verdict       *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Ordered     bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Transaction *Transaction           `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	QueuedMs    int64                  `protobuf:"varint,4,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	Verdict     *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The verdict may be of a history that the strand has left, so the write is being sent again.
+	Recheck       bool `protobuf:"varint,30,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueuedWrite) Reset() {
 	*x = QueuedWrite{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +961,7 @@ func (x *QueuedWrite) String() string {
 func (*QueuedWrite) ProtoMessage() {}
 
 func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +974,7 @@ func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedWrite.ProtoReflect.Descriptor instead.
 func (*QueuedWrite) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueuedWrite) GetIncarnation() uint64 {
@@ -863,6 +1012,13 @@ func (x *QueuedWrite) GetVerdict() *Verdict {
 	return nil
 }
 
+func (x *QueuedWrite) GetRecheck() bool {
+	if x != nil {
+		return x.Recheck
+	}
+	return false
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
@@ -890,7 +1046,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"SeatChange\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x122\n" +
-	"\acouncil\x18\x02 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\"\xd8\x01\n" +
+	"\acouncil\x18\x02 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\"\xcb\x02\n" +
 	"\bLogState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x06R\x04vote\x12\x16\n" +
@@ -901,7 +1057,15 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x14\n" +
-	"\x05bytes\x18\b \x01(\x04R\x05bytes\"\xab\x04\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12D\n" +
+	"\n" +
+	"divergence\x18\x1e \x01(\x0e2$.strandline.wire.LogState.DivergenceR\n" +
+	"divergence\"+\n" +
+	"\n" +
+	"Divergence\x12\b\n" +
+	"\x04NONE\x10\x00\x12\t\n" +
+	"\x05FOUND\x10\x01\x12\b\n" +
+	"\x04KEPT\x10\x02\"\xdb\x04\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -924,7 +1088,14 @@ const file_records_proto_rawDesc = "" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
 	"salvagedMs\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\x12\x1c\n" +
-	"\tforgetful\x18\x11 \x01(\bR\tforgetful\"\xa3\x01\n" +
+	"\tforgetful\x18\x11 \x01(\bR\tforgetful\x12.\n" +
+	"\x06doubts\x18\x1e \x03(\v2\x16.strandline.wire.DoubtR\x06doubts\"\xa0\x01\n" +
+	"\x05Doubt\x120\n" +
+	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +
+	"\afounder\x18\x02 \x01(\fR\afounder\x12\x16\n" +
+	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
+	"\asecrets\x18\x04 \x03(\fR\asecrets\x12\x19\n" +
+	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\"\xa3\x01\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
@@ -937,13 +1108,14 @@ const file_records_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
-	"hasResults\"\xda\x01\n" +
+	"hasResults\"\xf4\x01\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x1c.strandline.wire.TransactionR\vtransaction\x12\x1b\n" +
 	"\tqueued_ms\x18\x04 \x01(\x03R\bqueuedMs\x122\n" +
-	"\averdict\x18\x05 \x01(\v2\x18.strandline.wire.VerdictR\averdictB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\averdict\x18\x05 \x01(\v2\x18.strandline.wire.VerdictR\averdict\x12\x18\n" +
+	"\arecheck\x18\x1e \x01(\bR\arecheckB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -957,37 +1129,43 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_records_proto_goTypes = []any{
-	(*Batch)(nil),       // 0: strandline.wire.Batch
-	(*Results)(nil),     // 1: strandline.wire.Results
-	(*Config)(nil),      // 2: strandline.wire.Config
-	(*Seat)(nil),        // 3: strandline.wire.Seat
-	(*SeatChange)(nil),  // 4: strandline.wire.SeatChange
-	(*LogState)(nil),    // 5: strandline.wire.LogState
-	(*Membership)(nil),  // 6: strandline.wire.Membership
-	(*Session)(nil),     // 7: strandline.wire.Session
-	(*Outcome)(nil),     // 8: strandline.wire.Outcome
-	(*QueuedWrite)(nil), // 9: strandline.wire.QueuedWrite
-	(*Council)(nil),     // 10: strandline.wire.Council
-	(*Failure)(nil),     // 11: strandline.wire.Failure
-	(*Transaction)(nil), // 12: strandline.wire.Transaction
-	(*Verdict)(nil),     // 13: strandline.wire.Verdict
+	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
+	(*Batch)(nil),            // 1: strandline.wire.Batch
+	(*Results)(nil),          // 2: strandline.wire.Results
+	(*Config)(nil),           // 3: strandline.wire.Config
+	(*Seat)(nil),             // 4: strandline.wire.Seat
+	(*SeatChange)(nil),       // 5: strandline.wire.SeatChange
+	(*LogState)(nil),         // 6: strandline.wire.LogState
+	(*Membership)(nil),       // 7: strandline.wire.Membership
+	(*Doubt)(nil),            // 8: strandline.wire.Doubt
+	(*Session)(nil),          // 9: strandline.wire.Session
+	(*Outcome)(nil),          // 10: strandline.wire.Outcome
+	(*QueuedWrite)(nil),      // 11: strandline.wire.QueuedWrite
+	(*Council)(nil),          // 12: strandline.wire.Council
+	(*Failure)(nil),          // 13: strandline.wire.Failure
+	(*Transaction)(nil),      // 14: strandline.wire.Transaction
+	(*Verdict)(nil),          // 15: strandline.wire.Verdict
 }
 var file_records_proto_depIdxs = []int32{
-	3,  // 0: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
-	10, // 1: strandline.wire.Config.councils:type_name -> strandline.wire.Council
-	10, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
-	10, // 3: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	8,  // 4: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	11, // 5: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	12, // 6: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	13, // 7: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 0: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
+	12, // 1: strandline.wire.Config.councils:type_name -> strandline.wire.Council
+	12, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
+	0,  // 3: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
+	12, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
+	8,  // 5: strandline.wire.Membership.doubts:type_name -> strandline.wire.Doubt
+	12, // 6: strandline.wire.Doubt.former:type_name -> strandline.wire.Council
+	10, // 7: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	13, // 8: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	14, // 9: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	15, // 10: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -1001,13 +1179,14 @@ func file_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_records_proto_goTypes,
 		DependencyIndexes: file_records_proto_depIdxs,
+		EnumInfos:         file_records_proto_enumTypes,
 		MessageInfos:      file_records_proto_msgTypes,
 	}.Build()
 	File_records_proto = out.File

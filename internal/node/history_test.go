@@ -1,0 +1,282 @@
+package node_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// useRealFolder makes the device's folder exist on the real disk too, where SQLite writes the copy of an abandoned history.
+func (d *device) useRealFolder() {
+	d.stop()
+	d.dir = d.TempDir()
+	d.must(d.fs.MkdirAll(filepath.Dir(d.dir), 0o700))
+	d.must(d.fs.Rename("/data", d.dir))
+	for dir := d.dir; dir != "/"; {
+		dir = filepath.Dir(dir)
+		folder, err := d.fs.OpenDir(dir)
+		d.must(err)
+		d.must(errors.Join(folder.Sync(), folder.Close()))
+	}
+	d.start()
+}
+
+func (d *device) abandoned() []string {
+	copies, err := filepath.Glob(filepath.Join(d.dir, "abandoned-*.sqlite"))
+	d.must(err)
+	return copies
+}
+
+func (d *device) warnsOf(text string) bool {
+	return slices.ContainsFunc(d.strand().Status().Warnings, func(w string) bool { return strings.Contains(w, text) })
+}
+
+// image returns the device's disk as a virtual machine's snapshot would have it.
+func (d *device) image() *vfs.MemFS {
+	d.stop()
+	defer d.start()
+	return d.fs.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// restoreAndRecover follows the manual: the backup goes into a new folder, and the admin runs recover.
+func (d *device) restoreAndRecover(backup *vfs.MemFS) strand.Recovery {
+	d.Helper()
+	d.stop()
+	d.fs = backup.CrashClone(vfs.CrashCloneCfg{})
+	d.must(d.fs.Remove(filepath.Join(cmp.Or(d.dir, "/data"), "seal")))
+	d.start()
+	recovery, err := d.strand().Recover(d.Context())
+	d.must(err)
+	return recovery
+}
+
+// awaitFresh fails if a fresh read ever gives another count than the one wanted, or none at all.
+func (d *device) awaitFresh(want int64) {
+	d.Helper()
+	d.eventually(d.name+" answers", func() bool {
+		n, err := d.count(strand.Fresh)
+		if err == nil && n != want {
+			d.Fatalf("a fresh read on %s counts %d, want %d", d.name, n, want)
+		}
+		return err == nil
+	})
+}
+
+func TestTwoRecoveriesOfOneBackupAreTwoHistories(t *testing.T) {
+	for _, clock := range []time.Duration{0, -24 * time.Hour} {
+		for _, commits := range []int{1, 3, 9} { // fewer than the first recovery had, as many, and more
+			t.Run(fmt.Sprintf("%d commits, with the clock off by %v", commits, clock), func(t *testing.T) {
+				run(t, 1, 1, func(c *cluster) {
+					server, phone := c.devices[0], c.devices[1]
+					phone.useRealFolder()
+					backup := server.image()
+					phone.stop()
+					server.restoreAndRecover(backup)
+					for range 3 {
+						server.mustExec(increment)
+					}
+					phone.start()
+					phone.awaitFresh(3)
+					before := phone.strand().Status().Position
+
+					phone.stop()
+					server.clockError.Store(int64(clock))
+					server.restoreAndRecover(backup)
+					for range commits {
+						server.mustExec("UPDATE t SET n = n + 100")
+					}
+					phone.start()
+					phone.awaitFresh(int64(100 * commits))
+					if after := phone.strand().Status().Position; clock == 0 && after <= before {
+						c.Fatalf("the position went from %d to %d", before, after)
+					}
+					if len(phone.abandoned()) != 1 || !phone.warnsOf(phone.abandoned()[0]) {
+						c.Fatal("the phone kept", phone.abandoned(), "and warns", phone.strand().Status().Warnings)
+					}
+					phone.mustExec(increment)
+					c.converge(int64(100*commits+1), server, phone)
+				})
+			})
+		}
+	}
+}
+
+// Nothing tells a sole voter that its disk was rolled back beneath it, so it gives old indexes to new commits.
+func TestAReplicaNoticesThatItsVotersWereRolledBack(t *testing.T) {
+	for _, commits := range []int{0, 2, 4, 5, 6, 30} {
+		for name, meet := range map[string]func(phone *device, want int64){
+			"a fresh read": (*device).awaitFresh,
+			"a write": func(phone *device, want int64) {
+				phone.eventually("a commit", func() bool { _, err := phone.exec("UPDATE t SET pad = 1"); return err == nil })
+				phone.converge(want, phone)
+			},
+		} {
+			t.Run(fmt.Sprintf("by %s after %d commits", name, commits), func(t *testing.T) {
+				run(t, 1, 1, func(c *cluster) {
+					server, phone := c.devices[0], c.devices[1]
+					phone.useRealFolder()
+					image := server.image()
+					for range 5 {
+						server.mustExec(increment)
+					}
+					phone.awaitFresh(5)
+					phone.stop()
+					server.stop()
+					server.fs = image
+					server.start()
+					for range commits {
+						server.mustExec("UPDATE t SET n = n + 100")
+					}
+					phone.start()
+					meet(phone, int64(100*commits))
+					if len(phone.abandoned()) != 1 {
+						c.Fatal("the phone kept", phone.abandoned())
+					}
+					phone.crash()
+					phone.start()
+					server.mustExec(increment)
+					c.converge(int64(100*commits+1), phone)
+				})
+			})
+		}
+	}
+}
+
+// forkSleeper has an admin that has lost its rights, without hearing of it, recover the strand while the voters are out of
+// reach. A device that slept through that believes it, and commits a queued write there.
+func (c *cluster) forkSleeper(dismiss func(exAdmin *device)) (exAdmin, sleeper *device, queued string) {
+	exAdmin, sleeper = c.join("admin"), c.join("write")
+	exAdmin.useRealFolder()
+	sleeper.useRealFolder()
+	exAdmin.awaitFresh(0)
+	sleeper.awaitFresh(0)
+	exAdmin.stop()
+	sleeper.stop()
+	dismiss(exAdmin)
+	c.devices[0].mustExec("UPDATE t SET n = 1000")
+	c.isolate(exAdmin, sleeper)
+	exAdmin.start()
+	sleeper.start()
+	queued = sleeper.queue(increment)
+	_, err := exAdmin.strand().Recover(c.Context())
+	c.must(err)
+	if w := sleeper.settled(queued); w.State != outbox.Committed {
+		c.Fatalf("settled as %+v", w)
+	}
+	sleeper.mustExec("UPDATE t SET n = n + 10")
+	sleeper.awaitFresh(11)
+	return exAdmin, sleeper, queued
+}
+
+func TestASleeperReturnsFromAnExAdminsRecovery(t *testing.T) {
+	for name, meanwhile := range map[string]func(c *cluster, exAdmin, sleeper *device){
+		"at once":       func(*cluster, *device, *device) {},
+		"after an hour": func(*cluster, *device, *device) { time.Sleep(time.Hour) },
+		"after a crash, with the ex-admin gone": func(_ *cluster, exAdmin, sleeper *device) {
+			exAdmin.stop()
+			sleeper.crash()
+			sleeper.start()
+		},
+		"after a second false recovery": func(c *cluster, exAdmin, sleeper *device) {
+			exAdmin.restoreAndRecover(exAdmin.image())
+			sleeper.awaitFresh(11)
+		},
+		"though the ex-admin removed it": func(c *cluster, exAdmin, sleeper *device) {
+			exAdmin.remove(sleeper)
+			c.eventually("the sleeper hears", func() bool { _, err := sleeper.exec(increment); return errors.Is(err, failure.Removed) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, 0, func(c *cluster) {
+				admin := c.devices[0]
+				exAdmin, sleeper, queued := c.forkSleeper(admin.remove)
+				meanwhile(c, exAdmin, sleeper)
+				c.net.SetFate(healthy)
+				// The queued write is made good, and the direct one is only in the copy.
+				c.converge(1001, sleeper, admin)
+				if w := sleeper.settled(queued); w.State != outbox.Committed || w.Position > admin.strand().Status().Position {
+					c.Fatalf("settled as %+v", w)
+				}
+				if len(sleeper.abandoned()) != 1 || !sleeper.warnsOf(sleeper.abandoned()[0]) {
+					c.Fatal("the sleeper kept", sleeper.abandoned(), "and warns", sleeper.strand().Status().Warnings)
+				}
+				if exAdmin.node != nil {
+					c.eventually("the ex-admin hears of its removal", exAdmin.strand().Removed)
+				}
+				time.Sleep(10 * time.Minute)
+				sleeper.mustExec(increment)
+				admin.wantCount(strand.Fresh, 1002)
+			})
+		})
+	}
+}
+
+func TestADemotedAdminReturnsFromItsOwnRecovery(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.devices[0]
+		exAdmin, sleeper, _ := c.forkSleeper(func(d *device) { c.must(admin.op(roster.Grant(d.id.String(), caps.MustParse("write")))) })
+		c.net.SetFate(healthy)
+		c.converge(1001, exAdmin, sleeper, admin)
+		c.must(admin.op(roster.Grant(exAdmin.id.String(), caps.MustParse("storage"))))
+		c.awaitVoters(4, exAdmin)
+		exAdmin.mustExec(increment)
+		c.converge(1002, exAdmin, sleeper, admin)
+	})
+}
+
+func TestOldVotersThatReturnDoNotUndoATrueRecovery(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, admin := c.devices[3], c.join("admin")
+		for _, d := range c.devices {
+			d.useRealFolder()
+		}
+		c.isolate(admin, phone)
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		admin.mustExec(increment)
+		phone.awaitFresh(1)
+		c.devices[0].mustExec("UPDATE t SET n = 1000")
+		c.net.SetFate(healthy)
+		for range 10 * 60 {
+			phone.wantCount(strand.Fresh, 1)
+			time.Sleep(time.Second)
+		}
+		c.converge(1, c.devices...)
+		if len(phone.abandoned()) != 0 || len(c.devices[0].abandoned()) != 1 {
+			c.Fatal("the phone kept", phone.abandoned(), "and an old voter", c.devices[0].abandoned())
+		}
+	})
+}
+
+func TestTwoAdminsThatRecoverAtOnceEndOnOneHistory(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		first, second := c.join("admin"), c.join("admin")
+		first.useRealFolder()
+		second.useRealFolder()
+		first.awaitFresh(0)
+		c.devices[0].crash()
+		c.isolate(first)
+		for i, d := range []*device{first, second} {
+			_, err := d.strand().Recover(c.Context())
+			c.must(err)
+			d.mustExec(fmt.Sprint("UPDATE t SET n = ", i+1))
+		}
+		c.net.SetFate(healthy)
+		c.converge(2, first, second)
+		first.mustExec(increment)
+		second.wantCount(strand.Fresh, 3)
+	})
+}

@@ -1,0 +1,217 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// The pause between appeals is a tenth of the newest doubt's age, within these bounds, and settledPause after doubtSettles.
+	leastAppealPause, longestAppealPause = 2 * time.Second, time.Minute
+	settledPause                         = time.Hour
+	// hearingTime covers a circuit's handshake, and a fresh read by a voter whose strand must first elect a leader.
+	hearingTime = 6 * time.Second
+	// maxRounds bounds the changes of voters, in pages of councils, that one hearing follows.
+	maxRounds = 8
+	// maxFound bounds the devices and the relays that one rendezvous adds to a hearing.
+	maxFound = 16
+)
+
+// ruling is what a majority of the former voters says of a recovery.
+type ruling int
+
+const (
+	// undecided covers silence, and voters that have no objection but have yet to follow the recovery themselves.
+	undecided ruling = iota
+	// disputed says that the voters have a quorum, and that the founder had no right to recover the strand.
+	disputed
+	// removed is disputed, to a device that is itself no longer a member.
+	removed
+	// followed says that they are on this device's history now.
+	followed
+)
+
+// hearing is the outcome of asking the former voters once.
+type hearing struct {
+	ruling ruling
+	voters *wire.Council
+	relays []string
+}
+
+// Appeal keeps asking the voters that were said to be lost, for as long as the device has doubts. It doesn't block.
+func (a *Arbiter) Appeal() {
+	if len(a.Membership().GetDoubts()) == 0 {
+		return
+	}
+	a.Go(&a.appealing, func(ctx context.Context) {
+		for a.Awake(ctx) == nil {
+			doubts := a.Membership().GetDoubts()
+			if len(doubts) == 0 {
+				return
+			}
+			a.appealAll(ctx, doubts)
+			if !task.Sleep(ctx, appealPause(a.Now().Sub(time.UnixMilli(doubts[len(doubts)-1].GetSinceMs())))) {
+				return
+			}
+		}
+	})
+}
+
+func appealPause(age time.Duration) time.Duration {
+	if age > doubtSettles {
+		return settledPause
+	}
+	return min(max(age/10, leastAppealPause), longestAppealPause)
+}
+
+// appealAll acts on the oldest doubt that is upheld. If that can't be saved, the next appeal finds the same.
+func (a *Arbiter) appealAll(ctx context.Context, doubts []*wire.Doubt) {
+	from, hearings := a.Voters.Voters(), make([]hearing, len(doubts))
+	var asking sync.WaitGroup
+	for i, d := range doubts {
+		asking.Go(func() { hearings[i] = a.hear(ctx, d) })
+	}
+	asking.Wait()
+	for i, h := range hearings {
+		switch h.ruling {
+		case disputed:
+			_ = a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays})
+			return
+		case removed:
+			_ = a.Remember(func(m *wire.Membership) { m.Removed, m.Doubts = true, nil })
+			return
+		case followed:
+			_ = a.Remember(func(m *wire.Membership) {
+				m.Doubts = slices.DeleteFunc(m.GetDoubts(), func(d *wire.Doubt) bool { return proto.Equal(d, doubts[i]) })
+			})
+		case undecided:
+		}
+	}
+}
+
+// hear asks a doubt's voters, or their successors. The recovered roster may list neither them nor their relays.
+func (a *Arbiter) hear(ctx context.Context, d *wire.Doubt) hearing {
+	errand := ids.NewStrand()
+	defer a.Network.DropCircle(errand)
+	h := hearing{voters: d.GetFormer(), relays: d.GetRelays()}
+	var found []ids.Device
+	for round := range maxRounds {
+		asked := h.voters
+		devices := append(council.Devices(asked), found...)
+		a.Network.SetCircle(errand, link.Circle{Relays: h.relays, Peers: devices})
+		replies := a.askAll(ctx, devices, &wire.Appeal{History: council.History(asked), Number: asked.GetNumber(), Founder: d.GetFounder()})
+		for _, reply := range replies {
+			h.voters = council.Advance(a.Strand, h.voters, reply.GetCouncils(), nil)
+		}
+		if h.voters != asked {
+			continue
+		}
+		if h.ruling = a.count(asked, replies); h.ruling != undecided || round > 0 {
+			break
+		}
+		if found = a.lookUp(ctx, d, &h); len(found) == 0 {
+			break
+		}
+	}
+	return h
+}
+
+func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, appeal *wire.Appeal) map[ids.Device]*wire.Reply {
+	ctx, cancel := context.WithTimeout(ctx, hearingTime)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	replies := map[ids.Device]*wire.Reply{}
+	for _, d := range devices {
+		asking.Go(func() {
+			if reply, err := a.Call(ctx, d, &wire.Call{Request: &wire.Call_Appeal{Appeal: appeal}}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[d] = reply
+			}
+		})
+	}
+	asking.Wait()
+	return replies
+}
+
+// count goes by a majority. If one voter's word were enough, an ex-voter could undo a true recovery.
+func (a *Arbiter) count(voters *wire.Council, replies map[ids.Device]*wire.Reply) ruling {
+	most := func(says func(*wire.Reply) bool) bool {
+		agreeing := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return replies[d] == nil || !says(replies[d]) })
+		return len(agreeing) >= council.Majority(voters)
+	}
+	own := council.History(a.Voters.Voters())
+	switch {
+	case most(func(r *wire.Reply) bool { return r.GetDisputed() && r.GetRemoved() }):
+		return removed
+	case most((*wire.Reply).GetDisputed):
+		return disputed
+	case most(func(r *wire.Reply) bool { return r.GetHistory() == own }):
+		return followed
+	default:
+		return undecided
+	}
+}
+
+// lookUp returns other devices that claim to store the former history, and adds their relays to the hearing's.
+func (a *Arbiter) lookUp(ctx context.Context, d *wire.Doubt, h *hearing) (found []ids.Device) {
+	ctx, cancel := context.WithTimeout(ctx, hearingTime/2)
+	defer cancel()
+	known := slices.Concat(council.Devices(h.voters), council.Devices(a.Voters.Voters()), []ids.Device{a.Self})
+	var mu sync.Mutex
+	relays := slices.Clone(h.relays)
+	for _, secret := range d.GetSecrets() {
+		if len(secret) != len([32]byte{}) {
+			continue
+		}
+		_ = a.Network.Lookup(ctx, [32]byte(secret), d.GetRelays(), func(publisher ids.Device, record []byte) { // silence finds nobody
+			where := new(wire.Whereabouts)
+			mu.Lock()
+			defer mu.Unlock()
+			if wire.Unmarshal(record, where) != nil || len(found) >= maxFound || slices.Contains(known, publisher) {
+				return
+			}
+			known, found = append(known, publisher), append(found, publisher)
+			for _, relay := range where.GetRelays() {
+				if len(relays) < len(d.GetRelays())+maxFound && !slices.Contains(relays, relay) {
+					relays = append(relays, relay)
+				}
+			}
+		})
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	h.relays = slices.Clone(relays)
+	return slices.Clone(found)
+}
+
+// Rule answers an appeal. A dispute rests on a fresh read, so it also shows that this history still has a quorum.
+func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal) *wire.Reply {
+	state, voters := a.State(), a.Voters.Voters()
+	reply := &wire.Reply{History: council.History(voters)}
+	if reply.GetHistory() != appeal.GetHistory() || state.History() != appeal.GetHistory() {
+		return reply
+	}
+	reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), appeal.GetHistory(), appeal.GetNumber()))
+	founder, ok := ids.DeviceFrom(appeal.GetFounder())
+	if !ok || !council.Has(voters, a.Self) || !state.Admits(from) && !state.Removed(from) || a.CatchUp(ctx) != nil {
+		return reply
+	}
+	if state = a.State(); state.History() == appeal.GetHistory() {
+		// A founder that leads here has been rolled back to before its own recovery, which nobody can continue.
+		reply.Disputed = !isAdmin(state.Roster, founder) || founder == a.Voters.Leader()
+		reply.Removed = state.Removed(from)
+	}
+	return reply
+}

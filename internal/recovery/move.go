@@ -1,0 +1,84 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// maxDoubts bounds the recoveries that a device goes on appealing against. Most are true ones, whose old voters
+	// will never answer, so a doubt makes way for a new one once it is doubtSettles old.
+	maxDoubts    = 8
+	doubtSettles = 30 * 24 * time.Hour
+)
+
+// Move takes a device from the history of one council to that of another.
+type Move struct {
+	From, To *wire.Council
+	// Steps are the councils that lead from the one to the other. There are none if the device is going back.
+	Steps []*wire.Council
+	// Relays, if set, are where To's voters were found.
+	Relays []string
+}
+
+// Abandons reports whether a replica holds commits that the move leaves behind.
+func (m Move) Abandons(s *replica.State) bool {
+	if s.Roster == nil || s.History() == council.History(m.To) {
+		return false
+	}
+	for _, c := range m.Steps {
+		if council.IsChildOf(c, s.History()) {
+			return !council.Continues(c, s.History(), s.Point())
+		}
+	}
+	// A replica that has yet to copy the history being left was found then to hold nothing that it lacks.
+	waiting := s.History() != council.History(m.From)
+	return !waiting || !slices.ContainsFunc(m.Steps, func(c *wire.Council) bool { return council.IsChildOf(c, council.History(m.From)) })
+}
+
+// Record notes the move in a membership, with a doubt of each recovery that it crosses.
+func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now time.Time) {
+	to.Council, to.Adopted, to.AdoptedTerm = m.To, 0, 0
+	if len(m.Steps) == 0 {
+		// Whatever was believed after the device left this history went with it, a removal included.
+		if i := slices.IndexFunc(to.GetDoubts(), isAbout(m.To)); i >= 0 {
+			to.Doubts = to.GetDoubts()[:i]
+		}
+		to.Removed = false
+	}
+	if len(m.Relays) > 0 {
+		to.Relays = m.Relays
+	}
+	former := m.From
+	for _, c := range m.Steps {
+		if council.IsRecovery(c) && s.Roster != nil {
+			founder := council.Founder(c)
+			d := &wire.Doubt{Former: former, Founder: founder[:], Relays: to.GetRelays(), SinceMs: now.UnixMilli()}
+			for _, key := range s.Roster.DiscoveryKeysOf(self) {
+				d.Secrets = append(d.Secrets, key[:])
+			}
+			to.Doubts = withDoubt(to.GetDoubts(), d, now)
+		}
+		former = c
+	}
+}
+
+func isAbout(c *wire.Council) func(*wire.Doubt) bool {
+	return func(d *wire.Doubt) bool { return council.History(d.GetFormer()) == council.History(c) }
+}
+
+// withDoubt adds a doubt if there is room. Young ones are never pushed out, or a liar could bury its first lie under more.
+func withDoubt(doubts []*wire.Doubt, d *wire.Doubt, now time.Time) []*wire.Doubt {
+	if len(doubts) >= maxDoubts {
+		if now.Sub(time.UnixMilli(doubts[0].GetSinceMs())) < doubtSettles {
+			return doubts
+		}
+		doubts = doubts[1:]
+	}
+	return append(doubts, d)
+}

@@ -1,0 +1,231 @@
+package strand
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/recovery"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Every message names the history that its sender is on, and one that names a log index also gives the checksum of the
+// pages there. This file is the one place that writes and checks both, so no other code meets another history's indexes.
+
+// history names the history of the voters that this device believes in. Its replica may have yet to copy that.
+func (s *Strand) history() uint64 { return council.History(s.courier.Voters()) }
+
+// indexNamedBy returns the committed log index that a message vouches for, or 0.
+func indexNamedBy(e *wire.Envelope) uint64 {
+	return max(e.GetVerdicts().GetIndex(), e.GetReadIndexReply().GetIndex(), e.GetFeed().GetApplied())
+}
+
+// stamp names the history of a message that is being sent.
+func (s *Strand) stamp(e *wire.Envelope) {
+	index := indexNamedBy(e)
+	if index == 0 {
+		e.History = s.history()
+		return
+	}
+	e.History, e.Checksum = s.replica.State().History(), nil
+	if sum, known := s.replica.ChecksumAt(index); known {
+		e.Checksum = new(uint64(sum))
+	}
+}
+
+// admit reports whether a message belongs to this device's history, and deals with one that doesn't.
+func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
+	if e.GetHistory() == s.history() {
+		s.checkHistory(from, e)
+		return true
+	}
+	switch body := e.GetBody().(type) {
+	case *wire.Envelope_Standing:
+		s.arbiter.Shown(from, body.Standing.GetCouncils())
+	case *wire.Envelope_Submit:
+		if len(body.Submit.GetTransactions()) <= sequencer.MaxWindow {
+			sequencer.Refuse(s.send, from, body.Submit, body.Submit.GetTransactions(), sequencer.ErrNotLeading)
+		}
+	case *wire.Envelope_Feed:
+		s.probeSoon()
+	case *wire.Envelope_Follow:
+		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: &wire.Feed{Declined: true}}})
+	default:
+		// A refusal is true on any history, and probes and summonses are how histories meet.
+		return indexNamedBy(e) == 0
+	}
+	return false
+}
+
+// checkHistory compares the replica with what a voter says of an index. It runs before anything acts on that index.
+func (s *Strand) checkHistory(from ids.Device, e *wire.Envelope) {
+	index := indexNamedBy(e)
+	if index == 0 || e.Checksum == nil || s.replica.State().History() != e.GetHistory() {
+		return
+	}
+	if f := s.follower.Load(); from != s.courier.Leader() && (f == nil || from != f.Source()) && s.courier.Vouched()[from] == nil {
+		return
+	}
+	if !s.replica.Expect(index, pages.Checksum(e.GetChecksum())) && e.GetVerdicts() != nil {
+		// The replica is well past a new verdict's index. Either that was long on its way, or the voters have lost commits.
+		s.once(&s.chores.recheck, func(ctx context.Context) { _, _ = s.readIndex(ctx) })
+	}
+}
+
+// whenNameable calls fn once the replica can give the checksum at a committed index, or at the later one that fn is given.
+func (s *Strand) whenNameable(index uint64, fn func(index uint64)) {
+	if _, known := s.replica.ChecksumAt(index); known {
+		fn(index)
+		return
+	}
+	s.spawn(func() {
+		if s.waitBriefly(s.ctx, longestCatchUp, index) {
+			fn(s.replica.State().Index)
+		}
+	})
+}
+
+func (s *Strand) newArbiter() *recovery.Arbiter {
+	return recovery.NewArbiter(recovery.Options{
+		Strand: s.id, Self: s.device.Self, Network: s.device.Network, Voters: s.courier, Now: s.device.Now,
+		State: s.replica.State, Membership: s.membership.Load, Remember: s.remember, Move: s.move, Go: s.once, Awake: s.device.awake,
+		CatchUp: func(ctx context.Context) error {
+			_, err := s.catchUp(ctx)
+			return err
+		},
+		Call: func(ctx context.Context, to ids.Device, call *wire.Call) (*wire.Reply, error) {
+			return s.device.Call(ctx, to, link.Urgent, s.id, call, nil)
+		},
+	})
+}
+
+// once runs a job in the background, unless running says that one of its kind is.
+func (s *Strand) once(running *atomic.Bool, job func(context.Context)) {
+	if running.CompareAndSwap(false, true) {
+		s.spawn(func() {
+			defer running.Store(false)
+			job(s.ctx)
+		})
+	}
+}
+
+func (d *Device) awake(ctx context.Context) error {
+	return d.NetworkChanged.Until(ctx, func() bool { return !d.Suspended.Load() })
+}
+
+var (
+	errMovedMeanwhile   = errors.New("the device has already moved to another history")
+	errRecoveredWithout = errors.New("the strand goes on from an earlier state")
+)
+
+// move puts the device on another history. A copy of the old one may be waiting for voters that are gone, and is ended.
+func (s *Strand) move(ctx context.Context, m recovery.Move) error {
+	for locked := s.exclusive.TryLock(); !locked; locked = s.exclusive.LockWithin(firstRetry) {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if stop := s.stopCopy.Load(); stop != nil {
+			(*stop)()
+		}
+	}
+	defer s.steward.Kick()
+	defer s.exclusive.Unlock()
+	return s.moveExclusively(m)
+}
+
+// moveExclusively saves each step before the next, and tells the courier last, so that nothing is read from the old
+// history or sent to the new one too early, after a crash either. The caller holds s.exclusive.
+func (s *Strand) moveExclusively(m recovery.Move) error {
+	if council.History(m.From) != s.history() {
+		return errMovedMeanwhile
+	}
+	s.dropRole()
+	if m.Abandons(s.replica.State()) {
+		s.replica.Diverge(errRecoveredWithout)
+	}
+	if err := s.replica.SaveDivergence(); err != nil {
+		return err
+	}
+	return s.enterHistory(m, s.replica.State())
+}
+
+// enterHistory finishes a move, given the replica's last state on the old history.
+func (s *Strand) enterHistory(m recovery.Move, state *replica.State) error {
+	shared := state.Position
+	if state.Diverged {
+		shared = 0
+	}
+	resume, err := s.outbox.Recheck(shared)
+	defer resume()
+	if err != nil {
+		return err
+	}
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	if err := s.remember(func(to *wire.Membership) { m.Record(to, state, s.device.Self, s.device.Now()) }); err != nil {
+		return err
+	}
+	s.forgetIndexes()
+	s.courier.Switch(m.To)
+	s.log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
+	s.courier.Probe(wire.Probe_EXPECTANT)
+	s.arbiter.Appeal()
+	return nil
+}
+
+// forgetIndexes drops the log indexes that the device is waiting for, which the history that it goes on with may never reach.
+func (s *Strand) forgetIndexes() {
+	s.mustReach.Store(0)
+	if s.acknowledged.Swap(0) != 0 {
+		s.forgetful.Store(true)
+	}
+}
+
+// leaveHistory prepares the replica for pages that don't follow from its own. The caller holds s.exclusive.
+func (s *Strand) leaveHistory(ctx context.Context) error {
+	state := s.replica.State()
+	if state.Roster != nil && state.History() != s.history() {
+		// The seat's log is about to go. It must not vote again if the device ever comes back.
+		if err := s.remember(func(m *wire.Membership) { m.Seat = 0 }); err != nil {
+			return err
+		}
+	}
+	if !state.Diverged {
+		return nil
+	}
+	return s.replica.Abandon(func(last replica.Snapshot) error {
+		path := filepath.Join(s.device.Dir, fmt.Sprintf("abandoned-%s-%d-%08x.sqlite", s.id, last.Position, uint32(last.Checksum)))
+		if err := engine.Export(ctx, last, path); err != nil {
+			s.log.Error("the commits that the strand lacks can't be saved, so the replica is not replaced yet", "error", err)
+			return err
+		}
+		s.log.Warn("the commits that the strand lacks have been saved", "copy", path)
+		resume, err := s.outbox.Recheck(0)
+		defer resume()
+		if err != nil {
+			return err
+		}
+		s.forgetIndexes()
+		return s.remember(func(m *wire.Membership) { m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = path, 0, 0 })
+	})
+}
+
+// finishOldMove judges the replica of a data folder in which an earlier version had believed a recovery, but not copied it.
+func (s *Strand) finishOldMove(m *wire.Membership) {
+	state := s.replica.State()
+	if m.GetAdopted() == 0 || state.History() == s.history() {
+		return
+	}
+	if state.Index > m.GetAdopted() || m.GetAdoptedTerm() != 0 && state.Term > m.GetAdoptedTerm() {
+		s.replica.Diverge(errRecoveredWithout)
+	}
+}
