@@ -34,12 +34,14 @@ type Log interface {
 	Sync() error
 }
 
-// Host is the node around a Group. Except for Apply, its methods are called under the group's lock:
-// they must not block or call the Group.
+// Host is the node around a Group.
 type Host interface {
-	Send(to ids.Device, lane link.Lane, m *wire.Peer)
 	// Apply applies committed entries and returns the configuration after them.
 	Apply(entries []*raftpb.Entry) (*wire.Config, error)
+
+	// The next five are called one at a time, in order, and outside the group's lock. They must not block.
+
+	Send(to ids.Device, lane link.Lane, m *wire.Peer)
 	// Lead begins a tenure: this member leads, and has applied everything in its log. Yield ends it.
 	Lead(Tenure)
 	Yield()
@@ -47,6 +49,9 @@ type Host interface {
 	Lonely()
 	// Halt says that the group has stopped for good, and why.
 	Halt(Trouble, error)
+
+	// The rest are questions, asked under the group's lock. They must not block or call the Group.
+
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
 	// Heard returns when another storage member was last heard from, in any strand. On a congested path it counts
@@ -65,7 +70,9 @@ const (
 	Behind Trouble = iota
 	// Forgetful means that this member has lost entries that it acknowledged, and must give up its seat.
 	Forgetful
-	// Failed means that the disk or the replica returned an error.
+	// Diverged means that the leader's log contradicts entries that this member has applied.
+	Diverged
+	// Failed is any other error or panic. It proves nothing about the log, so the group may be opened again.
 	Failed
 )
 
@@ -83,9 +90,12 @@ type Options struct {
 	// Applied is the index that the replica has reached, and Config the configuration there.
 	Applied uint64
 	Config  *wire.Config
-	Log     Log
-	Host    Host
-	Logger  *slog.Logger
+	// Floor is the end of the best log that any voter had when this one was last in doubt. It stands in for whatever
+	// this member may have forgotten: no candidate with less gets its vote, not even itself.
+	Floor  Position
+	Log    Log
+	Host   Host
+	Logger *slog.Logger
 }
 
 // Group is one member's part in a Raft group. It is safe for concurrent use.
@@ -108,24 +118,32 @@ type Group struct {
 	unsavedCommit     uint64    // belongs to the appender
 
 	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
-	acknowledged mark
+	acknowledged Position
 
 	tenure  Tenure
 	leading bool
 	barrier uint64 // a tenure begins once this index is applied
 
+	effects
 	pulse
 	reads
 	seating
 }
 
-type mark struct{ term, index uint64 }
+// Position names an entry of the log.
+type Position struct{ Term, Index uint64 }
+
+// Before reports whether a log that ends at p would lose an election to one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
 
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
 	g.appender, g.applier = task.NewWorker(g.appendQueued), task.NewWorker(g.applyQueued)
 	g.reader = task.NewWorker(func() { g.do(g.askQuorum) })
+	g.emitted.L = &g.mu
 	g.noteSeats()
 	err := guarded(func() (err error) {
 		g.node, err = raft.NewRawNode(&raft.Config{
@@ -153,55 +171,6 @@ func Open(o Options) (*Group, error) {
 	status := g.node.BasicStatus()
 	g.term, g.commit, g.last = status.GetTerm(), status.GetCommit(), o.Log.State().GetLastIndex()
 	return g, nil
-}
-
-// guarded turns Raft's panics, which mean that its log is not what it was promised, into errors.
-// One strand's damage must not stop the thousands of others on the node.
-func guarded(fn func() error) (err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("%w: %v", errBrokenLog, p)
-		}
-	}()
-	return fn()
-}
-
-var errBrokenLog = errors.New("the Raft log is inconsistent")
-
-// do runs fn under the lock and then carries out what Raft asks. It reports false if the group has halted.
-func (g *Group) do(fn func()) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.halted {
-		return false
-	}
-	if err := guarded(func() error { fn(); g.flush(); return nil }); err != nil {
-		g.halt(Forgetful, err)
-	}
-	return true
-}
-
-func (g *Group) halt(why Trouble, err error) {
-	if !g.halted {
-		g.stop()
-		g.Host.Halt(why, err)
-	}
-}
-
-func (g *Group) stop() {
-	g.halted = true
-	g.sleep()
-	g.endTenure()
-}
-
-// Close stops the group and waits for its workers.
-func (g *Group) Close() {
-	g.mu.Lock()
-	g.stop()
-	g.mu.Unlock()
-	g.appender.Close()
-	g.applier.Close()
-	g.reader.Close()
 }
 
 func (g *Group) flush() {
@@ -239,7 +208,7 @@ func (g *Group) endTenure() {
 	if g.leading {
 		g.leading = false
 		g.failReads()
-		g.Host.Yield()
+		g.later(g.Host.Yield)
 	}
 }
 
@@ -249,7 +218,8 @@ func (g *Group) maybeBeginTenure() {
 	}
 	g.leading, g.tenure = true, Tenure{Term: g.term, serial: g.tenure.serial + 1}
 	g.changeIndex = min(g.changeIndex, g.Applied) // a later one was overwritten
-	g.Host.Lead(g.tenure)
+	tenure := g.tenure
+	g.later(func() { g.Host.Lead(tenure) })
 }
 
 // Propose appends data to the log and returns its index. The entry there is this one if it has the tenure's term.
@@ -335,6 +305,11 @@ func (g *Group) step(from ids.Device, m *raftpb.Message, restAt uint64) {
 	case kind == raftpb.MsgHeartbeat && m.GetCommit() > g.last:
 		g.halt(Forgetful, fmt.Errorf("this member acknowledged entry %d but its log ends at %d", m.GetCommit(), g.last))
 		return
+	case kind == raftpb.MsgApp && g.contradicts(m):
+		g.halt(Diverged, errors.New("the leader's log lacks commits that this member has applied"))
+		return
+	case g.belowFloor(m):
+		return
 	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (g.Host.DiskFull() || len(g.toAppend) > maxQueuedAppends):
 		return
 	}
@@ -361,7 +336,7 @@ func (g *Group) route(m *raftpb.Message) {
 
 func (g *Group) send(m *raftpb.Message) {
 	device, known := g.devices[m.GetTo()]
-	if !known {
+	if !known || g.belowFloor(m) {
 		return
 	}
 	out, lane := &wire.Peer{Raft: wire.Append(nil, m)}, link.Urgent
@@ -373,14 +348,14 @@ func (g *Group) send(m *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		// Raft answers the news of each commit with the acknowledgement that it has already sent.
 		// If that one was lost, the leader sends a heartbeat. One of no index is something else: it deposes an outdated leader.
-		if !m.GetReject() && m.GetIndex() > 0 && g.acknowledged == (mark{m.GetTerm(), m.GetIndex()}) {
+		if !m.GetReject() && m.GetIndex() > 0 && g.acknowledged == (Position{m.GetTerm(), m.GetIndex()}) {
 			return
 		}
-		if g.acknowledged = (mark{}); !m.GetReject() {
-			g.acknowledged = mark{m.GetTerm(), m.GetIndex()}
+		if g.acknowledged = (Position{}); !m.GetReject() {
+			g.acknowledged = Position{m.GetTerm(), m.GetIndex()}
 		}
 	case raftpb.MsgHeartbeatResp:
-		g.acknowledged = mark{}
+		g.acknowledged = Position{}
 		out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
 	case raftpb.MsgPreVote:
 		lane = link.Early
@@ -388,7 +363,7 @@ func (g *Group) send(m *raftpb.Message) {
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // go on probing until the member is back
 	default:
 	}
-	g.Host.Send(device, lane, out)
+	g.post(device, lane, out)
 }
 
 // Status is a member's own view of the group.

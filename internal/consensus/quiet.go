@@ -60,7 +60,7 @@ func (g *Group) unfit() bool { return !g.leading || g.diskFails() }
 func (g *Group) nudged(from ids.Device) {
 	switch {
 	case !g.isLeader():
-		g.Host.Send(from, link.Urgent, &wire.Peer{NotLeading: true})
+		g.post(from, link.Urgent, &wire.Peer{NotLeading: true})
 	case !g.awake && g.unfit():
 		g.wake()
 	case time.Since(g.beaten) >= heartbeatTicks*tickEvery:

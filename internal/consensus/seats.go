@@ -147,7 +147,7 @@ func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 		g.askedAt = time.Now()
 		for _, d := range council.Devices(current) {
 			if d != g.devices[g.Seat] {
-				g.Host.Send(d, link.Urgent, &wire.Peer{Endorse: council.Renumbered(next, next.GetNumber(), voters...)})
+				g.post(d, link.Urgent, &wire.Peer{Endorse: council.Renumbered(next, next.GetNumber(), voters...)})
 			}
 		}
 	}
@@ -166,7 +166,7 @@ func (g *Group) endorse(from ids.Device, next *wire.Council) {
 	case len(next.GetSignatures()) == 0:
 		if from == g.devices[g.role.Lead] {
 			next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
-			g.Host.Send(from, link.Urgent, &wire.Peer{Endorse: next})
+			g.post(from, link.Urgent, &wire.Peer{Endorse: next})
 		}
 	case g.endorsing != nil && sameCouncil(g.endorsing, next) && len(next.GetSignatures()) == 1:
 		isSender := func(d ids.Device) bool { return d == from }

@@ -74,7 +74,7 @@ func (g *Group) appendQueued() {
 		}
 		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
-	err := g.write(queued)
+	err := guarded(func() error { return g.write(queued) })
 	g.do(func() {
 		g.appendDeadline = time.Time{}
 		if err != nil {
@@ -131,7 +131,11 @@ func (g *Group) applyQueued() {
 	if len(entries) == 0 {
 		return
 	}
-	config, err := g.Host.Apply(entries)
+	var config *wire.Config
+	err := guarded(func() (err error) {
+		config, err = g.Host.Apply(entries)
+		return err
+	})
 	g.do(func() {
 		if err == nil {
 			err = g.applied(entries, config)

@@ -34,7 +34,7 @@ func (g *Group) tickFollower() {
 	if led && g.silent < ticksPerSecond {
 		g.leaderless = 0
 	} else if g.leaderless++; g.leaderless%ticksPerSecond == 0 {
-		g.Host.Lonely()
+		g.later(g.Host.Lonely)
 	}
 	if g.ticks > 2*ticksPerSecond && g.ticks%ticksPerSecond == 0 && g.unheard < ticksPerSecond {
 		g.greet()
@@ -71,13 +71,13 @@ func (g *Group) watchLeader() bool {
 	return true
 }
 
-func (g *Group) nudge() { g.Host.Send(g.devices[g.role.Lead], link.Early, &wire.Peer{Nudge: true}) }
+func (g *Group) nudge() { g.post(g.devices[g.role.Lead], link.Early, &wire.Peer{Nudge: true}) }
 
 // greet keeps a busy strand's followers connected, ready to elect, and witnesses to one another's disks.
 func (g *Group) greet() {
 	for _, seat := range g.Config.GetSeats() {
 		if id := seat.GetId(); id != g.Seat && id != g.role.Lead {
-			g.Host.Send(g.devices[id], link.Urgent, new(wire.Peer))
+			g.post(g.devices[id], link.Urgent, new(wire.Peer))
 		}
 	}
 }

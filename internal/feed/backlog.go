@@ -82,7 +82,7 @@ func advance(r *replica.Replica, entries []*raftpb.Entry) error {
 		return store.ErrFull
 	}
 	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.
-	if err := r.Log().Append(entries, &raftpb.HardState{Commit: entries[len(entries)-1].Index}); err != nil {
+	if err := r.Log().AppendCommitted(entries); err != nil {
 		r.Logger.Warn("the feed could not be stored", "error", err)
 		return err
 	}

@@ -56,6 +56,8 @@ type device struct {
 	// tempDir, if set, is a real folder.
 	tempDir string
 	dir     string // in place of /data
+	// adapt, if set, changes the configuration of each start.
+	adapt func(*node.Config)
 	// clockError is added to the wall clock.
 	clockError atomic.Int64
 }
@@ -167,10 +169,14 @@ func (d *device) start() {
 	if d.size != 0 {
 		fs = sizedDisk{fs, d.size}
 	}
-	d.node, err = node.Open(node.Config{
+	config := node.Config{
 		Dir: cmp.Or(d.dir, "/data"), TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota,
 		Now: func() time.Time { return time.Now().Add(time.Duration(d.clockError.Load())) },
-	})
+	}
+	if d.adapt != nil {
+		d.adapt(&config)
+	}
+	d.node, err = node.Open(config)
 	d.must(err)
 	d.id = d.node.Device()
 }

@@ -68,7 +68,7 @@ func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
 		return nil, err
 	}
 	n.device.Network.SetCircle(id, strand.CircleOf(m, n.device.Self))
-	s := &slot{id: id, membership: m}
+	s := newSlot(id, m, false)
 	n.insert(s)
 	return n.open(s)
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,9 @@ type Node struct {
 	ready  chan struct{}
 	busy   sync.WaitGroup
 	calls  calls
+	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
+	inbox   inbox
+	backlog atomic.Int64
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
 	// changing is held while a strand is added or dropped, which keeps names unique.
@@ -75,18 +79,6 @@ type Node struct {
 	names    map[string]*slot
 	left     map[ids.Strand]bool
 	ticketed map[ids.Device]time.Time
-}
-
-// slot holds a strand, which is opened when first needed.
-type slot struct {
-	id         ids.Strand
-	membership *wire.Membership // as it was when the slot was made
-	// interrupted says that the strand was on the disk when the node last crashed.
-	interrupted bool
-
-	once   sync.Once
-	strand *strand.Strand
-	err    error
 }
 
 // Open starts a node. Its strands open in the background, or sooner when they are used.
@@ -120,7 +112,7 @@ func Open(c Config) (*Node, error) {
 
 func (n *Node) start() (err error) {
 	d := n.device
-	if d.Witness, err = witness.Open(d.Disk, d.Now, d.Logger); err != nil {
+	if d.Witness, err = witness.Open(witness.Options{Disk: d.Disk, Now: d.Now, Logger: d.Logger, Changed: n.reconsider}); err != nil {
 		return err
 	}
 	if err := n.loadMemberships(); err != nil {
@@ -137,7 +129,11 @@ func (n *Node) start() (err error) {
 			}
 		}
 		d.Network.SetCircle(id, strand.CircleOf(s.membership, d.Self))
+		if s.membership.GetSeat() != 0 && !s.membership.GetRemoved() {
+			d.Witness.UseRelays(id, s.membership.GetRelays())
+		}
 	}
+	d.Witness.Start(d.Network, d.Awake)
 	close(n.ready)
 	n.sweep(func(*strand.Strand) {})
 	return nil
@@ -154,7 +150,7 @@ func (n *Node) loadMemberships() error {
 		if m.GetForgotten() {
 			n.left[id] = true
 		} else {
-			n.insert(&slot{id: id, membership: m, interrupted: n.device.Disk.Interrupted()})
+			n.insert(newSlot(id, m, n.device.Disk.Interrupted()))
 		}
 		return true
 	})
@@ -170,28 +166,6 @@ func (n *Node) insert(s *slot) {
 	n.slots[s.id], n.names[s.membership.GetName()] = s, s
 	delete(n.left, s.id)
 	n.device.Quota.Count(s.id, 0)
-}
-
-func (n *Node) open(s *slot) (*strand.Strand, error) {
-	opened := false
-	s.once.Do(func() {
-		if s.strand, s.err = strand.Open(n.device, s.id, s.membership); s.err != nil {
-			n.device.Logger.Error("a strand could not be opened", "strand", s.membership.GetName(), "error", s.err)
-		}
-		if opened = s.err == nil; opened && s.interrupted {
-			s.strand.Interrupted()
-		}
-	})
-	if opened {
-		s.strand.Start()
-	}
-	return s.strand, s.err
-}
-
-// shut keeps a slot from opening, and returns its strand if it already has.
-func (s *slot) shut() *strand.Strand {
-	s.once.Do(func() { s.err = strand.ErrClosed })
-	return s.strand
 }
 
 func (n *Node) allSlots() []*slot {
@@ -252,23 +226,16 @@ func (n *Node) Close() error {
 	for _, s := range open {
 		closing.Go(s.Close)
 	}
-	err := errors.Join(closing.Wait(), d.Network.Close())
+	err := closing.Wait()
+	d.Witness.Close()
+	err = errors.Join(err, d.Network.Close())
 	n.busy.Wait()
 	d.Donor.Close()
-	d.Witness.Close()
 	d.Pool.Close()
 	if err != nil || slices.ContainsFunc(slots, (*slot).isUnsaved) {
 		return errors.Join(err, d.Disk.Close())
 	}
 	return d.Disk.Finish()
-}
-
-// isUnsaved reports whether a closed slot knows something of the device's own commits that the disk doesn't.
-func (s *slot) isUnsaved() bool {
-	if s.strand == nil {
-		return s.interrupted
-	}
-	return !s.strand.Saved()
 }
 
 // Device returns the node's identity.

@@ -19,8 +19,20 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 	default:
 		return
 	}
-	e := new(wire.Envelope)
-	if err := wire.Unmarshal(message, e); err != nil {
+	id, isPeer := wire.Skim(message)
+	box := &n.inbox
+	if slot := n.slotOf(id); slot != nil {
+		box = &slot.inbox
+	}
+	if !n.enqueue(box, arrival{from, lane, message}, isPeer) {
+		n.device.Metrics.Dropped()
+	}
+}
+
+// handle acts on a message. It may wait for the disk.
+func (n *Node) handle(a arrival) {
+	from, lane, e := a.from, a.lane, new(wire.Envelope)
+	if err := wire.Unmarshal(a.data, e); err != nil {
 		n.device.Logger.Debug("a malformed message was dropped", "from", from.Short(), "error", err)
 		return
 	}
@@ -47,7 +59,7 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 		}
 	case *wire.Envelope_StaleDisk:
 		if s != nil && s.Knows(from) {
-			n.limited(from, func() { n.disown(from, body.StaleDisk) })
+			n.device.Witness.Accuse(from, body.StaleDisk)
 		}
 	default:
 		if s != nil {
@@ -80,17 +92,5 @@ func (n *Node) sendTickets(to ids.Device, missed *strand.Strand) {
 	n.mu.Unlock()
 	if due {
 		n.sweep(func(s *strand.Strand) { s.SendTicket(to) })
-	}
-}
-
-func (n *Node) disown(accuser ids.Device, m *wire.StaleDisk) {
-	disowned, err := n.device.Witness.Disown(m)
-	if !disowned {
-		return
-	}
-	n.device.Logger.Error("this device's disk is older than a peer has seen it; it will catch up before it votes or answers",
-		"peer", accuser.Short(), "error", err)
-	for _, s := range n.Strands() {
-		s.Distrust()
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -104,6 +105,31 @@ func (l *Log) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
 			s.Commit = max(s.GetCommit(), hard.GetCommit())
 		}
 	})
+}
+
+// AppendCommitted adds entries that are known to be committed, and records that they are. It keeps those that the log
+// already has, and with them any later ones, which this device may have acknowledged as a voter.
+func (l *Log) AppendCommitted(entries []*raftpb.Entry) error {
+	hard := &raftpb.HardState{Commit: entries[len(entries)-1].Index}
+	for ; len(entries) > 0 && entries[0].GetIndex() <= l.State().GetLastIndex(); entries = entries[1:] {
+		held, err := l.Entries(entries[0].GetIndex(), entries[0].GetIndex()+1, 0)
+		if store.MayPass(err) {
+			return err
+		}
+		if err != nil || !sameEntry(held[0], entries[0]) {
+			break
+		}
+	}
+	return l.Append(entries, hard)
+}
+
+// sameEntry compares a stored entry with one from a feed, which leaves the results out.
+func sameEntry(stored, fed *raftpb.Entry) bool {
+	data := stored.GetData()
+	if stored.GetType() == raftpb.EntryNormal {
+		data = wire.WithoutResults(data)
+	}
+	return stored.GetTerm() == fed.GetTerm() && bytes.Equal(data, fed.GetData())
 }
 
 // Sync makes every write so far durable.

@@ -127,7 +127,8 @@ func Open(o Options) (*Replica, error) {
 		return nil, fmt.Errorf("open the pages: %w", err)
 	}
 	r.state.Store(new(State))
-	if err := r.reload(); err != nil && !r.State().Damaged {
+	if err := r.reload(); err != nil && (!r.State().Damaged || store.MayPass(err)) {
+		r.restTimer.Stop()
 		return nil, err
 	}
 	if !r.awake.Load() {
@@ -230,7 +231,11 @@ func (r *Replica) base(s *State, src pages.Source) engine.Base {
 }
 
 // Damage takes the replica out of service until its pages are replaced, and returns cause.
+// An error that may pass, such as a lack of file descriptors, is no damage: whoever met it tries again.
 func (r *Replica) Damage(cause error) error {
+	if store.MayPass(cause) {
+		return cause
+	}
 	r.mu.Lock()
 	next := *r.State()
 	first := !next.Damaged

@@ -73,10 +73,16 @@ func (kv *keyValues) openPebble(name string, readOnly bool) (db *pebble.DB, err 
 // classify tells damage from trouble with the machine, such as permissions or a lack of space or descriptors.
 // Pebble marks only some of its own complaints as corruption.
 func classify(err error) error {
-	if _, system := errors.AsType[syscall.Errno](err); system && !errors.Is(err, fs.ErrNotExist) {
+	if MayPass(err) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// MayPass reports whether an error is the machine's, and so says nothing about what the disk holds.
+func MayPass(err error) bool {
+	_, system := errors.AsType[syscall.Errno](err)
+	return system && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged)
 }
 
 // verify reads a small key-value space through, so that damage is found before anyone relies on it.

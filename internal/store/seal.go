@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/ids"
 )
@@ -48,6 +49,9 @@ type seal struct {
 	id     uint64
 	intact bool // id is on disk
 	pulse  pulse
+	past   past
+	// copiedFrom is the id that the folder had until this start found it copied.
+	copiedFrom uint64
 }
 
 // sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
@@ -70,45 +74,56 @@ func checkFormat(f folder) error {
 func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	record, err1 := get(db, sealKey)
 	count, err2 := get(db, pulseKey)
-	last, err3 := readPulse(s.folder)
-	fingerprint, err4 := s.fingerprint()
-	if err := errors.Join(err1, err2, err3, err4); err != nil {
+	history, err3 := get(db, pastKey)
+	last, err4 := readPulse(s.folder)
+	fingerprint, files, err5 := s.fingerprint()
+	if err := errors.Join(err1, err2, err3, err4, err5); err != nil {
 		return 0, "", err
 	}
 	commits, _ = binary.Uvarint(count)
-	switch {
-	case len(record) >= 8 && !bytes.Equal(record[8:], fingerprint):
-		broken = "it was copied or restored, or its files' owner or mode changed"
-	case last.commits > commits:
-		return 0, "", fmt.Errorf("%w: writes that were synced are missing", ErrDamaged)
-	case last.manifest.isDamaged(s.folder.sub(pebbleFolder)):
-		return 0, "", fmt.Errorf("%w: %s is not as it was written", ErrDamaged, last.manifest.name)
+	var missing error
+	if last.commits > commits {
+		missing = fmt.Errorf("%w: writes that were synced are missing", ErrDamaged)
+	} else if last.manifest.isDamaged(s.folder.sub(pebbleFolder)) {
+		missing = fmt.Errorf("%w: %s is not as it was written", ErrDamaged, last.manifest.name)
+	}
+	switch changed := len(record) >= 8 && !bytes.Equal(record[8:], fingerprint); {
+	case changed && missing != nil:
+		broken = "it was restored in part, or copied while in use"
+	case changed:
+		broken, s.past = "its files' owner, mode or links changed, or it was restored in place", decodePast(history)
+		if former := binary.LittleEndian.Uint64(record); s.past.end(former, files) == Copied {
+			broken, s.copiedFrom = "it was copied or restored", former
+		}
+	case missing != nil:
+		return 0, "", missing
 	case len(record) < 8:
 		broken = "it is new or was emptied"
 	default:
-		s.id, s.intact = binary.LittleEndian.Uint64(record), true
+		s.id, s.past, s.intact = binary.LittleEndian.Uint64(record), decodePast(history), true
 		return commits, "", nil
 	}
 	s.id = ids.Nonce()
 	return commits, broken, nil
 }
 
-// fingerprint sums up everything about the two files that must not change.
-func (s *seal) fingerprint() ([]byte, error) {
+// fingerprint sums up everything about the two files that must not change, and apart from that, which files they are.
+func (s *seal) fingerprint() (all []byte, files uint64, err error) {
 	if !s.folder.has(sealFile) || !s.folder.has(pulseFile) {
-		return []byte("missing"), nil
+		return []byte("missing"), 0, nil
 	}
 	text, err1 := s.folder.read(sealFile)
 	sealed, err2 := identify(s.folder.fs, s.folder.path(sealFile))
 	pulse, err3 := identify(s.folder.fs, s.folder.path(pulseFile))
 	sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t",
 		s.device[:], text, sealed.Inode, sealed.Changed, pulse.Inode, pulse.Backdated))
-	return sum[:], errors.Join(err1, err2, err3)
+	files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d", s.device[:], text, sealed.Inode, pulse.Inode))
+	return sum[:], files, errors.Join(err1, err2, err3)
 }
 
 // arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
 func (s *seal) arm(db *pebble.DB, commits uint64) error {
-	if !s.intact {
+	if !s.intact || s.past.files == 0 {
 		if err := s.renew(db); err != nil {
 			return fmt.Errorf("seal the folder: %w", err)
 		}
@@ -116,25 +131,34 @@ func (s *seal) arm(db *pebble.DB, commits uint64) error {
 	return s.pulse.open(s.folder, commits)
 }
 
-// renew replaces the seal first, so that a crash part-way leaves it broken rather than the evidence erased.
+// renew replaces a broken seal first, so that a crash part-way leaves it broken rather than the evidence erased.
 func (s *seal) renew(db *pebble.DB) error {
-	if err := s.folder.write(sealFile, sealText(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
-		return err
+	if !s.intact {
+		if err := s.folder.write(sealFile, sealText(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
+			return err
+		}
+		if err := s.folder.write(pulseFile, beat{}.encode()); err != nil {
+			return err
+		}
 	}
-	if err := s.folder.write(pulseFile, beat{}.encode()); err != nil {
-		return err
-	}
-	fingerprint, err := s.fingerprint()
+	fingerprint, files, err := s.fingerprint()
 	if err != nil {
 		return err
 	}
-	err = db.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), fingerprint...), pebble.Sync)
-	s.intact = err == nil
+	batch := db.NewBatch()
+	defer batch.Close()
+	err = errors.Join(
+		batch.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), fingerprint...), nil),
+		batch.Set(pastKey, past{files, s.past.former}.encode(), nil),
+		batch.Commit(pebble.Sync))
+	if err == nil {
+		s.intact, s.past.files = true, files
+	}
 	return err
 }
 
 // destroy makes the next check give a new disk id.
 func (s *seal) destroy() error {
-	s.id, s.intact = 0, false
+	s.id, s.intact, s.past, s.copiedFrom = 0, false, past{}, 0
 	return errors.Join(s.folder.remove(sealFile), s.folder.remove(pulseFile))
 }

@@ -5,6 +5,7 @@ package store
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -14,22 +15,26 @@ const skipUnchanged = `cd backup && find . -type f | while read f; do cmp -s "$f
 	cd ../data && find . -type f | while read f; do [ -e "../backup/$f" ] || rm "$f"; done`
 
 func TestDiskIDNoticesRestores(t *testing.T) {
+	same, touched, restored := []Change{Unchanged}, []Change{Touched}, []Change{Touched, Copied, Replaced}
 	for name, test := range map[string]struct {
 		script string
-		same   bool
+		change []Change // any of them, since a file system may use an inode again
 	}{
-		"restart":                {"true", true},
-		"read by a backup":       {"tar cf data.tar data", true},
-		"moved on the same disk": {"mv data elsewhere && mv elsewhere data", true},
-		"copied back":            {"rm -r data && cp -Rp backup data", false},
-		"moved back":             {"rm -r data && mv backup data", false},
-		"copied while current":   {"cp -Rp data copy && rm -r data && mv copy data", false},
-		"untarred":               {"tar cf b.tar -C backup . && rm -r data/* && tar xf b.tar -C data", false},
-		"overwritten in place":   {"cp -Rp backup/. data", false},
-		"synced":                 {"REPLACE='rm -f'; " + skipUnchanged, false},
-		"synced in place":        {"REPLACE=true; " + skipUnchanged, false},
-		"only Pebble restored":   {"rm -r data/kv && cp -Rp backup/kv data/kv", false},
-		"emptied but the key":    {"cd data && rm -r kv pages seal pulse", false},
+		"restart":                {"true", same},
+		"read by a backup":       {"tar cf data.tar data", same},
+		"moved on the same disk": {"mv data elsewhere && mv elsewhere data", same},
+		"copied back":            {"rm -r data && cp -Rp backup data", restored},
+		"moved back":             {"rm -r data && mv backup data", restored},
+		"copied while current":   {"cp -Rp data copy && rm -r data && mv copy data", []Change{Copied}},
+		"untarred":               {"tar cf b.tar -C backup . && rm -r data/* && tar xf b.tar -C data", restored},
+		"overwritten in place":   {"cp -Rp backup/. data", restored},
+		"synced":                 {"REPLACE='rm -f'; " + skipUnchanged, restored},
+		"synced in place":        {"REPLACE=true; " + skipUnchanged, restored},
+		"only Pebble restored":   {"rm -r data/kv && cp -Rp backup/kv data/kv", []Change{Replaced}},
+		"emptied but the key":    {"cd data && rm -r kv pages seal pulse", []Change{Replaced}},
+		"given to its owner":     {`chown -R "$(id -u)" data`, touched},
+		"shared with a group":    {"chmod -R g+rX data", touched},
+		"linked by a backup":     {"mkdir links && ln data/seal data/pulse links", touched},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -50,12 +55,13 @@ func TestDiskIDNoticesRestores(t *testing.T) {
 			run(test.script)
 
 			after := open(t, filepath.Join(home, "data"), Options{})
-			if same := after.DiskID() == s.DiskID(); same != test.same || !after.Key().Equal(s.Key()) {
-				t.Errorf("same disk id: %t, want %t", same, test.same)
+			change := after.ChangeSince(s.DiskID())
+			if !slices.Contains(test.change, change) || !after.Key().Equal(s.Key()) {
+				t.Errorf("the change is %d, want one of %d", change, test.change)
 			}
 			ok(t, put(after, "vote", "newer"))
 			ok(t, after.Close())
-			if open(t, filepath.Join(home, "data"), Options{}).DiskID() != after.DiskID() {
+			if again := open(t, filepath.Join(home, "data"), Options{}); again.DiskID() != after.DiskID() || again.ChangeSince(s.DiskID()) != change {
 				t.Error("the next restart changed the disk id")
 			}
 		})

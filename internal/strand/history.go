@@ -97,7 +97,7 @@ func (s *Strand) whenNameable(index uint64, fn func(index uint64)) {
 func (s *Strand) newArbiter() *recovery.Arbiter {
 	return recovery.NewArbiter(recovery.Options{
 		Strand: s.id, Self: s.device.Self, Network: s.device.Network, Voters: s.courier, Now: s.device.Now,
-		State: s.replica.State, Membership: s.membership.Load, Remember: s.remember, Move: s.move, Go: s.once, Awake: s.device.awake,
+		State: s.replica.State, Membership: s.membership.Load, Remember: s.remember, Move: s.move, Go: s.once, Awake: s.device.Awake,
 		CatchUp: func(ctx context.Context) error {
 			_, err := s.catchUp(ctx)
 			return err
@@ -118,7 +118,8 @@ func (s *Strand) once(running *atomic.Bool, job func(context.Context)) {
 	}
 }
 
-func (d *Device) awake(ctx context.Context) error {
+// Awake returns once the device is not suspended.
+func (d *Device) Awake(ctx context.Context) error {
 	return d.NetworkChanged.Until(ctx, func() bool { return !d.Suspended.Load() })
 }
 

@@ -60,6 +60,9 @@ func (m *Metrics) observe(err error, wait time.Duration) {
 // Received counts a message from another node.
 func (m *Metrics) Received(e *wire.Envelope) { m.count("received", e) }
 
+// Dropped counts a message for which there was no room.
+func (m *Metrics) Dropped() { m.count("dropped", new(wire.Envelope)) }
+
 // Sent counts a message to another node.
 func (m *Metrics) Sent(e *wire.Envelope) { m.count("sent", e) }
 

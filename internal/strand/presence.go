@@ -56,6 +56,7 @@ func (s *Strand) noteRoster() {
 	if old := s.circle; circle.Storage != old.Storage || !slices.Equal(circle.Relays, old.Relays) || !slices.Equal(circle.Peers, old.Peers) {
 		s.circle = circle
 		s.device.Network.SetCircle(s.id, circle)
+		s.markAt(circle)
 	}
 	if r != nil && r != s.roster {
 		s.cutOff(s.roster, r)
@@ -128,6 +129,7 @@ func (s *Strand) unpublish() {
 func (s *Strand) withdraw() {
 	s.unpublish()
 	s.device.Network.DropCircle(s.id)
+	s.markAt(link.Circle{})
 }
 
 // lookUp asks the relays who stores the strand now, when too few of the known voters answer.

@@ -108,9 +108,6 @@ func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 	}
 }
 
-// Distrust has the strand act on a change of the node's disk identity.
-func (s *Strand) Distrust() { s.steward.Kick() }
-
 func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
 	switch q := s.sequencer.Load(); {
 	case len(m.GetTransactions()) > sequencer.MaxWindow:
@@ -236,6 +233,9 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if appeal := call.GetAppeal(); appeal != nil {
 		return s.arbiter.Rule(ctx, from, appeal), nil
 	}
+	if call.GetRollCall() {
+		return s.answerRollCall(ctx, from)
+	}
 	if err := s.checkMember(from); err != nil {
 		return nil, err
 	}
@@ -272,7 +272,7 @@ func (s *Strand) checkMember(d ids.Device) error {
 
 // SendTicket shows a member that has lost its disk the way back.
 func (s *Strand) SendTicket(to ids.Device) {
-	if state := s.replica.State(); state.Admits(to) && s.voter.Load() != nil {
+	if state := s.replica.State(); state.Admits(to) && (s.voter.Load() != nil || s.inDoubt()) {
 		s.source.Unsubscribe(to)
 		d := state.Roster.Devices[to]
 		s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{

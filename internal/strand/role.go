@@ -47,7 +47,7 @@ func (s *Strand) chore(running *atomic.Bool, fn func(context.Context) error) {
 		defer s.steward.Kick()
 		defer running.Store(false)
 		for failures := 1; !s.Removed(); failures++ {
-			err := s.device.awake(s.ctx)
+			err := s.device.Awake(s.ctx)
 			if err == nil {
 				err = fn(s.ctx)
 			}
@@ -230,6 +230,7 @@ func (s *Strand) need(index uint64) {
 
 // verify catches up with the quorum, which a restored or copied disk must do before it answers anything.
 func (s *Strand) verify(ctx context.Context) error {
+	s.reclaimSeat(ctx)
 	_, err := s.catchUp(ctx)
 	return err
 }

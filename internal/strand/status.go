@@ -87,8 +87,12 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(voters < 3, "storage is too thin: with fewer than three storage devices, commits stop whenever one is away. "+
 		"Add hosts, or invite devices that stay on with the storage capability")
 	warn(len(m.GetRelays()) == 0, "the strand has no relay, so other devices can't find it. Add one with `strandline relays`")
-	warn(state.Roster != nil && !s.verified(), "this device's data was restored or copied, so it neither answers nor votes until it "+
-		"has caught up with a majority of the storage members. If they are gone for good, an admin can run `strandline recover`")
+	warn(state.Roster != nil && !s.verified(), "this device's data may have been restored or copied, so it neither answers nor votes "+
+		"until it has caught up with a majority of the storage members, or all of them are running. "+
+		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
+	if cause := s.voting.failure(); cause != nil {
+		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
+	}
 	warn(state.Roster != nil && state.Roster.Devices[s.device.Self].Storage && !seatIn(state, s.seat()).GetVoting(),
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
 	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()

@@ -82,6 +82,7 @@ type Strand struct {
 	busy    sync.WaitGroup
 	chores  chores
 	arbiter *recovery.Arbiter
+	voting  voting
 
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]

@@ -1,6 +1,7 @@
 package strand
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,9 +14,11 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // voter is the strand as host to its Raft group.
@@ -46,37 +49,101 @@ type halt struct {
 	unseated bool
 }
 
+// voting is what outlasts a strand's voters.
+type voting struct {
+	callingRoll atomic.Bool
+	setback     atomic.Pointer[setback]
+}
+
+// setback is the latest of a run of failures, which ends once a voter has lasted for longestSetback.
+type setback struct {
+	cause error
+	count int
+	at    time.Time
+}
+
+// The pause after a failure doubles from firstSetback to longestSetback.
+const firstSetback, longestSetback = 100 * time.Millisecond, 3 * time.Second
+
+func (b *setback) pause() time.Duration { return task.Backoff(b.count, firstSetback, longestSetback) }
+
+// failure returns the cause of a run of failures that has not ended.
+func (v *voting) failure() error {
+	if b := v.setback.Load(); b != nil && time.Since(b.at) < b.pause()+longestSetback {
+		return b.cause
+	}
+	return nil
+}
+
+// vote starts the Raft group, unless the disk is still being checked or the last group has only just failed.
+// Either way the steward is kicked when that is over.
 func (s *Strand) vote(seat uint64) {
-	state := s.replica.State()
-	v := &voter{Strand: s, seat: seat, disk: s.membership.Load().GetSeatDisk(), shortages: rate.Sometimes{Interval: time.Minute}}
+	if b := s.voting.setback.Load(); !s.diskChecked() || b != nil && time.Since(b.at) < b.pause() {
+		return
+	}
+	state, m := s.replica.State(), s.membership.Load()
+	v := &voter{Strand: s, seat: seat, disk: m.GetSeatDisk(), shortages: rate.Sometimes{Interval: time.Minute}}
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.id, Key: s.device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
-		Log: s.replica.Log(), Host: v, Logger: s.log,
+		Floor: consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()},
+		Log:   witnessedLog{s.replica.Log(), s.device.Witness}, Host: v, Logger: s.log,
 	})
 	if err != nil {
-		v.Halt(consensus.Forgetful, err)
-		s.recoverFrom(v)
+		s.pauseVoting(err)
 		return
 	}
 	v.group.SetStorage(storageSeats(state.Roster))
 	s.voter.Store(v)
+	if s.opened.Load() {
+		s.probeSoon() // the others may have gone on without this voter
+	}
 }
 
-// recoverFrom deals with the reason for which a voter has stopped.
+// witnessedLog raises the node's counter whenever a vote or an entry has become durable.
+type witnessedLog struct {
+	*replica.Log
+	witness *witness.Witness
+}
+
+func (l witnessedLog) Sync() error {
+	defer l.witness.Worked()
+	return l.Log.Sync()
+}
+
+// recoverFrom deals with the reason for which a voter has stopped. Only proven loss costs the seat.
 func (s *Strand) recoverFrom(v *voter) {
 	switch h := v.halted.Load(); {
 	case h.unseated:
 		_ = s.remember(func(m *wire.Membership) { m.Seat = 0 }) // if this fails, the group ignores the seat anyway
 	case h.trouble == consensus.Behind:
 		s.fellBehind(s.replica.State().Index + 1)
+	case h.trouble == consensus.Diverged:
+		s.replica.Diverge(h.err)
 	case h.trouble == consensus.Forgetful:
 		s.log.Error("this device has lost commits that it had stored; it will catch up before it votes again", "cause", h.err)
-		_ = s.remember(func(m *wire.Membership) { m.Seat, m.VerifiedDisk = 0, 0 }) // if this fails, the next heartbeat finds it again
+		_ = s.remember(func(m *wire.Membership) { m.SeatDisk, m.VerifiedDisk = 0, 0 }) // if this fails, the next heartbeat finds it again
 	default:
-		s.log.Error("the Raft group has stopped, and will start again", "cause", h.err)
-		task.Sleep(s.ctx, firstRetry)
+		s.pauseVoting(h.err)
 	}
+}
+
+func (s *Strand) pauseVoting(cause error) {
+	next := &setback{cause: cause, count: 1, at: time.Now()}
+	if s.voting.failure() != nil {
+		next.count += s.voting.setback.Load().count
+	}
+	s.voting.setback.Store(next)
+	log := s.log
+	if panicked, ok := errors.AsType[*consensus.PanicError](cause); ok {
+		log = log.With("stack", string(panicked.Stack))
+	}
+	log.Error("this device has stopped voting, and will start again", "cause", cause, "after", next.pause())
+	s.spawn(func() {
+		if task.Sleep(s.ctx, next.pause()) {
+			s.steward.Kick()
+		}
+	})
 }
 
 func (v *voter) stop(h halt) {
@@ -104,7 +171,6 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 		q.Applied()
 	}
 	v.source.Applied()
-	v.device.Witness.Worked()
 	v.device.Metrics.entries.Add(float64(len(entries)))
 	return v.replica.State().Config, nil
 }

@@ -1948,6 +1948,7 @@ type Call struct {
 	//	*Call_LogEnd
 	//	*Call_LogEntries
 	//	*Call_Appeal
+	//	*Call_RollCall
 	Request isCall_Request `protobuf_oneof:"request"`
 	// With pages: the history whose pages are wanted.
 	History       uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
@@ -2062,6 +2063,15 @@ func (x *Call) GetAppeal() *Appeal {
 	return nil
 }
 
+func (x *Call) GetRollCall() bool {
+	if x != nil {
+		if x, ok := x.Request.(*Call_RollCall); ok {
+			return x.RollCall
+		}
+	}
+	return false
+}
+
 func (x *Call) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -2101,6 +2111,10 @@ type Call_Appeal struct {
 	Appeal *Appeal `protobuf:"bytes,30,opt,name=appeal,proto3,oneof"`
 }
 
+type Call_RollCall struct {
+	RollCall bool `protobuf:"varint,40,opt,name=roll_call,json=rollCall,proto3,oneof"` // from a storage member in doubt; the body of the reply is an Attendance
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -2114,6 +2128,8 @@ func (*Call_LogEnd) isCall_Request() {}
 func (*Call_LogEntries) isCall_Request() {}
 
 func (*Call_Appeal) isCall_Request() {}
+
+func (*Call_RollCall) isCall_Request() {}
 
 // Appeal asks a voter that was said to be lost whether it disputes a recovery.
 type Appeal struct {
@@ -2761,7 +2777,7 @@ const file_messages_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x1d\n" +
 	"\tStaleDisk\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\"\xee\x02\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\"\x8d\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -2772,7 +2788,8 @@ const file_messages_proto_rawDesc = "" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
 	"logEntries\x121\n" +
-	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x18\n" +
+	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x1d\n" +
+	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistoryB\t\n" +
 	"\arequest\"T\n" +
 	"\x06Appeal\x12\x18\n" +
@@ -2928,6 +2945,7 @@ func file_messages_proto_init() {
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
 		(*Call_Appeal)(nil),
+		(*Call_RollCall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -529,6 +529,9 @@ type Membership struct {
 	Acknowledged uint64 `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// There may be later ones: the device had crashed, and stopped again before it had reached a majority.
 	Forgetful bool `protobuf:"varint,17,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// The end of the best log at the roll call by which the seat was last taken again. No shorter log gets its vote.
+	FloorTerm  uint64 `protobuf:"varint,40,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
 	Doubts        []*Doubt `protobuf:"bytes,30,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -689,6 +692,20 @@ func (x *Membership) GetForgetful() bool {
 		return x.Forgetful
 	}
 	return false
+}
+
+func (x *Membership) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *Membership) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
 }
 
 func (x *Membership) GetDoubts() []*Doubt {
@@ -1065,7 +1082,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xdb\x04\n" +
+	"\x04KEPT\x10\x02\"\x9b\x05\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1088,7 +1105,11 @@ const file_records_proto_rawDesc = "" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
 	"salvagedMs\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\x12\x1c\n" +
-	"\tforgetful\x18\x11 \x01(\bR\tforgetful\x12.\n" +
+	"\tforgetful\x18\x11 \x01(\bR\tforgetful\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18( \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18) \x01(\x04R\n" +
+	"floorIndex\x12.\n" +
 	"\x06doubts\x18\x1e \x03(\v2\x16.strandline.wire.DoubtR\x06doubts\"\xa0\x01\n" +
 	"\x05Doubt\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +

@@ -1,16 +1,20 @@
 // Package witness lets storage members watch one another's disks and clocks.
 //
-// Each keeps a counter on its disk, raises it as it works, and stamps its messages with it. A member that starts from a
-// lower count than a peer has seen was rolled back, even if its disk looks untouched, and is told so.
+// Each keeps a counter on its disk, and raises it as it works. It stamps its messages with the count, and leaves it in a
+// mark at its relays. A member that starts from a lower count than a peer or a relay has seen was rolled back, even if
+// its disk looks untouched.
 package witness
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/store"
@@ -26,6 +30,9 @@ const freshFor = 2 * time.Second
 
 // ownKey holds this node's own Stamp, whose disk field is the salt that Disown changes.
 var ownKey = []byte{'w'}
+
+// lineageKey holds this node's Lineage.
+var lineageKey = []byte{'w', 'l'}
 
 func peerKey(d ids.Device, disk uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{'w'}, d[:]...), disk)
@@ -43,89 +50,143 @@ type Witness struct {
 	disk        *store.Store
 	now         func() time.Time
 	log         *slog.Logger
+	changed     func()
 	run         uint64
 	startedFrom uint64
+	firstSalt   uint64 // as this run found it
 	counter     *task.Worker
 
-	saving      sync.Mutex
 	salt, count atomic.Uint64
+	lineage     atomic.Pointer[wire.Lineage]
+	marks       *marks
 
-	mu    sync.Mutex
-	peers map[ids.Device]*peer
+	mu       sync.Mutex
+	floor    uint64 // the next count is above it
+	disowned bool   // in this run
+	peers    map[ids.Device]*peer
+	// unsaved are the stamps that the next raise of the counter takes to the disk.
+	unsaved map[ids.Device]*wire.Stamp
+}
+
+// Options configure a Witness.
+type Options struct {
+	Disk   *store.Store
+	Now    func() time.Time
+	Logger *slog.Logger
+	// Changed is called when [Witness.Checked] or [Witness.Disk] may give another answer. It must not block.
+	Changed func()
 }
 
 // Open reads the node's counter.
-func Open(disk *store.Store, now func() time.Time, log *slog.Logger) (*Witness, error) {
-	w := &Witness{disk: disk, now: now, log: log, run: ids.Nonce(), peers: map[ids.Device]*peer{}}
-	own, err := w.load(ownKey)
-	if err != nil {
+func Open(o Options) (*Witness, error) {
+	w := &Witness{
+		disk: o.Disk, now: o.Now, log: o.Logger, changed: o.Changed, run: ids.Nonce(),
+		peers: map[ids.Device]*peer{}, unsaved: map[ids.Device]*wire.Stamp{},
+	}
+	own, lineage := new(wire.Stamp), &wire.Lineage{Id: o.Disk.DiskID()}
+	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage)); err != nil {
 		return nil, err
 	}
-	w.startedFrom = own.GetCounter()
+	w.startedFrom, w.firstSalt = own.GetCounter(), own.GetDisk()
 	w.salt.Store(own.GetDisk())
 	w.count.Store(own.GetCounter())
+	w.lineage.Store(lineage)
+	w.marks = newMarks(w)
 	w.counter = task.NewWorker(func() {
-		if err := w.raise(false); err != nil {
-			log.Warn("the disk's counter was not saved", "error", err)
-		}
+		w.save()
 		time.Sleep(countEvery)
 	})
 	return w, nil
 }
 
-// Close stops the counter.
-func (w *Witness) Close() { w.counter.Close() }
-
-func (w *Witness) load(key []byte) (*wire.Stamp, error) {
-	stamp := new(wire.Stamp)
-	saved, err := w.disk.Get(key)
-	if err == nil && saved != nil {
-		err = wire.Unmarshal(saved, stamp)
+// Close stops the counter, and tells the relays that the node has stopped. The network must still be open.
+func (w *Witness) Close() {
+	w.counter.Close()
+	if !w.disk.Full() {
+		w.save() // what happened since the counter's last turn
 	}
-	return stamp, err
+	w.marks.close()
 }
 
-func (w *Witness) save(key []byte, stamp *wire.Stamp, sync bool) error {
-	batch := w.disk.NewBatch()
-	batch.Set(key, wire.Marshal(stamp))
-	return batch.Commit(sync)
+// load leaves record as it is if the key has no value.
+func (w *Witness) load(key []byte, record proto.Message) error {
+	saved, err := w.disk.Get(key)
+	if err == nil && saved != nil {
+		err = wire.Unmarshal(saved, record)
+	}
+	return err
+}
+
+func (w *Witness) save() {
+	if err := w.raise(); err != nil {
+		w.log.Warn("the disk's counter was not saved", "error", err)
+	}
 }
 
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
-func (w *Witness) raise(disown bool) error {
-	w.saving.Lock()
-	defer w.saving.Unlock()
-	if disown {
-		w.salt.Store(ids.Nonce())
+func (w *Witness) raise() error {
+	batch := w.disk.NewBatch()
+	w.mu.Lock()
+	next := max(w.count.Load(), w.floor) + 1
+	for d, stamp := range w.unsaved {
+		batch.Set(peerKey(d, stamp.GetDisk()), wire.Marshal(stamp))
 	}
-	next := w.count.Load() + 1
-	if err := w.save(ownKey, &wire.Stamp{Disk: w.salt.Load(), Counter: next}, true); err != nil {
+	clear(w.unsaved)
+	w.mu.Unlock()
+	batch.Set(ownKey, wire.Marshal(&wire.Stamp{Disk: w.salt.Load(), Counter: next}))
+	batch.Set(lineageKey, wire.Marshal(w.lineage.Load()))
+	if err := batch.Commit(true); err != nil {
 		return err
 	}
 	w.count.Store(next)
+	w.marks.publisher.Kick()
 	return nil
 }
 
 // Disk identifies this node's history. It changes whenever the node may have forgotten something.
 func (w *Witness) Disk() uint64 { return w.disk.DiskID() ^ w.salt.Load() }
 
+// ChangeSince says what has happened to the node's history since [Witness.Disk] returned disk.
+func (w *Witness) ChangeSince(disk uint64) store.Change {
+	return w.disk.ChangeSince(disk ^ w.salt.Load())
+}
+
+// HasRival reports whether another copy of the data folder may still be running with that history.
+func (w *Witness) HasRival(disk uint64) bool { return disk != 0 && disk == w.lineage.Load().GetRival() }
+
+// WasMoved reports whether a relay has shown that this folder carries on just where the one with that history stopped.
+func (w *Witness) WasMoved(disk uint64) bool { return disk != 0 && disk == w.lineage.Load().GetMoved() }
+
 // Worked notes that the node has made a promise worth witnessing.
 func (w *Witness) Worked() { w.counter.Kick() }
 
-// Disown changes Disk if a peer's accusation names this run, and reports whether it did.
-func (w *Witness) Disown(accusation *wire.StaleDisk) (bool, error) {
-	if accusation.GetRun() != w.run^w.salt.Load() {
-		return false, nil
+// Accuse takes a peer's word that this run of the node began on a disk that had been rolled back.
+func (w *Witness) Accuse(by ids.Device, accusation *wire.StaleDisk) {
+	if accusation.GetRun() == w.run {
+		w.disown("the storage device "+by.Short(), 0)
 	}
-	return true, w.raise(true)
+}
+
+// disown ends the node's history, because someone has seen its counter at a value that this run didn't start from.
+func (w *Witness) disown(witness string, seen uint64) {
+	w.mu.Lock()
+	w.floor = max(w.floor, seen)
+	first := !w.disowned
+	if first {
+		w.disowned = true
+		w.salt.Store(ids.Nonce())
+	}
+	w.mu.Unlock()
+	if first {
+		w.log.Error("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", witness)
+		w.changed()
+	}
+	w.Worked()
 }
 
 // Stamp returns what goes on a message to a storage member.
 func (w *Witness) Stamp() *wire.Stamp {
-	salt := w.salt.Load()
-	return &wire.Stamp{
-		Disk: w.disk.DiskID() ^ salt, Run: w.run ^ salt, StartedFrom: w.startedFrom, Counter: w.count.Load(), TimeMs: w.now().UnixMilli(),
-	}
+	return &wire.Stamp{Disk: w.Disk(), Run: w.run, StartedFrom: w.startedFrom, Counter: w.count.Load(), TimeMs: w.now().UnixMilli()}
 }
 
 // Finding is what a stamp says of its sender.
@@ -138,39 +199,21 @@ const (
 	RolledBack         // its disk is older than it was; nothing that it says may count
 )
 
-// Check records a storage member's stamp.
-func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) Finding {
-	finding, news := w.note(from, stamp)
-	// A write to a full disk waits for space, and the network must not wait with it.
-	if news && !w.disk.Full() {
-		if err := w.save(peerKey(from, stamp.GetDisk()), stamp, false); err != nil {
-			w.log.Warn("a peer's counter was not saved", "error", err)
-		}
-	}
-	return finding
-}
-
-func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, news bool) {
+// Check records a storage member's stamp. It reads the disk only for the first stamp of a disk, and never writes.
+func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
+	w.marks.networkWorks()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := w.peers[from]
-	if p == nil || p.stamp.GetDisk() != stamp.GetDisk() {
-		seen, err := w.load(peerKey(from, stamp.GetDisk()))
-		if err != nil {
-			w.log.Warn("a peer's counter was not read", "error", err)
-		}
-		seen.Disk = stamp.GetDisk()
-		p = &peer{stamp: seen}
-		w.peers[from] = p
-	}
+	p := w.peer(from, stamp.GetDisk())
 	if stamp.GetRun() != p.stamp.GetRun() {
 		if stamp.GetStartedFrom() < p.stamp.GetCounter() {
-			return RolledBack, false
+			return RolledBack
 		}
 		finding = Restarted
 	}
-	if news = finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter(); news {
-		p.stamp = stamp
+	if finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter() {
+		p.stamp, w.unsaved[from] = stamp, stamp
+		w.counter.Kick()
 	}
 	p.clock = time.UnixMilli(stamp.GetTimeMs())
 	if behind := w.now().Sub(p.clock); p.at.IsZero() {
@@ -179,7 +222,25 @@ func (w *Witness) note(from ids.Device, stamp *wire.Stamp) (finding Finding, new
 		p.queue.note(behind, time.Since(p.at))
 	}
 	p.at = time.Now()
-	return finding, news
+	return finding
+}
+
+// peer returns the record of a device's disk. The caller holds w.mu, which is released while the record is read.
+func (w *Witness) peer(d ids.Device, disk uint64) *peer {
+	if p := w.peers[d]; p != nil && p.stamp.GetDisk() == disk {
+		return p
+	}
+	w.mu.Unlock()
+	seen := new(wire.Stamp)
+	if err := w.load(peerKey(d, disk), seen); err != nil {
+		w.log.Warn("a peer's counter was not read", "error", err)
+	}
+	seen.Disk = disk
+	w.mu.Lock()
+	if p := w.peers[d]; p == nil || p.stamp.GetDisk() != disk {
+		w.peers[d] = &peer{stamp: seen}
+	}
+	return w.peers[d]
 }
 
 // Heard returns when a peer's latest stamp came, or zero. While its stamps come late that is put off by a round trip

@@ -26,7 +26,7 @@ func open(t *testing.T, fs vfs.FS) *Witness {
 	t.Helper()
 	disk, err := store.Open("/data", store.Options{FS: fs})
 	must(t, err)
-	w, err := Open(disk, time.Now, slog.New(slog.DiscardHandler))
+	w, err := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Changed: func() {}})
 	must(t, err)
 	t.Cleanup(func() { w.Close(); must(t, disk.Close()) })
 	return w
@@ -36,9 +36,9 @@ func TestRollbackIsToldFromARestartAndCanBeDisowned(t *testing.T) {
 	ownFS, peerFS, peer := vfs.NewCrashableMem(), vfs.NewCrashableMem(), ids.Device{1}
 	own, first := open(t, ownFS), open(t, peerFS)
 	snapshot := peerFS.CrashClone(vfs.CrashCloneCfg{})
-	must(t, first.raise(false))
+	must(t, first.raise())
 	own.Check(peer, first.Stamp())
-	must(t, own.disk.Sync())
+	must(t, own.raise())
 	own = open(t, ownFS.CrashClone(vfs.CrashCloneCfg{}))
 
 	restarted, rolledBack := open(t, peerFS.CrashClone(vfs.CrashCloneCfg{})), open(t, snapshot)
@@ -51,10 +51,10 @@ func TestRollbackIsToldFromARestartAndCanBeDisowned(t *testing.T) {
 	if got := own.Check(peer, stamp); got != RolledBack {
 		t.Fatal("a rollback passed as", got)
 	}
-	for i, want := range []bool{true, false} { // an accusation counts once
-		if disowned, err := rolledBack.Disown(&wire.StaleDisk{Run: stamp.GetRun()}); disowned != want || err != nil {
-			t.Fatalf("accusation %d: %v, %v", i, disowned, err)
-		}
+	rolledBack.Accuse(peer, &wire.StaleDisk{Run: stamp.GetRun()})
+	disowned := rolledBack.Disk()
+	if rolledBack.Accuse(peer, &wire.StaleDisk{Run: stamp.GetRun()}); rolledBack.Disk() != disowned {
+		t.Fatal("an accusation counted twice")
 	}
 	if rolledBack.Disk() == stamp.GetDisk() || own.Check(peer, rolledBack.Stamp()) == RolledBack {
 		t.Fatal("a disowned disk kept its identity")

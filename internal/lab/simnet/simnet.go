@@ -207,6 +207,9 @@ func (p *port) deliver(name pipeName, message []byte) {
 func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
+	if p.net.ports[p.self] != p {
+		return // it has been unplugged
+	}
 	if p.net.records[secret] == nil {
 		p.net.records[secret] = map[ids.Device][]byte{}
 	}

@@ -1,0 +1,125 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// effects are what the group has decided under its lock, and has yet to tell its host.
+type effects struct {
+	queued []effect
+	// emitting says that some goroutine is working through queued. Only one does, which keeps their order.
+	emitting bool
+	emitted  sync.Cond
+}
+
+// effect is a message to send, or else a call to make.
+type effect struct {
+	to      ids.Device
+	lane    link.Lane
+	message *wire.Peer
+	call    func()
+}
+
+func (g *Group) post(to ids.Device, lane link.Lane, m *wire.Peer) {
+	g.queued = append(g.queued, effect{to: to, lane: lane, message: m})
+}
+
+func (g *Group) later(call func()) { g.queued = append(g.queued, effect{call: call}) }
+
+// do runs fn under the lock, and then carries out what Raft asks. It reports false if the group has halted.
+func (g *Group) do(fn func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.halted {
+		return false
+	}
+	if err := guarded(func() error { fn(); g.flush(); return nil }); err != nil {
+		g.halt(Failed, err)
+	}
+	g.emit()
+	return true
+}
+
+// emit is called with the lock held, and releases it while the host's methods run.
+func (g *Group) emit() {
+	if g.emitting {
+		return
+	}
+	g.emitting = true
+	for len(g.queued) > 0 {
+		batch := g.queued
+		g.queued = nil
+		g.mu.Unlock()
+		var err error
+		for _, e := range batch {
+			err = errors.Join(err, guarded(func() error { e.run(g.Host); return nil }))
+		}
+		g.mu.Lock()
+		if err != nil {
+			g.halt(Failed, err)
+		}
+	}
+	g.emitting = false
+	g.emitted.Broadcast()
+}
+
+func (e effect) run(host Host) {
+	if e.call != nil {
+		e.call()
+	} else {
+		host.Send(e.to, e.lane, e.message)
+	}
+}
+
+// guarded turns a panic into an error. Raft panics on any error from its log, and one strand's trouble must not stop
+// the thousands of others on the node.
+func guarded(fn func() error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = &PanicError{Value: p, Stack: debug.Stack()}
+		}
+	}()
+	return fn()
+}
+
+// PanicError is why a group has halted, if that was a panic.
+type PanicError struct {
+	Value any
+	Stack []byte
+}
+
+func (e *PanicError) Error() string { return fmt.Sprint("panic: ", e.Value) }
+
+func (g *Group) halt(why Trouble, err error) {
+	if !g.halted {
+		g.stop()
+		g.later(func() { g.Host.Halt(why, err) })
+	}
+}
+
+func (g *Group) stop() {
+	g.halted = true
+	g.sleep()
+	g.endTenure()
+}
+
+// Close stops the group, and waits for its workers and its last calls to the host.
+func (g *Group) Close() {
+	g.mu.Lock()
+	g.stop()
+	g.emit()
+	for g.emitting {
+		g.emitted.Wait()
+	}
+	g.mu.Unlock()
+	g.appender.Close()
+	g.applier.Close()
+	g.reader.Close()
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// reopenAfter is how long a strand that could not be opened stays closed.
+const reopenAfter = time.Second
+
+// slot holds a strand, which is opened when first needed.
+type slot struct {
+	id         ids.Strand
+	membership *wire.Membership // as it was when the slot was made
+	// interrupted says that the strand was on the disk when the node last crashed.
+	interrupted bool
+	inbox       inbox
+
+	strand  atomic.Pointer[strand.Strand]
+	opening task.LongLock
+	// These are guarded by opening.
+	err      error
+	failedAt time.Time
+	closed   bool
+}
+
+func newSlot(id ids.Strand, m *wire.Membership, interrupted bool) *slot {
+	return &slot{id: id, membership: m, interrupted: interrupted, opening: task.NewLongLock()}
+}
+
+// open returns a slot's strand. A failure, such as a lack of file descriptors, lasts only until a later call succeeds.
+func (n *Node) open(s *slot) (*strand.Strand, error) {
+	if open := s.strand.Load(); open != nil {
+		return open, nil
+	}
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	switch open := s.strand.Load(); {
+	case open != nil:
+		return open, nil
+	case s.closed:
+		return nil, strand.ErrClosed
+	case s.err != nil && time.Since(s.failedAt) < reopenAfter:
+		return nil, s.err
+	}
+	open, err := strand.Open(n.device, s.id, s.membership)
+	if err != nil {
+		s.err, s.failedAt = err, time.Now()
+		n.device.Logger.Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
+		return nil, err
+	}
+	if s.interrupted {
+		open.Interrupted()
+	}
+	s.strand.Store(open)
+	open.Reconsider() // news of the disk may have come while it was opening
+	open.Start()
+	return open, nil
+}
+
+// shut keeps a slot from opening, and returns its strand if it already has.
+func (s *slot) shut() *strand.Strand {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	s.closed = true
+	return s.strand.Load()
+}
+
+// isUnsaved reports whether a closed slot knows something of the device's own commits that the disk doesn't.
+func (s *slot) isUnsaved() bool {
+	if open := s.strand.Load(); open != nil {
+		return !open.Saved()
+	}
+	return s.interrupted
+}
+
+// reconsider tells the open strands that there is news of the node's disk.
+func (n *Node) reconsider() {
+	n.spawn(func() {
+		for _, slot := range n.allSlots() {
+			if s := slot.strand.Load(); s != nil {
+				s.Reconsider()
+			}
+		}
+	})
+}

@@ -1,0 +1,224 @@
+package strand
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/consensus"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A voter is in doubt when its disk may have forgotten what its seat promised. If a majority works without it, it can
+// catch up and take a new seat. Or it can call the roll: every commit is on a majority, so if all voters answer and
+// fewer than a majority have lost anything, the best of their logs holds every commit, and the highest of their terms
+// covers every vote. The voter then takes its old seat again, and votes only in later terms and for logs as good.
+
+// rollCallTime is how long the voters have to answer a roll call.
+const rollCallTime = 2 * time.Second
+
+// inDoubt reports whether this device has a seat that its disk can't answer for.
+func (s *Strand) inDoubt() bool {
+	seat := s.membership.Load().GetSeat()
+	return seat != 0 && s.seat() == 0 && seatIn(s.replica.State(), seat) != nil
+}
+
+// reclaimSeat calls the roll if this device is in doubt, and takes its seat again if the answers allow.
+func (s *Strand) reclaimSeat(ctx context.Context) {
+	if !s.inDoubt() || !s.voting.callingRoll.CompareAndSwap(false, true) {
+		return
+	}
+	defer s.voting.callingRoll.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
+	defer cancel()
+	before, disk, voters := s.membership.Load(), s.device.Witness.Disk(), s.courier.Voters()
+	roll, err := s.callRoll(ctx, voters)
+	if err != nil {
+		s.log.Debug("not every storage device answered the roll call", "error", err)
+		return
+	}
+	if !roll.vouchesFor(s.device.Self, voters, s.mayResumeCopy(before.GetSeatDisk(), voters)) {
+		return
+	}
+	if !s.exclusive.LockWithin(rollCallTime) {
+		return
+	}
+	defer s.steward.Kick()
+	defer s.exclusive.Unlock()
+	if s.membership.Load().GetSeat() != before.GetSeat() || !s.inDoubt() {
+		return
+	}
+	term, floor := roll.best()
+	if roll[s.device.Self].lost() {
+		term++ // which deposes any leader, with its count of what this seat has acknowledged
+	}
+	if err = consensus.Abstain(s.replica.Log(), term); err == nil {
+		err = s.remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
+	}
+	s.log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
+}
+
+// mayResumeCopy reports whether a copy of the given disk may stand in for it. Among fewer than three voters, one that is
+// cloned is no minority. An only voter has no other log to fall back on, so if any other device relies on it,
+// it needs its relays' word that the copy is no old backup.
+func (s *Strand) mayResumeCopy(disk uint64, voters *wire.Council) bool {
+	w, n := s.device.Witness, len(voters.GetDevices())
+	if n < 3 && w.HasRival(disk) {
+		return false
+	}
+	r := s.replica.State().Roster
+	return n > 1 || w.WasMoved(disk) || r != nil && len(r.Devices) == 1
+}
+
+// roll is the answers to a roll call.
+type roll map[ids.Device]attendee
+
+type attendee struct{ *wire.Attendance }
+
+func (p attendee) change() store.Change {
+	return store.Change(min(p.GetChange(), uint32(store.Replaced)))
+}
+func (p attendee) lost() bool { return p.change() == store.Replaced }
+
+// callRoll fails unless all the voters answer, and all who may have become voters by entries that those hold.
+func (s *Strand) callRoll(ctx context.Context, voters *wire.Council) (roll, error) {
+	answers := roll{}
+	for unasked := append(council.Devices(voters), s.device.Self); len(unasked) > 0; {
+		slices.SortFunc(unasked, ids.Device.Compare)
+		asked := slices.Compact(unasked)
+		replies := make([]wire.Attendance, len(asked))
+		calls, ctx := errgroup.WithContext(ctx)
+		for i, d := range asked {
+			answers[d] = attendee{&replies[i]}
+			calls.Go(func() error {
+				reply, err := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}}, nil)
+				if err != nil {
+					return err
+				}
+				return wire.Unmarshal(reply.GetBody(), &replies[i])
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return nil, err
+		}
+		unasked = answers.joining(voters)
+	}
+	return answers, nil
+}
+
+// joining returns the devices that may be about to join the voters, and have not answered.
+func (r roll) joining(voters *wire.Council) (devices []ids.Device) {
+	for _, p := range r {
+		for _, joiner := range p.GetJoining() {
+			d, _ := ids.DeviceFrom(joiner)
+			if _, answered := r[d]; !answered && council.Compare(p.GetCouncil(), voters) == 0 {
+				devices = append(devices, d)
+			}
+		}
+	}
+	return devices
+}
+
+// vouchesFor reports whether a device may take its seat again.
+func (r roll) vouchesFor(self ids.Device, voters *wire.Council, mayResumeCopy bool) bool {
+	own := r[self].change()
+	var lost, sounder int
+	for d, p := range r {
+		if council.Compare(p.GetCouncil(), voters) > 0 {
+			return false // the voters have changed since
+		}
+		if council.Has(voters, d) && p.lost() {
+			lost++
+		}
+		if council.Has(voters, d) && p.change() < own {
+			sounder++
+		}
+	}
+	majority := council.Majority(voters)
+	switch {
+	case lost >= majority:
+		return false
+	case own <= store.Touched:
+		return true
+	case !mayResumeCopy:
+		return false
+	default:
+		// A new seat is safer for a copy, whose original may be running, and for a disk that is known to be old.
+		return sounder < majority
+	}
+}
+
+// best returns the highest term, and the end of the log that would win an election.
+func (r roll) best() (term uint64, end consensus.Position) {
+	for _, p := range r {
+		term = max(term, p.GetTerm(), p.GetLastTerm())
+		if theirs := (consensus.Position{Term: p.GetLastTerm(), Index: p.GetLastIndex()}); end.Before(theirs) {
+			end = theirs
+		}
+	}
+	return term, end
+}
+
+// answerRollCall says how far this device's disk can be trusted, and what it holds.
+func (s *Strand) answerRollCall(ctx context.Context, from ids.Device) (*wire.Reply, error) {
+	if !s.isStorage(from) {
+		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
+	}
+	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
+	defer cancel()
+	if err := s.replica.Advanced().Until(ctx, s.diskChecked); err != nil {
+		return nil, err
+	}
+	if from != s.device.Self && s.inDoubt() {
+		s.spawn(func() { s.reclaimSeat(s.ctx) }) // the caller may be the last voter that this one was waiting for
+	}
+	state, m := s.replica.State(), s.membership.Load()
+	answer := &wire.Attendance{Change: uint32(s.device.Witness.ChangeSince(m.GetSeatDisk()))}
+	if c := state.Council(); c != nil {
+		answer.Council = council.Renumbered(c, c.GetNumber())
+	}
+	if seatIn(state, m.GetSeat()) == nil {
+		answer.Change = uint32(store.Replaced)
+	}
+	if v := s.voter.Load(); v != nil {
+		var err error
+		if answer.Term, err = v.group.Settle(ctx); err != nil {
+			return nil, err
+		}
+	}
+	log := s.replica.Log().State()
+	answer.Term, answer.LastTerm, answer.LastIndex = max(answer.GetTerm(), log.GetTerm()), log.GetLastTerm(), log.GetLastIndex()
+	if s.replica.NextHandOver() != 0 {
+		for _, seat := range state.Config.GetSeats() {
+			answer.Joining = append(answer.Joining, seat.GetDevice())
+		}
+	}
+	// The caller will insist on a log this good, so a crash must not shorten it.
+	return &wire.Reply{Body: wire.Marshal(answer)}, s.replica.Log().Sync()
+}
+
+// diskChecked reports whether the relays have had their chance to show that this device's disk is old.
+func (s *Strand) diskChecked() bool {
+	return s.device.Witness.Checked(len(s.courier.Voters().GetDevices()) == 1)
+}
+
+// markAt has the node keep its mark at a strand's relays for as long as it stores the strand.
+func (s *Strand) markAt(circle link.Circle) {
+	if !circle.Storage && s.membership.Load().GetSeat() == 0 {
+		circle.Relays = nil
+	}
+	s.device.Witness.UseRelays(s.id, circle.Relays)
+}
+
+// Reconsider has the strand act on news of the node's disk.
+func (s *Strand) Reconsider() {
+	s.replica.Advanced().Broadcast()
+	s.steward.Kick()
+}
