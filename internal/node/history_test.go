@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -178,6 +179,9 @@ func (c *cluster) forkSleeper(dismiss func(exAdmin *device)) (exAdmin, sleeper *
 	}
 	sleeper.mustExec("UPDATE t SET n = n + 10")
 	sleeper.awaitFresh(11)
+	if !sleeper.warnsOf("not confirmed") {
+		c.Fatal("the sleeper follows the recovery in silence")
+	}
 	return exAdmin, sleeper, queued
 }
 
@@ -212,6 +216,15 @@ func TestASleeperReturnsFromAnExAdminsRecovery(t *testing.T) {
 				}
 				if len(sleeper.abandoned()) != 1 || !sleeper.warnsOf(sleeper.abandoned()[0]) {
 					c.Fatal("the sleeper kept", sleeper.abandoned(), "and warns", sleeper.strand().Status().Warnings)
+				}
+				c.eventually("a report", func() bool { return sleeper.warnsOf("lists each row") })
+				report, err := os.ReadFile(strings.TrimSuffix(sleeper.abandoned()[0], "ite"))
+				if err != nil || !strings.Contains(string(report), `INSERT INTO "t"("n", "pad") VALUES (11, NULL);`) {
+					c.Fatalf("the report says %s (%v)", report, err)
+				}
+				c.must(os.Remove(sleeper.abandoned()[0]))
+				if sleeper.warnsOf("went on without") || sleeper.warnsOf("not confirmed") {
+					c.Fatal("the sleeper still warns:", sleeper.strand().Status().Warnings)
 				}
 				if exAdmin.node != nil {
 					c.eventually("the ex-admin hears of its removal", exAdmin.strand().Removed)

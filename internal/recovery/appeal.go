@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -65,6 +66,20 @@ func (a *Arbiter) Appeal() {
 			}
 		}
 	})
+}
+
+// Warnings tells the user of a recent recovery that the old voters have neither followed nor disputed.
+func (a *Arbiter) Warnings() []string {
+	const notice = 24 * time.Hour
+	r := a.State().Roster
+	for _, d := range slices.Backward(a.Membership().GetDoubts()) {
+		founder, _ := ids.DeviceFrom(d.GetFounder())
+		if r != nil && founder != a.Self && a.Now().Sub(time.UnixMilli(d.GetSinceMs())) < notice {
+			return []string{fmt.Sprintf("this device follows a recovery by %q that the former storage members have not confirmed. "+
+				"If they come back and dispute it, the device returns to them and reports what they lack", r.Members[r.Devices[founder].Member].Name)}
+		}
+	}
+	return nil
 }
 
 func appealPause(age time.Duration) time.Duration {

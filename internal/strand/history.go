@@ -3,12 +3,9 @@ package strand
 import (
 	"context"
 	"errors"
-	"fmt"
-	"path/filepath"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
@@ -204,8 +201,8 @@ func (s *Strand) leaveHistory(ctx context.Context) error {
 		return nil
 	}
 	return s.replica.Abandon(func(last replica.Snapshot) error {
-		path := filepath.Join(s.device.Dir, fmt.Sprintf("abandoned-%s-%d-%08x.sqlite", s.id, last.Position, uint32(last.Checksum)))
-		if err := engine.Export(ctx, last, path); err != nil {
+		path, err := s.copies().Keep(ctx, last, last.Position, last.Checksum)
+		if err != nil {
 			s.log.Error("the commits that the strand lacks can't be saved, so the replica is not replaced yet", "error", err)
 			return err
 		}
@@ -216,8 +213,49 @@ func (s *Strand) leaveHistory(ctx context.Context) error {
 			return err
 		}
 		s.forgetIndexes()
+		defer s.reportLosses()
 		return s.remember(func(m *wire.Membership) { m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = path, 0, 0 })
 	})
+}
+
+func (s *Strand) copies() recovery.Copies { return recovery.Copies{Dir: s.device.Dir, Strand: s.id} }
+
+// reportLosses lists what an abandoned history held that the strand lacks, once the replica is current again.
+// If that fails the copy is still there, and the next start tries again.
+func (s *Strand) reportLosses() {
+	if s.membership.Load().GetAbandonedCopy() == "" {
+		return
+	}
+	s.once(&s.chores.report, func(ctx context.Context) {
+		if s.replica.Advanced().Until(ctx, func() bool { return s.replica.State().Usable() && s.verified() }) != nil {
+			return
+		}
+		// Queued writes that are being sent again are not lost.
+		draining, cancel := context.WithTimeout(ctx, longestCatchUp)
+		defer cancel()
+		if s.outbox.Drain(draining) == nil {
+			_ = s.WaitApplied(draining, s.acknowledged.Load()) // at worst the report lists them
+		}
+		head, err := s.replica.Head()
+		if err == nil {
+			defer head.Release()
+			err = s.copies().Report(ctx, head, head.Position)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.log.Warn("the rows that the strand lacks could not be listed", "error", err)
+		}
+	})
+}
+
+// historyWarnings tells the user what this device has had to abandon, and of a recovery that may yet prove false.
+func (s *Strand) historyWarnings() (warnings []string) {
+	if s.replica.State().Diverged {
+		warnings = append(warnings, "this device holds commits that the strand lacks. It answers nothing until it has saved them and copied the strand afresh")
+	}
+	if s.membership.Load().GetAbandonedCopy() != "" {
+		warnings = append(warnings, s.copies().Warnings()...)
+	}
+	return append(warnings, s.arbiter.Warnings()...)
 }
 
 // finishOldMove judges the replica of a data folder in which an earlier version had believed a recovery, but not copied it.

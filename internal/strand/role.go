@@ -29,7 +29,7 @@ import (
 
 // chores are the background jobs, of which one of each kind runs at a time.
 type chores struct {
-	redeem, copy, verify, takeSeat, lookUp, summon, probe, recheck, recall atomic.Bool
+	redeem, copy, verify, takeSeat, lookUp, summon, probe, recheck, report, recall atomic.Bool
 }
 
 const (

@@ -102,7 +102,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
 	warn(s.device.Quota.Over(s.id), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
 		"Raise --host-bytes, or have the strand use another host")
-	warn(state.Diverged, "this device holds commits that the strand lacks. It answers nothing until it has saved them and copied the strand afresh")
-	warn(m.GetAbandonedCopy() != "", "the strand went on without some commits that this device held. They are in %s", m.GetAbandonedCopy())
+	for _, warning := range s.historyWarnings() {
+		warn(true, "%s", warning)
+	}
 	return warnings
 }

@@ -169,6 +169,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.takeRole()
 	s.exclusive.Unlock()
 	s.opened.Store(true)
+	s.reportLosses()
 	s.steward.Kick()
 	return s, nil
 }

@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// RowsOnlyIn calls each, table by table, with an INSERT for every row that the database at path holds and the one at
+// otherPath lacks. A row counts by its values, so one that has been updated is among them.
+func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert string) error) error {
+	return withFile(ctx, path, "ro", func(f *plainFile) error {
+		if err := f.exec(`ATTACH ` + sqlite3.Quote(otherPath) + ` AS other`); err != nil {
+			return err
+		}
+		tables, err := f.query(`SELECT name FROM pragma_table_list
+			WHERE schema = 'main' AND type IN ('table', 'virtual') AND name NOT LIKE 'sqlite\_%' ESCAPE '\' ORDER BY name`)
+		for _, row := range tables {
+			table := text(row[0])
+			if err := f.rowsOnlyInMain(table, each); err != nil {
+				return fmt.Errorf("compare %s: %w", table, err)
+			}
+		}
+		return err
+	})
+}
+
+func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error) error {
+	columns, err := f.storedColumns("main", table)
+	if err != nil {
+		return err
+	}
+	others, err := f.storedColumns("other", table)
+	if err != nil {
+		return err
+	}
+	name, values := sqlite3.QuoteIdentifier(table), "concat_ws(', ', quote("+strings.Join(columns, "), quote(")+"))"
+	// Counting, unlike EXCEPT, also finds the second of two equal rows.
+	rows := fmt.Sprintf(`SELECT %s AS row, 1 AS n FROM main.%s`, values, name)
+	if !slices.ContainsFunc(columns, func(c string) bool { return !slices.Contains(others, c) }) {
+		rows += fmt.Sprintf(` UNION ALL SELECT %s, -1 FROM other.%s`, values, name)
+	}
+	stmt, _, err := f.db.Prepare(`SELECT row, sum(n) FROM (` + rows + `) GROUP BY row HAVING sum(n) > 0`)
+	if err != nil {
+		return f.world.explain(err)
+	}
+	start := fmt.Sprintf("INSERT INTO %s(%s) VALUES (", name, strings.Join(columns, ", "))
+	for err == nil && stmt.Step() {
+		for n := stmt.ColumnInt64(1); n > 0 && err == nil; n-- {
+			err = each(start + stmt.ColumnText(0) + ");")
+		}
+	}
+	return errors.Join(err, f.world.explain(errors.Join(stmt.Err(), stmt.Close())))
+}
+
+// storedColumns returns the quoted names of the columns that an INSERT can set, or none if there is no such table.
+func (f *plainFile) storedColumns(schema, table string) (columns []string, err error) {
+	rows, err := f.query(fmt.Sprintf(`SELECT name FROM pragma_table_xinfo(%s, %s) WHERE hidden = 0`, sqlite3.Quote(table), sqlite3.Quote(schema)))
+	for _, row := range rows {
+		columns = append(columns, sqlite3.QuoteIdentifier(text(row[0])))
+	}
+	return columns, err
+}
