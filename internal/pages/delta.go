@@ -18,14 +18,18 @@ const (
 	copyBits    = 2
 )
 
-// MaxChanged is the most pages that one delta may change or add.
-const MaxChanged = 1 << 17
+const (
+	// MaxChanged is the most pages that one delta may change or add.
+	MaxChanged = 1 << 17
+	// MaxDelta bounds a delta's size in bytes, once it is compressed.
+	MaxDelta = 64 << 20
+)
 
 var (
 	// ErrBadDelta means that a delta is damaged, or was made for another base.
 	ErrBadDelta = errors.New("bad page delta")
-	// ErrTooManyChanges means that more than [MaxChanged] pages changed.
-	ErrTooManyChanges = errors.New("too many changed pages for one delta")
+	// ErrTooLarge means that a delta would pass [MaxChanged] or [MaxDelta].
+	ErrTooLarge = errors.New("too many changes for one delta")
 )
 
 // zero is the old version of every new page.

@@ -140,7 +140,7 @@ func TestDecodeOnDivergedBaseChangesChecksum(t *testing.T) {
 }
 
 func TestEncodeRefusesBadChanges(t *testing.T) {
-	if _, _, err := new(Encoder).Encode(Empty{}, 0, Changes{Count: MaxChanged + 1}); !errors.Is(err, ErrTooManyChanges) {
+	if _, _, err := new(Encoder).Encode(Empty{}, 0, Changes{Count: MaxChanged + 1}); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("huge growth: %v", err)
 	}
 	if _, _, err := new(Encoder).Encode(Empty{}, 0, Changes{1, map[uint32]*Page{1: {}}}); err == nil {

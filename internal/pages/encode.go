@@ -26,7 +26,23 @@ type encoding struct {
 	fresh   []*Page
 	read    copies
 	matcher matcher
-	body    []byte
+	body    body
+}
+
+// body is a delta's body in the making. It is compressed as it grows, so a large one is never whole in memory.
+type body struct {
+	blocks [][]byte // compressed
+	bytes  int      // in blocks
+	open   []byte   // what follows them
+}
+
+func (b *body) closeBlock() error {
+	block := slices.Clone(Compress(make([]byte, 0, len(b.open)+len(b.open)/64), b.open))
+	b.blocks, b.bytes, b.open = append(b.blocks, block), b.bytes+len(block), b.open[:0]
+	if b.bytes >= MaxDelta {
+		return ErrTooLarge
+	}
+	return nil
 }
 
 // Encode returns the delta from base to changes, compressed when that pays, and sum updated to match.
@@ -35,29 +51,54 @@ func (*Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, afte
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
 
+	if after, err = e.build(base, sum, c); err != nil {
+		return nil, 0, err
+	}
+	b := &e.body
+	if len(b.blocks) == 0 && len(b.open) < compressFrom {
+		return slices.Concat([]byte{formatPlain}, b.open), after, nil
+	}
+	whole := b.open
+	if err := b.closeBlock(); err != nil {
+		return nil, 0, err
+	}
+	if len(b.blocks) == 1 && b.bytes >= len(whole) {
+		return slices.Concat([]byte{formatPlain}, whole), after, nil
+	}
+	return slices.Concat(slices.Insert(b.blocks, 0, []byte{formatCompressed})...), after, nil
+}
+
+// Blocks returns the body of the delta that [Encoder.Encode] would make, in parts that [Decompress] takes one by one.
+// The body holds every byte of the changes that base lacks, in order.
+func Blocks(base Source, c Changes) ([][]byte, error) {
+	e := encodings.Get().(*encoding)
+	defer e.recycle()
+	if _, err := e.build(base, 0, c); err != nil {
+		return nil, err
+	}
+	if err := e.body.closeBlock(); err != nil {
+		return nil, err
+	}
+	return e.body.blocks, nil
+}
+
+// build fills e.body, and returns sum updated to match the changes.
+func (e *encoding) build(base Source, sum Checksum, c Changes) (Checksum, error) {
 	removed, err := sumFrom(base, c.Count)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
-	if after, err = e.collect(base, sum-removed, c); err != nil {
-		return nil, 0, err
+	if sum, err = e.collect(base, sum-removed, c); err != nil {
+		return 0, err
 	}
-	e.body = binary.AppendUvarint(append(e.body[:0], formatPlain), uint64(c.Count))
-	e.body = binary.AppendUvarint(e.body, uint64(len(e.numbers)))
+	list := binary.AppendUvarint(binary.AppendUvarint(e.body.open, uint64(c.Count)), uint64(len(e.numbers)))
 	next := uint32(0)
 	for _, n := range e.numbers {
-		e.body = binary.AppendUvarint(e.body, uint64(n-next))
+		list = binary.AppendUvarint(list, uint64(n-next))
 		next = n + 1
 	}
-	e.body = e.matcher.spell(e.body, e.fresh)
-
-	if len(e.body) >= compressFrom {
-		packed := Compress(append(make([]byte, 0, len(e.body)), formatCompressed), e.body[1:])
-		if len(packed) < len(e.body) {
-			return slices.Clone(packed), after, nil
-		}
-	}
-	return slices.Clone(e.body), after, nil
+	e.body.open = list
+	return sum, e.matcher.spell(&e.body, e.fresh)
 }
 
 // collect lists the pages that really changed, with both their versions.
@@ -80,7 +121,7 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 			continue
 		}
 		if len(e.numbers) == MaxChanged {
-			return 0, ErrTooManyChanges
+			return 0, ErrTooLarge
 		}
 		e.numbers, e.matcher.old, e.fresh = append(e.numbers, n), append(e.matcher.old, old), append(e.fresh, page)
 		sum = sum.replace(n, old, page)
@@ -91,7 +132,7 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 // writtenPages appends, in order, the pages that c writes or adds to a database of count pages.
 func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 	if c.Count > count && c.Count-count > MaxChanged {
-		return nil, ErrTooManyChanges
+		return nil, ErrTooLarge
 	}
 	for n := range c.Pages {
 		if n >= c.Count {
@@ -114,6 +155,7 @@ func (e *encoding) recycle() {
 	clear(e.matcher.old)
 	clear(e.fresh)
 	e.numbers, e.matcher.old, e.fresh = e.numbers[:0], e.matcher.old[:0], e.fresh[:0]
+	e.body = body{open: e.body.open[:0]}
 	if !large {
 		encodings.Put(e)
 	}

@@ -10,9 +10,11 @@ const (
 	minCopy = 4
 	// longCopy is a copy so good that no other source is tried.
 	longCopy = 48
-	// The index holds the window bytes at every stride-th offset of a rewritten page.
-	window, stride = 8, 4
-	maxIndexBits   = 22
+	// The index holds the window bytes at every stride-th offset of a rewritten page. The stride widens for a delta
+	// with more than denseWindows of them, whose copies are long, and whose encoding holds up the batches behind it.
+	window, minStride, maxStride = 8, 4, 32
+	denseWindows                 = 1 << 18
+	maxIndexBits                 = 22
 	// A page counts as rewritten once copies from within itself leave more than this many bytes to send.
 	rewrittenAbove = 192
 	// pointersEnd bounds the array of two-byte cell pointers at the front of a b-tree page.
@@ -32,8 +34,8 @@ type matcher struct {
 	ends  []int    // where each page's spelling ends in edits; rewritten pages have none
 }
 
-// spell appends the spelling of each page. fresh[i] replaces m.old[i].
-func (m *matcher) spell(dst []byte, fresh []*Page) []byte {
+// spell adds the spelling of each page to a body, until that is over its limit. fresh[i] replaces m.old[i].
+func (m *matcher) spell(b *body, fresh []*Page) error {
 	m.edits, m.ends = m.edits[:0], m.ends[:0]
 	var rewritten []int
 	for i, page := range fresh {
@@ -50,17 +52,22 @@ func (m *matcher) spell(dst []byte, fresh []*Page) []byte {
 	start := 0
 	for i, end := range m.ends {
 		if end > start {
-			dst = append(dst, m.edits[start:end]...)
+			b.open = append(b.open, m.edits[start:end]...)
 		} else {
-			dst, _ = m.spellPage(dst, i, fresh[i], true)
+			b.open, _ = m.spellPage(b.open, i, fresh[i], true)
 		}
-		start = end
+		if start = end; len(b.open) >= blockSize {
+			if err := b.closeBlock(); err != nil {
+				return err
+			}
+		}
 	}
-	return dst
+	return nil
 }
 
 func (m *matcher) buildIndex(rewritten []int) {
 	rewritten = slices.DeleteFunc(rewritten, func(i int) bool { return m.old[i] == &zero })
+	stride := min(max(len(rewritten)*Size/denseWindows, minStride), maxStride)
 	size := min(bits.Len(uint(len(rewritten)*Size/stride))+1, maxIndexBits)
 	m.shift = uint(64 - size)
 	m.index = slices.Grow(m.index[:0], 1<<size)[:1<<size]

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,7 @@ type batch struct {
 	tables  []string
 	cutAt   time.Time
 	index   uint64
+	landed  chan struct{} // nil unless someone waits for it
 }
 
 func newBatch(opened, now time.Time) *batch {
@@ -74,6 +76,14 @@ func (b *batch) add(to ids.Device, v *wire.Verdict) {
 	list.Verdicts = append(list.Verdicts, v)
 	b.count++
 	b.answerBytes += len(v.GetResults())
+}
+
+// whenLanded returns a channel that is closed once the batch has committed.
+func (b *batch) whenLanded() <-chan struct{} {
+	if b.landed == nil {
+		b.landed = make(chan struct{})
+	}
+	return b.landed
 }
 
 func (b *batch) keepResults(position uint64, results []byte) bool {
@@ -155,9 +165,8 @@ func (h *head) pipe(sum pages.Checksum) {
 		if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, named) {
 			entry.Tables, named = tables, tables
 		}
-		if len(delta) > MaxDelta {
+		if errors.Is(err, pages.ErrTooLarge) {
 			h.Oversized.last.Store(digest(b.lastRun))
-			h.cancel()
 		}
 		var index uint64
 		if err == nil && h.ctx.Err() == nil {
@@ -174,8 +183,8 @@ func (h *head) pipe(sum pages.Checksum) {
 	}
 }
 
-// Oversized remembers a transaction whose delta would not fit in an entry. That shows only once later batches have
-// been built on it, so the head is thrown away, and the transaction is rejected when its device sends it again.
+// Oversized remembers a transaction whose delta would not fit in an entry, although it did in its trial. That shows
+// only once later batches have been built on it, so the head is thrown away, and the transaction is rejected when its device sends it again.
 // A batch ends with any large transaction, so the last one is to blame.
 type Oversized struct{ last atomic.Uint64 }
 
@@ -203,6 +212,9 @@ func (s *Sequencer) Applied() {
 
 func (s *Sequencer) announce(b *batch, index uint64) {
 	now := s.Time()
+	if b.landed != nil {
+		close(b.landed)
+	}
 	lane := link.Urgent
 	if b.answerBytes > maxUrgentBytes {
 		lane = link.Steady

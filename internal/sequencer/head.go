@@ -22,9 +22,8 @@ const (
 	MaxSchemaTime = 2 * time.Minute
 	// MaxStrandPages bounds the database at 8 GiB.
 	MaxStrandPages = 8 << 30 / pages.Size
-	// MaxDirtyPages bounds the pages that it changes at 500 MiB, and MaxDelta those changes once they are compressed.
+	// MaxDirtyPages bounds the pages that it changes at 500 MiB. [pages.MaxDelta] bounds those changes once they are compressed.
 	MaxDirtyPages = 500 << 20 / pages.Size
-	MaxDelta      = 64 << 20
 	// MaxKey bounds an idempotency key, in bytes.
 	MaxKey = 256
 
@@ -225,7 +224,10 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	env.Now, env.Position = h.open.now, h.position
 	_, _ = h.seeds.Read(env.Seed[:]) // never fails
 	if h.Oversized.holds(j.tx) {
-		return rejection(failure.TooLarge, "the transaction's changes take over 64 MiB even when compressed; split it"), nil
+		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
+	}
+	if err := h.sweepStages(j); err != nil {
+		return nil, err
 	}
 	h.open.lastRun = j.tx
 	if j.tried != nil {
@@ -289,9 +291,15 @@ func (h *head) mayBeSeated(d ids.Device) bool {
 	return h.flights.rosterChanging() || h.Replica.State().Roster.Devices[d].Storage || h.Seated(d)
 }
 
+// isVerdict tells a transaction's own failure from a fault of this machine.
+func isVerdict(err error) bool {
+	e, ok := errors.AsType[*failure.Error](err)
+	return ok && e.Code != failure.Internal
+}
+
 func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
 	if o.Err != nil {
-		if e, ok := errors.AsType[*failure.Error](o.Err); !ok || e.Code == failure.Internal {
+		if !isVerdict(o.Err) {
 			return nil, o.Err
 		}
 		return &wire.Verdict{Failure: wire.FailureOf(o.Err)}, nil

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // Room knows how far the voters' disks and quotas let the strand grow.
@@ -29,8 +30,9 @@ func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
 	return room
 }
 
-// errNoRoom is a refusal and no verdict, so a queued write waits until there is room.
-func (s *Sequencer) errNoRoom() error {
-	return failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
-		"Delete something to make room, or have an admin replace them with larger hosts", float64(s.Room.MaxPages())*pages.Size/1e6)
+// refuseForRoom gives no verdict, so a queued write waits until there is room.
+func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
+	h.refuse(j, failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
+		"Delete something to make room, or have an admin replace them with larger hosts", float64(h.Room.MaxPages())*pages.Size/1e6))
+	return nil, errNoVerdict
 }

@@ -67,8 +67,11 @@ type Sequencer struct {
 	flights flights
 	large   largeResults
 	clock   clock
-	// standstill belongs to the head, but outlasts its idle times.
+	trials  *task.Turns[string] // by member
+	// These belong to the head, but outlast its idle times.
 	standstill roster.Standstill
+	stages     stages
+	company    company
 
 	mu      sync.Mutex
 	queue   queue
@@ -79,7 +82,7 @@ type Sequencer struct {
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
-	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), queue: newQueue()}
+	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), queue: newQueue(), trials: task.NewTurns[string](maxTrials, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

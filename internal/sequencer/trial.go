@@ -1,15 +1,35 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// trial is the result of running a slow program beside the sequencer.
+// A program that is slow or large goes on trial: it runs beside the sequencer, on the committed state, while only its
+// own member waits. One that fails there never takes a place in the order. One that succeeds runs again in its place.
+
+const (
+	// A write's bytes go in its own log entry up to inlineShared, or up to inlineAlone if no other device has written
+	// within sharedFor, and so nobody is likely to wait behind it.
+	inlineShared, inlineAlone = 64 << 10, 4 << 20
+	sharedFor                 = 10 * time.Second
+	// firstPages is how many pages a program may always change without a trial. Most that it changes cost a few bytes.
+	firstPages = 256
+	// maxTrials bounds the cores and the memory that one strand's trials take.
+	maxTrials = 2
+)
+
+var errOversized = failure.New(failure.TooLarge, "the transaction's changes take over %d MiB even when compressed; split it", pages.MaxDelta>>20)
+
+// trial is what running a program beside the sequencer has found.
 type trial struct {
 	// failure is the program's verdict. It changes nothing, so it may rest on any state since the program's turn came.
 	failure  error
@@ -18,78 +38,132 @@ type trial struct {
 	shortage error
 	// noRoom says that it would succeed, if the voters had room for it.
 	noRoom bool
+	// seed gives the second run the same random bytes, which may have been staged.
+	seed  [32]byte
+	stage *stage
 }
 
-// runFirst runs a program in its place, unless it proves slow or short of room. Then it goes on trial.
-func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
-	budget := j.budget()
-	budget.Elapsed, budget.MaxPages = firstBudget, min(budget.MaxPages, h.roomFor(env.Caps))
-	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
-	if outcome.OutOfTime || outcome.OutOfPages {
-		h.startTrial(j, env)
-		return nil, errNoVerdict
+// company knows whether more than one device is writing.
+type company struct {
+	last           ids.Device
+	lastAt, others time.Time
+}
+
+// inline notes a device's write, and returns how many bytes of it may go in its own log entry.
+func (c *company) inline(from ids.Device, now time.Time) int {
+	if from != c.last {
+		c.last, c.others = from, c.lastAt
 	}
-	return h.concludeProgram(j, outcome)
+	if c.lastAt = now; now.Sub(c.others) < sharedFor {
+		return inlineShared
+	}
+	return inlineAlone
 }
 
-// startTrial runs a slow program on the committed state, while other members go on. Only its own member waits.
-func (h *head) startTrial(j *job, env engine.Env) {
-	s := h.Sequencer
+// runFirst runs a program in its place, unless it proves slow, large or short of room. Then it goes on trial.
+func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
+	inline := h.company.inline(j.from, h.open.opened)
+	if j.size() <= inline {
+		budget := j.budget()
+		budget.Elapsed, budget.MaxDirtyPages = firstBudget, max(firstPages, inline/pages.Size)
+		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps))
+		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfTime && !outcome.OutOfPages {
+			return h.concludeProgram(j, outcome)
+		}
+	}
+	j.tried = &trial{seed: env.Seed}
+	h.holdDuring(j, func() {
+		// The program may depend on its member's earlier ones, which are still in flight.
+		if h.Replica.Advanced().Until(h.ctx, func() bool { return h.Replica.State().Position >= env.Position }) == nil {
+			_ = h.trials.Do(h.ctx, env.Member, func() error { h.try(j, env, inline); return nil }) // it fails only as the tenure ends
+		}
+	})
+	return nil, errNoVerdict
+}
+
+// holdDuring puts a job back at the front of its member's line, which then waits for work done beside the sequencer.
+func (s *Sequencer) holdDuring(j *job, work func()) {
 	s.mu.Lock()
 	s.leaveRound(j)
 	s.queue.hold(j)
 	s.mu.Unlock()
 	s.workers.Go(func() {
-		result := s.try(j, env)
+		work()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		j.tried, j.line.paused = result, false
+		j.line.paused = false
 		task.Notify(s.wake)
 	})
 }
 
-func (s *Sequencer) try(j *job, env engine.Env) *trial {
-	// The program may depend on its member's earlier ones, which are still in flight.
-	if s.Replica.Advanced().Until(s.ctx, func() bool { return s.Replica.State().Position >= env.Position }) != nil {
-		return new(trial)
-	}
+// try fills in j.tried. What it can't find out is left to the second run.
+func (s *Sequencer) try(j *job, env engine.Env, inline int) {
 	committed, err := s.Replica.Head()
 	if err != nil {
-		return new(trial)
+		return
 	}
 	defer committed.Release()
-	env.Position = committed.Position
+	result := j.tried
+	env.Position, result.position = committed.Position, committed.Position
 	changes, outcome := s.Pool.Preview(s.ctx, committed.Base(), env, j.tx.GetProgram(), j.budget())
-	err = outcome.Err
-	result := &trial{position: committed.Position}
-	switch {
-	case errors.Is(err, failure.TooLarge) || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL):
-		result.failure = err
-	case engine.IsShortage(err):
-		result.shortage = err
-	case changes.Count > committed.Count():
-		s.Room.Refresh(s.ctx, changes.Count)
-		result.noRoom = changes.Count > s.roomFor(env.Caps)
+	if engine.IsShortage(outcome.Err) {
+		result.shortage = outcome.Err
+	} else if isVerdict(outcome.Err) {
+		result.failure = outcome.Err
 	}
-	return result
+	if !outcome.Wrote {
+		return
+	}
+	size, written := changes.Count, len(changes.Pages)
+	blocks, err := pages.Blocks(committed, changes)
+	if errors.Is(err, pages.ErrTooLarge) {
+		result.failure = errOversized
+		return
+	}
+	if size > committed.Count() {
+		s.Room.Refresh(s.ctx, size)
+		result.noRoom = size > s.roomFor(env.Caps)
+	}
+	if totalBytes(blocks) > inline {
+		// The write's batch changes the staged pages too, and both together must fit in one delta.
+		result.stage = &stage{job: j, blocks: blocks, maxBytes: (MaxDirtyPages - written) * pages.Size, pacer: pacer{size: minChunk}}
+	}
 }
 
-// runTried gives a program that has been on trial its verdict.
+func totalBytes(blocks [][]byte) (n int) {
+	for _, block := range blocks {
+		n += len(block)
+	}
+	return n
+}
+
+// runTried takes a program that has been on trial a step towards its verdict.
 func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
-	if j.tried.failure != nil {
-		return &wire.Verdict{Failure: wire.FailureOf(j.tried.failure), Position: j.tried.position}, nil
+	switch tried := j.tried; {
+	case tried.failure != nil:
+		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position}, nil
+	case tried.shortage != nil:
+		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
+	case tried.noRoom:
+		return h.refuseForRoom(j)
 	}
-	if j.tried.shortage != nil {
-		return h.concludeProgram(j, engine.Outcome{Err: j.tried.shortage})
-	}
-	if !j.tried.noRoom {
-		budget, room := j.budget(), h.roomFor(env.Caps)
-		cramped := room < budget.MaxPages
-		budget.MaxPages = min(budget.MaxPages, room)
-		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfPages || !cramped {
-			return h.concludeProgram(j, outcome)
+	budget, room := j.budget(), h.roomFor(env.Caps)
+	cramped := room < budget.MaxPages
+	budget.MaxPages = min(budget.MaxPages, room)
+	if st := j.tried.stage; st != nil {
+		if h.writer.Size()+uint32(st.size/pages.Size) < budget.MaxPages {
+			if staged, err := h.stageChunk(st); staged || err != nil {
+				return nil, cmp.Or(err, errNoVerdict)
+			}
+		}
+		if err := h.unstage(st); err != nil {
+			return nil, err
 		}
 	}
-	h.refuse(j, h.errNoRoom())
-	return nil, errNoVerdict
+	env.Seed = j.tried.seed
+	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
+	if outcome.OutOfPages && cramped {
+		return h.refuseForRoom(j)
+	}
+	return h.concludeProgram(j, outcome)
 }

@@ -1,0 +1,142 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// capLinks gives what is large a link of so many bytes a second between each pair of devices.
+func (c *cluster) capLinks(bytesPerS int) {
+	free := map[[2]ids.Device]time.Time{}
+	c.net.SetFate(func(from, to ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
+		if lane < link.Steady {
+			return oneWay, false
+		}
+		pair := [2]ids.Device{from, to}
+		queued := max(time.Until(free[pair]), 0) + time.Duration(len(message))*time.Second/time.Duration(bytesPerS)
+		free[pair] = time.Now().Add(queued)
+		return oneWay + queued, false
+	})
+}
+
+// payDuring has a device commit without pause while something else goes on, and returns its longest wait.
+func (d *device) payDuring(work func()) (longest time.Duration) {
+	d.mustExec(increment)
+	ctx, stop := context.WithCancel(d.Context())
+	var paying sync.WaitGroup
+	paying.Go(func() {
+		for ctx.Err() == nil {
+			began := time.Now()
+			if _, err := d.exec(increment + " WHERE rowid = 1"); err != nil {
+				d.Error("a payment gave", err)
+			}
+			longest = max(longest, time.Since(began))
+		}
+	})
+	work()
+	stop()
+	paying.Wait()
+	return longest
+}
+
+func (d *device) number(query string) (n int64) {
+	d.Helper()
+	reading, err := d.strand().Read(d.Context(), strand.Fresh)
+	d.must(err)
+	defer reading.Release()
+	d.must(d.node.Pool().System(reading.Base, func(s engine.System) error {
+		rows, err := s.Query(query)
+		if err == nil {
+			n, _ = rows[0][0].(int64)
+		}
+		return err
+	}))
+	return n
+}
+
+func noise(megabytes int) string {
+	return fmt.Sprintf("INSERT INTO t SELECT 0, randomblob(1000000) FROM generate_series(1, %d)", megabytes)
+}
+
+const stagedChunks = "SELECT count(*) FROM strand_private_sessions WHERE id < 0"
+
+func TestALargeWriteOnASlowLinkDoesNotHoldUpPayments(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		payer, writer := c.devices[3], c.devices[4]
+		c.capLinks(1 << 20)
+		before := payer.number("PRAGMA page_count")
+		if longest := payer.payDuring(func() { writer.mustExec(noise(5)) }); longest > 250*time.Millisecond {
+			c.Error("a payment waited", longest)
+		}
+		if stored := payer.number("SELECT sum(length(pad)) FROM t"); stored != 5e6 || payer.number(stagedChunks) != 0 {
+			c.Error(stored, "bytes were stored, beside", payer.number(stagedChunks), "chunks")
+		}
+		if grown := (payer.number("PRAGMA page_count") - before) * 4096; grown > 5.2e6 {
+			c.Error("the strand grew by", grown)
+		}
+	})
+}
+
+func TestALargeWriteThatWillBeRefusedIsNeverProposed(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		payer, writer := c.devices[3], c.devices[4]
+		c.capLinks(1 << 20)
+		for want, program := range map[failure.Code][]string{
+			failure.TooLarge:  {noise(68)},
+			failure.Rejected:  {noise(5), "UPDATE t SET n = -1"},
+			failure.Forbidden: {noise(5), "DROP TABLE t"},
+		} {
+			longest := payer.payDuring(func() {
+				if _, err := writer.exec(program...); !errors.Is(err, want) {
+					c.Error("wanted", want, "and got", err)
+				}
+			})
+			if size := payer.number("PRAGMA page_count"); longest > 150*time.Millisecond || size > 100 {
+				c.Error(want, "made a payment wait", longest, "and left", size, "pages")
+			}
+		}
+	})
+}
+
+func TestALargeWriteOutlivesItsLeaderAndLeavesNoChunks(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		payer, writer, leader := c.devices[3], c.devices[4], c.leader()
+		c.capLinks(1 << 20)
+		payer.mustExec(increment)
+		time.AfterFunc(2*time.Second, func() {
+			if payer.number(stagedChunks) == 0 {
+				c.Error("nothing had been staged when the leader died")
+			}
+			c.net.Unplug(leader.id)
+		})
+		writer.mustExec(noise(5))
+		if stored := payer.number("SELECT sum(length(pad)) FROM t"); stored != 5e6 || payer.number(stagedChunks) != 0 {
+			c.Error(stored, "bytes were stored, beside", payer.number(stagedChunks), "chunks")
+		}
+	})
+}
+
+func TestTheChunksOfARemovedMembersWriteAreFreed(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		admin, writer := c.devices[0], c.devices[3]
+		c.capLinks(1 << 20)
+		time.AfterFunc(2*time.Second, func() { admin.remove(writer) })
+		if _, err := writer.exec(noise(8)); !errors.Is(err, failure.Removed) {
+			c.Fatal("the write gave", err)
+		}
+		admin.mustExec(increment)
+		if rows, chunks := admin.number("SELECT count(*) FROM t"), admin.number(stagedChunks); rows != 1 || chunks != 0 {
+			c.Error(rows, "rows and", chunks, "chunks are left")
+		}
+	})
+}

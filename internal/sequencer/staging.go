@@ -1,0 +1,137 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// A log entry holds up every commit behind it until a majority has all its bytes. So the bytes of a large write travel
+// ahead of it: its trial shows what they will be, and they are staged a chunk at a time, between other members' commits,
+// as rows of a private table. The write's own batch deletes those rows, and its delta is then mostly copies from the
+// pages that held them. Replicas can't tell any of this from other entries.
+
+const (
+	// A chunk doubles while it commits within chunkDelay of the quickest one, and halves otherwise. That is then about
+	// the most that it adds to the wait of the commits behind it.
+	chunkDelay         = 40 * time.Millisecond
+	minChunk, maxChunk = 16 << 10, 2 << 20
+
+	// Chunks have the rows with negative ids in the table of sessions, so that no strand's schema has to change.
+	insertChunk  = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
+	deleteChunks = `DELETE FROM strand_private_sessions WHERE id BETWEEN ? AND ?`
+	// rowsPerStage is more chunks than the largest write takes.
+	rowsPerStage = 1 << 20
+)
+
+// stage is the bytes of one write, on their way ahead of it. It belongs to the head, or to a goroutine while its job is held.
+type stage struct {
+	job *job
+	// blocks are compressed. They and then open have yet to be staged.
+	blocks [][]byte
+	open   []byte
+	// maxBytes is how much more may be staged.
+	maxBytes int
+	// The rows from firstRow up to nextRow hold bytes.
+	firstRow, nextRow int64
+	bytes             int
+	pacer
+}
+
+// pacer finds the size of chunk that the way to the voters carries without a queue.
+type pacer struct {
+	size     int
+	quickest time.Duration
+}
+
+func (p *pacer) committed(took time.Duration) {
+	if p.quickest == 0 || took < p.quickest {
+		p.quickest = took
+	}
+	switch queued := took - p.quickest; {
+	case queued > chunkDelay:
+		p.size = max(p.size/2, minChunk)
+	case queued < chunkDelay/2:
+		p.size = min(p.size*2, maxChunk)
+	}
+}
+
+// nextChunk returns nothing once all that may be staged has been.
+func (st *stage) nextChunk() (chunk []byte, err error) {
+	size := min(st.size, st.maxBytes-st.bytes)
+	for len(st.open) < size && len(st.blocks) > 0 {
+		if st.open, err = pages.Decompress(st.open, st.blocks[0], pages.MaxDelta); err != nil {
+			return nil, err
+		}
+		st.blocks[0], st.blocks = nil, st.blocks[1:]
+	}
+	size = min(size, len(st.open))
+	chunk, st.open = st.open[:size], st.open[size:]
+	return chunk, nil
+}
+
+// stages are the writes that have rows in the head.
+type stages struct {
+	active  []*stage
+	lastRow int64
+	// swept says that the rows which earlier leaders left have been deleted.
+	swept bool
+}
+
+// stageChunk writes a job's next chunk, and holds the job until that has committed. It reports whether there was one.
+func (h *head) stageChunk(st *stage) (bool, error) {
+	chunk, err := st.nextChunk()
+	if err != nil || len(chunk) == 0 {
+		return false, err
+	}
+	if st.bytes == 0 {
+		h.stages.lastRow -= rowsPerStage
+		st.firstRow, st.nextRow = h.stages.lastRow, h.stages.lastRow
+		h.stages.active = append(h.stages.active, st)
+	}
+	if err := h.writer.System(func(s engine.System) error { return s.Exec(insertChunk, st.nextRow, chunk) }); err != nil {
+		return false, err
+	}
+	st.nextRow, st.bytes = st.nextRow+1, st.bytes+len(chunk)
+	landed, began := h.open.whenLanded(), time.Now()
+	h.holdDuring(st.job, func() {
+		select {
+		case <-landed:
+			st.committed(time.Since(began))
+		case <-h.ctx.Done():
+		}
+	})
+	return true, nil
+}
+
+// unstage frees a write's chunks.
+func (h *head) unstage(st *stage) error {
+	if !slices.Contains(h.stages.active, st) {
+		return nil
+	}
+	h.stages.active = slices.DeleteFunc(h.stages.active, func(other *stage) bool { return other == st })
+	return h.deleteRows(st.firstRow, st.nextRow-1)
+}
+
+// sweepStages frees the chunks of writes that will never run, because their callers or their leaders have gone.
+func (h *head) sweepStages(running *job) error {
+	if !h.stages.swept {
+		h.stages.swept = true
+		return h.deleteRows(-1<<63, -1)
+	}
+	for _, st := range h.stages.active {
+		h.mu.Lock()
+		waiting := h.queue.queued[st.job.id()] == st.job
+		h.mu.Unlock()
+		if !waiting && st.job != running {
+			return h.unstage(st)
+		}
+	}
+	return nil
+}
+
+func (h *head) deleteRows(first, last int64) error {
+	return h.writer.System(func(s engine.System) error { return s.Exec(deleteChunks, first, last) })
+}
