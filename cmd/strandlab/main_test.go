@@ -70,23 +70,28 @@ func freePorts(t *testing.T) int {
 	return 0
 }
 
-func TestTallyfieldSpreadsOverMachines(t *testing.T) {
-	port := freePorts(t)
+func TestTallyfieldSpreadsOverMachinesAndKeepsItsNetwork(t *testing.T) {
 	// Two names for this machine stand for two machines.
-	line := fmt.Sprint("tallyfield --scale 0.0002 --phases double,storm --phase 2s --warmup 0s --phones 4 --phone-strands 1 --behind-mb 1 --queued 5",
-		" --relays 1 --relay-machines 127.0.0.1 --storage-machines localhost --device-machines 127.0.0.1,localhost --port ", port, " --self ")
-	var machines errgroup.Group
-	for _, self := range []string{"127.0.0.1", "localhost"} {
-		machines.Go(func() error {
-			status, stdout, stderr := strandlab(t, line+self)
-			var r tallyfieldResult
-			if err := json.Unmarshal([]byte(stdout), &r); err != nil || status != 0 || r.Devices != 22 || r.Storm.Phones != 4 || r.Replicas < 5*3 {
-				return fmt.Errorf("%s: status %d: %s%s", self, status, stderr, stdout)
-			}
-			return nil
-		})
+	line := fmt.Sprint("tallyfield --scale 0.0004 --phase 2s --rest 1s --warmup 1s --phones 4 --phone-strands 1 --behind-mb 1 --queued 5 --data ", t.TempDir(),
+		" --relays 1 --relay-machines 127.0.0.1 --storage-machines localhost --device-machines 127.0.0.1,localhost --port ", freePorts(t))
+	for i, phases := range []string{"x2,storm", "herd,server-death"} {
+		var machines errgroup.Group
+		for _, self := range []string{"127.0.0.1", "localhost"} {
+			machines.Go(func() error {
+				status, stdout, stderr := strandlab(t, line+" --phases "+phases+" --self "+self)
+				var r tallyfieldResult
+				err := json.Unmarshal([]byte(stdout), &r)
+				if err != nil || status != 0 || r.Devices != 44 || len(r.Phases) != 2 || r.Storm.Phones != 4*(1-i) || r.Replicas < 10*3 {
+					return fmt.Errorf("%s: status %d: %s%s", self, status, stderr, stdout)
+				}
+				return nil
+			})
+		}
+		if err := machines.Wait(); err != nil {
+			t.Fatal(err)
+		}
 	}
-	if err := machines.Wait(); err != nil {
-		t.Error(err)
+	if status, _, stderr := strandlab(t, line+" --servers 4 --self 127.0.0.1"); status != 1 || !strings.Contains(stderr, "another size") {
+		t.Errorf("a kept network was used with another plan: status %d: %s", status, stderr)
 	}
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -20,10 +19,7 @@ import (
 )
 
 const (
-	messageBytes    = 16_000
-	messagesAtOnce  = 64
 	phonePatience   = time.Minute
-	growthPatience  = 15 * time.Minute
 	phoneStatusPoll = 4 * time.Second
 	// settlingTime is how long queued writes may compete with catch-up.
 	settlingTime = time.Minute
@@ -107,95 +103,13 @@ func (ph *phones) owns(s *crowd.Seat) bool {
 	return ph.count > 0 && s.Member > 0 && s.Node.Number >= ph.first
 }
 
-// The stages before the return end in these meetings.
-const (
-	grown   = "grown"
-	inPlace = "in-place"
-)
-
-// conductPreparation returns the moment at which the strands have grown and the phones' payments are queued.
-func (ph *phones) conductPreparation(ctx context.Context, c *crowd.Conductor) (time.Time, error) {
-	log.Printf("growing %d strands by %d MB while %d phones queue payments", len(ph.indexes), ph.behindMB, ph.count)
-	if _, err := c.Meet(ctx, grown); err != nil {
-		return time.Time{}, err
+// growth says how far the phones' strands grow while they sleep.
+func (ph *phones) growth() growth {
+	g := growth{}
+	for _, index := range ph.indexes {
+		g[index] = spurt{moreMB: ph.behindMB}
 	}
-	return c.Meet(ctx, inPlace)
-}
-
-// prepareStorage is the storage parts' side of conductPreparation.
-func (ph *phones) prepareStorage(ctx context.Context, p *crowd.Part) error {
-	if err := ph.grow(ctx, p); err != nil {
-		return err
-	}
-	if _, err := p.Meet(ctx, grown); err != nil {
-		return err
-	}
-	_, err := ph.follow(ctx, p, func(*crowd.Seat) bool { return true })
-	return err
-}
-
-// prepareDevices is the device parts' side. The seats that are online must be held awake.
-func (ph *phones) prepareDevices(ctx context.Context, p *crowd.Part, online func(*crowd.Seat) bool) ([]*phone, time.Time, error) {
-	sleepers, err := ph.queue(ctx, p)
-	if err == nil {
-		_, err = p.Meet(ctx, grown)
-	}
-	if err != nil {
-		return nil, time.Time{}, err
-	}
-	start, err := ph.follow(ctx, p, online)
-	return sleepers, start, err
-}
-
-// follow waits until the online replicas of the grown strands are up to date. It spares the others the audit.
-func (ph *phones) follow(ctx context.Context, p *crowd.Part, online func(*crowd.Seat) bool) (time.Time, error) {
-	bounded, cancel := context.WithTimeout(ctx, growthPatience)
-	defer cancel()
-	err := crowd.Each(bounded, p.Seats, func(ctx context.Context, s *crowd.Seat) error {
-		if !slices.Contains(ph.indexes, s.Index) {
-			return nil
-		}
-		for s.Unaudited = !online(s); !s.Unaudited; {
-			_, err := s.Strand.Query(ctx, strandline.SQL("SELECT max(id) FROM message"))
-			if err == nil || !load.SleepUntil(ctx, time.Now().Add(time.Second)) {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return time.Time{}, fmt.Errorf("follow a growing strand: %w", err)
-	}
-	return p.Meet(ctx, inPlace)
-}
-
-// grow has each founder fill its strand with messages.
-func (ph *phones) grow(ctx context.Context, p *crowd.Part) error {
-	return crowd.Each(ctx, p.Seats, func(ctx context.Context, s *crowd.Seat) error {
-		if s.Rank != 0 || !slices.Contains(ph.indexes, s.Index) {
-			return nil
-		}
-		if _, err := s.Strand.Exec(ctx, "CREATE TABLE message(id INTEGER PRIMARY KEY, body BLOB NOT NULL)"); err != nil {
-			return err
-		}
-		noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, p.Env.Seed, s.Index)))
-		for written := 0; written < ph.behindMB*1e6; written += messagesAtOnce * messageBytes {
-			batch := make([]strandline.Statement, messagesAtOnce)
-			for i := range batch {
-				body := make([]byte, messageBytes)
-				_, _ = noise.Read(body)
-				batch[i] = strandline.SQL("INSERT INTO message(body) VALUES (?)", body)
-			}
-			err := p.Step(ctx, "write messages", func(ctx context.Context) error {
-				_, err := s.Strand.Batch(ctx, batch, strandline.Key(fmt.Sprint("messages-", written)))
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return g
 }
 
 // phone is one phone between its queueing and its return.
@@ -308,7 +222,7 @@ func (ph *phones) watch(ctx context.Context, one *phone, h *homecoming, had int6
 			// A total that grows means pages that must be fetched again. The log grows the strand as it arrives.
 			h.Seen, firstTotal = *status.CatchUp, cmp.Or(firstTotal, status.CatchUp.TotalBytes)
 			nearer = max(nearer, h.Seen.DoneBytes-max(h.Seen.TotalBytes-firstTotal, 0))
-		} else if status.State == strandline.Ready && status.Bytes >= int64(ph.behindMB)*1e6 {
+		} else if status.State == strandline.Ready && nearer >= int64(ph.behindMB)*1e6 {
 			h.CaughtUp = time.Since(w.From)
 		}
 	}

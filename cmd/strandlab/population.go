@@ -77,3 +77,14 @@ func (p population) rates() []float64 {
 	fill(sort.Search(10*steps, func(step int) bool { return fill(step) <= p.rate }))
 	return rates
 }
+
+// sizes makes one strand in a hundred large: the nth has an n²th of the largest size, and each run adds at least a megabyte.
+// The largest have few members, since every replica needs the disk.
+func (p population) sizes(largestMB int) growth {
+	const stride = 10
+	g := growth{}
+	for n, index := 1, p.strands/stride; index > 0; n, index = n+1, index-stride {
+		g[index] = spurt{leastMB: largestMB / (n * n), moreMB: 1}
+	}
+	return g
+}

@@ -90,7 +90,11 @@ func (s *storm) run(ctx context.Context, env rig.Env) (stormResult, error) {
 	s.layout.Apart = plan.Devices
 	s.phones.addTo(&plan, serversOf, 0)
 	s.layout.Cap = netlab.Rate(s.capMbit) * netlab.Mbit
-	return crowd.Run(ctx, env, s.layout.Fit(plan), plan, crowd.Script[stormResult]{Conduct: s.conduct, Storage: s.phones.prepareStorage, Device: s.play})
+	grow := func(ctx context.Context, p *crowd.Part) error {
+		_, err := s.phones.growth().lead(ctx, p)
+		return err
+	}
+	return crowd.Run(ctx, env, s.layout.Fit(plan), plan, crowd.Script[stormResult]{Conduct: s.conduct, Storage: grow, Device: s.play})
 }
 
 func (s *storm) windows(start time.Time) (calm, storm load.Window) {
@@ -99,7 +103,7 @@ func (s *storm) windows(start time.Time) (calm, storm load.Window) {
 }
 
 func (s *storm) conduct(ctx context.Context, c *crowd.Conductor) (r stormResult, err error) {
-	start, err := s.phones.conductPreparation(ctx, c)
+	start, err := s.phones.growth().conduct(ctx, c)
 	if err != nil {
 		return r, err
 	}
@@ -158,7 +162,11 @@ func (s *storm) play(ctx context.Context, p *crowd.Part) error {
 			defer release()
 		}
 	}
-	sleepers, start, err := s.phones.prepareDevices(ctx, p, isBusy)
+	sleepers, err := s.phones.queue(ctx, p)
+	if err != nil {
+		return err
+	}
+	start, err := s.phones.growth().follow(ctx, p, isBusy)
 	if err != nil {
 		return err
 	}

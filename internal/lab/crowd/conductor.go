@@ -2,7 +2,6 @@ package crowd
 
 import (
 	"context"
-	"log"
 	"slices"
 	"time"
 
@@ -20,6 +19,7 @@ type Conductor struct {
 	// verdict holds the violations from before the script.
 	verdict rig.Verdict
 	failed  map[int]bool // relays
+	outages map[PartID]int
 	// meeting lists the roles that come to meetings. While the script runs, those are the ones that it has a function for.
 	meeting []Role
 }
@@ -31,14 +31,6 @@ func (c *Conductor) Meet(ctx context.Context, name string) (time.Time, error) {
 	}
 	moment := time.Now().Add(meetingLead)
 	return moment, Post(ctx, &c.Crowd, "met/"+name, moment)
-}
-
-// FailRelay ends a relay's service for the rest of the run.
-func (c *Conductor) FailRelay(ctx context.Context, index int, how Fault) error {
-	id := PartID{Relay, index}
-	log.Printf("%s: %s", id, how)
-	c.failed[index] = true
-	return Post(ctx, &c.Crowd, "fault/"+id.String(), how)
 }
 
 // Living lists the parts that have any of the roles, without the relays that were failed.

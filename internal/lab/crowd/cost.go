@@ -44,15 +44,31 @@ func (p *Part) meter(ctx context.Context) {
 	}()
 	ticker := time.NewTicker(time.Second / 2)
 	defer ticker.Stop()
-	for samples := []sample{}; ; {
-		samples = append(samples, sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes()})
+	for {
+		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes()}
+		p.mu.Lock()
+		p.samples = append(p.samples, s)
+		p.mu.Unlock()
 		select {
 		case <-ticker.C:
 		case <-done:
-			_ = Report(ctx, p, "samples", samples) // this fails only if the run has
+			_ = Report(ctx, p, "samples", p.samplesSince(time.Time{})) // this fails only if the run has
 			return
 		}
 	}
+}
+
+// samplesSince returns at least one.
+func (p *Part) samplesSince(moment time.Time) []sample {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clip(p.samples[indexAt(p.samples, moment):])
+}
+
+// indexAt finds the first sample from a moment on, or else the last.
+func indexAt(samples []sample, moment time.Time) int {
+	i, _ := slices.BinarySearchFunc(samples, moment, func(s sample, t time.Time) int { return s.At.Compare(t) })
+	return min(i, len(samples)-1)
 }
 
 // sentBytes counts a machine's traffic once, at its first part of the role.
@@ -67,9 +83,9 @@ func (p *Part) sentBytes() int64 {
 	}
 }
 
-func (c *Conductor) gatherSamples(ctx context.Context) (map[PartID][]sample, error) {
+func (c *Conductor) gatherSamples(ctx context.Context, topic string) (map[PartID][]sample, error) {
 	parts := c.Living(roles...)
-	reports, err := Gather[[]sample](ctx, &c.Crowd, "samples", parts)
+	reports, err := Gather[[]sample](ctx, &c.Crowd, topic, parts)
 	samples := map[PartID][]sample{}
 	for i, report := range reports {
 		samples[parts[i]] = report
@@ -81,11 +97,7 @@ func (c *Conductor) gatherSamples(ctx context.Context) (map[PartID][]sample, err
 func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 	costs := map[Role]RoleCost{}
 	for id, samples := range o.samples {
-		at := func(moment time.Time) sample {
-			i, _ := slices.BinarySearchFunc(samples, moment, func(s sample, t time.Time) int { return s.At.Compare(t) })
-			return samples[min(i, len(samples)-1)]
-		}
-		first, last := at(w.From), at(w.To)
+		first, last := samples[indexAt(samples, w.From)], samples[indexAt(samples, w.To)]
 		seconds := last.At.Sub(first.At).Seconds()
 		cores := load.Ratio((last.CPU - first.CPU).Seconds(), seconds)
 		c := costs[id.Role]
@@ -98,22 +110,34 @@ func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 	return costs
 }
 
-// profile saves one set of profiles after another, each named for the time of day at which it ends.
+// beginStage starts new profiles, if this part saves any.
+func (p *Part) beginStage(ctx context.Context, name string) {
+	if p.stages != nil {
+		select {
+		case p.stages <- name:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// profile saves a set of profiles for each stage, and for each minute of a long one. Names hold the time of day at its end.
 func (p *Part) profile(ctx context.Context) {
-	const length = 15 * time.Second
-	for ctx.Err() == nil {
+	for stage, next := "forming", "forming"; ctx.Err() == nil; stage = next {
 		var cpu, heap, goroutines bytes.Buffer
-		err := pprof.StartCPUProfile(&cpu)
-		load.SleepUntil(ctx, time.Now().Add(length))
+		err := errors.Join(os.MkdirAll(p.Layout.Profiles, 0o755), pprof.StartCPUProfile(&cpu))
+		select {
+		case next = <-p.stages:
+		case <-time.After(time.Minute + time.Second):
+		case <-ctx.Done():
+		}
 		pprof.StopCPUProfile()
 		err = errors.Join(err, pprof.Lookup("heap").WriteTo(&heap, 0), pprof.Lookup("goroutine").WriteTo(&goroutines, 0))
 		for kind, profile := range map[string][]byte{"cpu": cpu.Bytes(), "heap": heap.Bytes(), "goroutines": goroutines.Bytes()} {
-			name := fmt.Sprintf("%s-%s-%s.prof", p.ID.Role, time.Now().Format("150405"), kind)
+			name := fmt.Sprintf("%s-%s-%s-%s.prof", p.ID.Role, time.Now().Format("150405"), stage, kind)
 			err = errors.Join(err, os.WriteFile(filepath.Join(p.Layout.Profiles, name), profile, 0o644))
 		}
 		if err != nil {
 			log.Print("save profiles: ", err)
-			return
 		}
 	}
 }

@@ -41,6 +41,7 @@ type Crowd struct {
 	Plan   Plan
 	// Ready is when the strands were all formed. It is the same moment for everyone.
 	Ready time.Time
+	run   run
 	board *board
 }
 
@@ -67,6 +68,12 @@ func Run[R any](ctx context.Context, env rig.Env, layout Layout, plan Plan, scri
 	}
 	ctx, cancel := c.board.untilFailure(ctx)
 	defer cancel()
+	if layout.conducts() {
+		if err := c.announceRun(ctx); err != nil {
+			c.board.fail(err)
+			return result, err
+		}
+	}
 	m, err := startMachine(ctx, c, at)
 	if err == nil {
 		result, err = conclude(ctx, c, script)
@@ -87,7 +94,7 @@ func conclude[R any](ctx context.Context, c Crowd, script Script[R]) (result R, 
 		}
 		return result, err
 	}
-	conductor := &Conductor{Crowd: c, failed: map[int]bool{}, meeting: []Role{Storage, Device}}
+	conductor := &Conductor{Crowd: c, failed: map[int]bool{}, outages: map[PartID]int{}, meeting: []Role{Storage, Device}}
 	go conductor.logBulletins(ctx)
 	if err := conductor.form(ctx); err != nil {
 		return result, err

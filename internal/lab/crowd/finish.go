@@ -37,7 +37,7 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 	if _, err := c.Meet(ctx, "done"); err != nil {
 		return o, err
 	}
-	if o.samples, err = c.gatherSamples(ctx); err != nil {
+	if o.samples, err = c.gatherSamples(ctx, "samples"); err != nil {
 		return o, err
 	}
 	log.Print("racing for the last credit, and auditing")
@@ -89,13 +89,14 @@ func (c *Conductor) dealRecords(ctx context.Context, all map[int][]load.Record) 
 
 // finish is the parts' side of Finish. A founder checks its ledger against the records, and every other replica must equal it.
 func (p *Part) finish(ctx context.Context) error {
+	p.beginStage(ctx, "audit")
+	result := audited{Verdict: p.drain(ctx)}
 	if _, err := p.Meet(ctx, "done"); err != nil {
 		return err
 	}
-	var result audited
 	var err error
 	if p.ID.Role == Storage {
-		result, err = p.auditFounded(ctx)
+		err = p.auditFounded(ctx, &result)
 	} else {
 		err = p.race(ctx)
 	}
@@ -106,6 +107,39 @@ func (p *Part) finish(ctx context.Context) error {
 		return err
 	}
 	return Report(ctx, p, "audit", result)
+}
+
+// drain waits for the verdict on every write that is in doubt, since one that committed during the audit would spoil it.
+func (p *Part) drain(ctx context.Context) (v rig.Verdict) {
+	var mu sync.Mutex
+	_ = Each(ctx, byNode(p.Seats), func(ctx context.Context, s *Seat) error { // it fails only if the run has
+		writes, err := s.Strand.Outbox()
+		if len(writes) > 0 {
+			release, _ := s.Node.Hold()
+			defer release()
+		}
+		for i := 0; i < len(writes) && err == nil; i++ {
+			err = p.Step(ctx, "settle a write", func(ctx context.Context) error {
+				if _, err := s.Strand.Await(ctx, writes[i].ID); err != nil {
+					return err
+				}
+				return s.Strand.Dismiss(writes[i].ID)
+			})
+		}
+		if err != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			v.Violate("%s: %s %d: %v", strandName(s.Index), p.ID.Role, s.Node.Number, err)
+		}
+		return nil
+	})
+	return v
+}
+
+// summary is what a replica must have in common with its founder: a digest of its balances, and of its entries after a row.
+type summary struct {
+	After  int64
+	Digest uint64
 }
 
 func (s *Seat) founder() bool { return s.Member == 0 && s.Rank == 0 }
@@ -129,7 +163,7 @@ func (p *Part) race(ctx context.Context) error {
 	return Report(ctx, p, "race", p.Plan.Strands[0].Economy.Race(ctx, p.Env.Random(p.Stream(255)), load.OneShot, credit, racers))
 }
 
-func (p *Part) auditFounded(ctx context.Context) (result audited, err error) {
+func (p *Part) auditFounded(ctx context.Context, result *audited) error {
 	founded := slices.DeleteFunc(slices.Clone(p.Seats), func(s *Seat) bool { return !s.founder() })
 	if len(founded) > 0 && founded[0].Index == 0 {
 		credit, err := load.LastCredit(ctx, founded[0].DB())
@@ -137,51 +171,56 @@ func (p *Part) auditFounded(ctx context.Context) (result audited, err error) {
 			err = Post(ctx, &p.Crowd, "credit", credit)
 		}
 		if err != nil {
-			return result, err
+			return err
 		}
 	}
 	offered, err := Await[map[int][]load.Record](ctx, &p.Crowd, "offered/"+p.ID.String())
 	if err != nil {
-		return result, err
+		return err
 	}
-	digests := map[int]uint64{}
-	err = p.readLedgers(ctx, founded, &result, func(s *Seat, ledger load.Ledger) rig.Verdict {
-		audit := load.Audit{Economy: p.Plan.Strands[s.Index].Economy, Records: offered[s.Index]}
+	summaries := map[int]summary{}
+	err = p.readLedgers(ctx, founded, nil, result, func(s *Seat, ledger load.Ledger) rig.Verdict {
+		audit := load.Audit{Economy: p.Plan.Strands[s.Index].Economy, Records: offered[s.Index], Began: p.run.Began}
 		if p.Layout.Spread() {
 			audit.Skew = clockSkew
 		}
-		digests[s.Index] = ledger.Digest()
+		recent, after := ledger.Since(p.run.Began)
+		summaries[s.Index] = summary{after, recent.Digest()}
 		return audit.Check(ledger)
 	})
 	if err != nil {
-		return result, err
+		return err
 	}
-	return result, Report(ctx, p, "digests", digests)
+	return Report(ctx, p, "summaries", summaries)
 }
 
 func (p *Part) compareReplicas(ctx context.Context, result *audited) error {
-	reports, err := Gather[map[int]uint64](ctx, &p.Crowd, "digests", p.Layout.Parts(Storage))
+	reports, err := Gather[map[int]summary](ctx, &p.Crowd, "summaries", p.Layout.Parts(Storage))
 	if err != nil {
 		return err
 	}
+	summaries := map[int]summary{}
+	for _, report := range reports {
+		maps.Copy(summaries, report)
+	}
 	others := slices.DeleteFunc(slices.Clone(p.Seats), func(s *Seat) bool { return s.founder() || s.Unaudited })
-	return p.readLedgers(ctx, byNode(others), result, func(s *Seat, ledger load.Ledger) (v rig.Verdict) {
-		if founder := p.Layout.PartOf(Storage, p.Plan.Strands[s.Index].Servers[0]); ledger.Digest() != reports[founder.Index][s.Index] {
+	return p.readLedgers(ctx, byNode(others), summaries, result, func(s *Seat, ledger load.Ledger) (v rig.Verdict) {
+		if ledger.Digest() != summaries[s.Index].Digest {
 			v.Violate("%s %d differs from the founder", p.ID.Role, s.Node.Number)
 		}
 		return v
 	})
 }
 
-// readLedgers calls check, one call at a time, with a fresh read of each seat's ledger.
-func (p *Part) readLedgers(ctx context.Context, seats []*Seat, result *audited, check func(*Seat, load.Ledger) rig.Verdict) error {
+// readLedgers calls check, one call at a time, with a fresh read of each seat's ledger, as far back as its summary goes.
+func (p *Part) readLedgers(ctx context.Context, seats []*Seat, summaries map[int]summary, result *audited, check func(*Seat, load.Ledger) rig.Verdict) error {
 	var mu sync.Mutex
 	return Each(ctx, seats, func(ctx context.Context, s *Seat) error {
 		release, _ := s.Node.Hold()
 		defer release()
 		var ledger load.Ledger
 		err := p.Step(ctx, fmt.Sprintf("audit %s %d", p.ID.Role, s.Node.Number), func(ctx context.Context) (err error) {
-			ledger, err = load.ReadLedger(ctx, s.DB())
+			ledger, err = load.ReadLedgerAfter(ctx, s.DB(), summaries[s.Index].After)
 			return err
 		})
 		mu.Lock()

@@ -11,14 +11,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
 const (
 	// Strands are formed in rounds, so that only so many invitations are open at once.
-	seatsPerRound = 60000
+	seatsPerRound = 40000
+	// roundsAtOnce keeps the devices joining while another round waits for its slowest part, or for invitations.
+	roundsAtOnce = 3
 	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
 	stepTime  = time.Minute
 	stepTries = 3
@@ -37,6 +41,7 @@ const (
 // invitation tells a part which seat to take.
 type invitation struct {
 	Strand, Node, Member, Rank int
+	Laptop                     bool
 	Link                       string
 }
 
@@ -64,7 +69,7 @@ func (s Strand) invitees(index int, w wave) (seats []invitation) {
 	for member, devices := range s.Members {
 		for rank, device := range devices {
 			if (rank == 0) == (w == memberWave) {
-				seats = append(seats, invitation{Strand: index, Node: device, Member: member + 1, Rank: rank})
+				seats = append(seats, invitation{Strand: index, Node: device, Member: member + 1, Rank: rank, Laptop: s.Laptop && member+rank == 0})
 			}
 		}
 	}
@@ -82,6 +87,8 @@ func (i invitation) options() strandline.InviteOptions {
 	switch name := fmt.Sprint("member-", i.Member); {
 	case i.Member == 0:
 		return strandline.InviteOptions{Name: fmt.Sprint("server-", i.Node), Can: "read,storage"}
+	case i.Laptop:
+		return strandline.InviteOptions{Name: name, Can: "write,invite,storage"}
 	case i.Rank == 0:
 		return strandline.InviteOptions{Name: name, Can: "write,invite"}
 	default:
@@ -89,34 +96,65 @@ func (i invitation) options() strandline.InviteOptions {
 	}
 }
 
-// form takes this part through every round and wave. The conductor's form keeps the parts in step.
-func (p *Part) form(ctx context.Context) error {
-	for round, strands := range p.Plan.rounds() {
-		founded, err := p.found(ctx, strands)
-		if err != nil {
-			return err
-		}
-		for w := range waves {
-			topic := waveTopic(round, w)
-			if err := p.invite(ctx, topic, founded, w); err != nil {
-				return err
-			}
-			if err := p.join(ctx, topic); err != nil {
-				return err
-			}
-			if _, err := p.Meet(ctx, topic); err != nil {
-				return err
+// form gives this part its seats. The conductor's form keeps the parts in step.
+func (p *Part) form(ctx context.Context) (err error) {
+	for _, s := range p.Plan.Strands {
+		if s.Laptop && p.ID.Role == Device {
+			if laptop := p.Node(Device, s.Members[0][0]); laptop != nil {
+				release, _ := laptop.Hold()
+				defer release()
 			}
 		}
-		if err := Each(ctx, founded, p.awaitVoters); err != nil {
-			return err
-		}
+	}
+	if p.run.Number > 0 {
+		err = p.findSeats(ctx)
+	} else {
+		joining := semaphore.NewWeighted(atOnce)
+		err = p.Plan.eachRound(ctx, func(ctx context.Context, round int, strands []int) error {
+			return p.formRound(ctx, round, strands, joining)
+		})
 	}
 	slices.SortFunc(p.Seats, func(a, b *Seat) int { return cmp.Or(a.Index-b.Index, a.Node.Number-b.Node.Number) })
-	if !p.Plan.Settled {
-		return nil
+	if err != nil || !p.Plan.Settled {
+		return err
 	}
 	return p.level(ctx)
+}
+
+// eachRound starts the rounds in order, so that every process is always at work on the earliest that is unfinished.
+func (p Plan) eachRound(ctx context.Context, do func(ctx context.Context, round int, strands []int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(roundsAtOnce)
+	for round, strands := range p.rounds() {
+		group.Go(func() error { return do(ctx, round, strands) })
+	}
+	return group.Wait()
+}
+
+func (p *Part) formRound(ctx context.Context, round int, strands []int, joining *semaphore.Weighted) error {
+	founded, err := p.found(ctx, strands)
+	if err != nil {
+		return err
+	}
+	for w := range waves {
+		topic := waveTopic(round, w)
+		if err := p.invite(ctx, topic, founded, w); err != nil {
+			return err
+		}
+		if err := p.join(ctx, topic, joining); err != nil {
+			return err
+		}
+		if _, err := p.Meet(ctx, topic); err != nil {
+			return err
+		}
+	}
+	return Each(ctx, founded, p.awaitVoters)
+}
+
+func (p *Part) addSeats(seats ...*Seat) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.Seats = append(p.Seats, seats...)
 }
 
 // byNode orders seats so that each device wakes only once when they are visited.
@@ -127,22 +165,33 @@ func byNode(seats []*Seat) []*Seat {
 func waveTopic(round int, w wave) string { return fmt.Sprint("links/", round, "/", w) }
 
 func (c *Conductor) form(ctx context.Context) (err error) {
-	start, formed := time.Now(), 0
-	log.Printf("forming %d strands of %d devices and %d servers, in %d processes on %s",
+	start := time.Now()
+	size := fmt.Sprintf("%d strands of %d devices and %d servers, in %d processes on %s",
 		len(c.Plan.Strands), c.Plan.Devices, c.Plan.Servers, len(c.Layout.Parts(roles...)), c.Layout.Network())
-	for round, strands := range c.Plan.rounds() {
-		for w := range waves {
-			if _, err := c.Meet(ctx, waveTopic(round, w)); err != nil {
-				return err
+	if c.run.Number > 0 {
+		log.Print("opening ", size)
+	} else {
+		log.Print("forming ", size)
+		err = c.Plan.eachRound(ctx, func(ctx context.Context, round int, strands []int) error {
+			for w := range waves {
+				if _, err := c.Meet(ctx, waveTopic(round, w)); err != nil {
+					return err
+				}
 			}
-		}
-		formed += len(strands)
-		log.Printf("%d strands formed after %.0f s", formed, time.Since(start).Seconds())
+			log.Printf("strands %d to %d formed after %.0f s", strands[0], slices.Max(strands), time.Since(start).Seconds())
+			return nil
+		})
+	}
+	if err != nil {
+		return err
 	}
 	if c.Plan.Settled {
-		if err := c.awaitLevel(ctx); err != nil {
-			return err
-		}
+		err = c.awaitLevel(ctx)
+	} else {
+		err = c.countRun()
+	}
+	if err != nil {
+		return err
 	}
 	c.Ready, err = c.Meet(ctx, "ready")
 	log.Printf("ready after %.0f s", time.Since(start).Seconds())
@@ -156,13 +205,13 @@ func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err e
 			founded = append(founded, &Seat{Node: node, Index: index})
 		}
 	}
-	p.Seats = append(p.Seats, founded...)
+	p.addSeats(founded...)
 	return founded, Each(ctx, founded, func(ctx context.Context, s *Seat) (err error) {
 		if s.Strand, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
 			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
 		}
 		return p.Step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
-			_, err := s.Strand.Batch(ctx, p.Plan.Strands[s.Index].Economy.Schema(), strandline.Key("schema"))
+			_, err := s.Strand.Batch(ctx, append(p.Plan.Strands[s.Index].Economy.Schema(), p.Plan.Tables...), strandline.Key("schema"))
 			return err
 		})
 	})
@@ -201,7 +250,7 @@ func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave
 }
 
 // join redeems the links that were posted for this part.
-func (p *Part) join(ctx context.Context, topic string) error {
+func (p *Part) join(ctx context.Context, topic string, joining *semaphore.Weighted) error {
 	posted, err := Gather[[]invitation](ctx, &p.Crowd, topic+"/"+p.ID.String(), p.Layout.Parts(Storage))
 	if err != nil {
 		return err
@@ -210,9 +259,11 @@ func (p *Part) join(ctx context.Context, topic string) error {
 	slices.SortFunc(all, func(a, b invitation) int { return a.Node - b.Node }) // which spreads the work over the strands
 	return Each(ctx, all, func(ctx context.Context, i invitation) error {
 		s := &Seat{Node: p.Node(p.ID.Role, i.Node), Index: i.Strand, Member: i.Member, Rank: i.Rank}
-		p.mu.Lock()
-		p.Seats = append(p.Seats, s)
-		p.mu.Unlock()
+		p.addSeats(s)
+		if err := joining.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer joining.Release(1)
 		release, _ := s.Node.Hold()
 		defer release()
 		return p.Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
@@ -226,7 +277,7 @@ func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
 	return p.Step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
 		for {
 			status, err := s.Strand.Status(ctx)
-			if err != nil || len(status.Storage) == len(p.Plan.Strands[s.Index].Servers) {
+			if err != nil || len(status.Storage) == p.Plan.Strands[s.Index].voters() {
 				return err
 			}
 			if !load.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)) {
@@ -244,11 +295,9 @@ func (p *Part) Step(ctx context.Context, what string, do func(context.Context) e
 		bounded, cancel := context.WithTimeout(ctx, stepTime)
 		err = do(bounded)
 		cancel()
-		if err == nil {
-			p.tally.add(verb + ".done")
+		if p.Count(verb, err); err == nil {
 			return nil
 		}
-		p.tally.add(verb + "." + string(failure.From(err).Code))
 		log.Printf("try %d to %s: %v", try+1, what, err)
 		if !load.SleepUntil(ctx, time.Now().Add(time.Second<<try)) {
 			break

@@ -3,31 +3,56 @@ package crowd
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
-func interimTopic(w load.Window) string { return fmt.Sprint("interim/", w.From.UnixNano()) }
+// Stage is a stretch of a script that is reported as soon as it is over, and has profiles of its own.
+type Stage struct {
+	Name string
+	load.Window
+}
 
-// ReportInterim tells the conductor of a window's payments, once the last of them is answered or given up.
-func (p *Part) ReportInterim(ctx context.Context, w load.Window) {
-	load.SleepUntil(ctx, w.To.Add(load.Patience+time.Second))
-	touching := map[int][]load.Record{}
+func (s Stage) topic() string { return fmt.Sprint("interim/", s.From.UnixNano()) }
+
+// Observe returns at once. It tells the conductor of each stage, once the last of its payments is answered or given up.
+func (p *Part) Observe(ctx context.Context, stages []Stage) {
+	const lastAnswer = load.Tries*load.TryPatience + time.Second
+	for _, s := range stages {
+		go func() {
+			load.SleepUntil(ctx, s.From)
+			p.beginStage(ctx, s.Name)
+			load.SleepUntil(ctx, s.To.Add(lastAnswer))
+			// These fail only if the run has.
+			_ = Report(ctx, p, s.topic()+"/samples", p.samplesSince(s.From))
+			_ = Report(ctx, p, s.topic(), p.recordsTouching(s.Window))
+		}()
+	}
+}
+
+func (p *Part) recordsTouching(w load.Window) map[int][]load.Record {
 	p.mu.Lock()
-	for strand, records := range p.records {
+	all := maps.Clone(p.records) // payers only append, and needn't wait for the rest
+	p.mu.Unlock()
+	touching := map[int][]load.Record{}
+	for strand, records := range all {
 		for _, r := range records {
 			if r.End >= w.From.UnixNano() && r.Start <= w.To.UnixNano() {
-				touching[strand] = append(touching[strand], load.Record{Start: r.Start, End: r.End, Outcome: r.Outcome, Code: r.Code, Class: r.Class})
+				r.Payment, r.Shape = load.Payment{}, ""
+				touching[strand] = append(touching[strand], r)
 			}
 		}
 	}
-	p.mu.Unlock()
-	_ = Report(ctx, p, interimTopic(w), touching) // this fails only if the run has
+	return touching
 }
 
-// Interim waits for every device part's ReportInterim. The outcome has only times and answers, and is not audited.
-func (c *Conductor) Interim(ctx context.Context, w load.Window) (o Outcome, err error) {
-	o.Records, err = c.gatherRecords(ctx, interimTopic(w))
+// Interim waits for every part's report of a stage. The outcome has only times, answers and costs, and is not audited.
+func (c *Conductor) Interim(ctx context.Context, s Stage) (o Outcome, err error) {
+	if o.samples, err = c.gatherSamples(ctx, s.topic()+"/samples"); err != nil {
+		return o, err
+	}
+	o.Records, err = c.gatherRecords(ctx, s.topic())
 	return o, err
 }

@@ -53,6 +53,8 @@ type Layout struct {
 	Self string
 	// Port is the board's. Relays take the ones after it.
 	Port int
+	// Data, if set, is a folder in which the network is kept, so that only the first run there has to form it.
+	Data string
 	// Profiles is a folder in which the first part of each role saves profiles as it goes.
 	Profiles string
 }

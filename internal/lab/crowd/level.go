@@ -3,6 +3,7 @@ package crowd
 import (
 	"context"
 	"log"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline"
@@ -29,9 +30,20 @@ type levelled struct {
 
 // level has every seat make a fresh read, as fast as they are answered. A read that fails all its tries fails the run,
 // but only at its end, so that the later stages still give their figures.
+// The servers go first, since after a restart their strands have no leaders.
 func (p *Part) level(ctx context.Context) error {
-	began, result := time.Now(), levelled{Levelling: Levelling{Reads: len(p.Seats)}}
-	err := Each(ctx, byNode(p.Seats), func(ctx context.Context, s *Seat) error {
+	if _, err := p.Meet(ctx, "seated"); err != nil {
+		return err
+	}
+	seats := byNode(p.Seats)
+	if p.ID.Role == Device {
+		seats = slices.DeleteFunc(seats, func(s *Seat) bool { return p.Plan.Strands[s.Index].Grows })
+		if _, err := Await[bool](ctx, &p.Crowd, "led"); err != nil {
+			return err
+		}
+	}
+	began, result := time.Now(), levelled{Levelling: Levelling{Reads: len(seats)}}
+	err := Each(ctx, seats, func(ctx context.Context, s *Seat) error {
 		release, _ := s.Node.Hold()
 		defer release()
 		failedTries := 0
@@ -64,6 +76,19 @@ func (p *Part) level(ctx context.Context) error {
 }
 
 func (c *Conductor) awaitLevel(ctx context.Context) error {
+	if _, err := c.Meet(ctx, "seated"); err != nil {
+		return err
+	}
+	if err := c.countRun(); err != nil {
+		return err
+	}
+	log.Print("bringing every replica up to date")
+	if _, err := Gather[levelled](ctx, &c.Crowd, "level", c.Layout.Parts(Storage)); err != nil {
+		return err
+	}
+	if err := Post(ctx, &c.Crowd, "led", true); err != nil {
+		return err
+	}
 	reports, err := Gather[levelled](ctx, &c.Crowd, "level", c.Layout.Parts(Storage, Device))
 	if err != nil {
 		return err

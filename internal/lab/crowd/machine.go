@@ -100,7 +100,7 @@ func (m *machine) start(ctx context.Context, t ticket) error {
 			m.board.fail(fmt.Errorf("%s ended with %w; see %s", t.ID, err, output.Name()))
 		}
 	})
-	m.running.Go(func() { m.awaitFault(ctx, t.ID, host, cmd.Process, kill) })
+	m.running.Go(func() { m.awaitOutages(ctx, t.ID, host, cmd.Process, kill) })
 	if host != nil && t.ID.Role != Device {
 		m.running.Go(func() { m.awaitCap(ctx, t.ID, host) })
 	}
@@ -113,6 +113,9 @@ func (m *machine) place(t *ticket) (*netlab.Host, error) {
 	switch {
 	case m.Layout.Spread():
 		t.Listen = net.JoinHostPort(m.Layout.Self, port)
+		return nil, nil
+	case m.lab == nil && m.Layout.Data != "":
+		t.Listen = net.JoinHostPort("127.0.0.1", port)
 		return nil, nil
 	case m.lab == nil:
 		t.Listen = "127.0.0.1:0"
@@ -130,31 +133,6 @@ func (m *machine) place(t *ticket) (*netlab.Host, error) {
 		t.Listen = net.JoinHostPort(host.Public().String(), port)
 	}
 	return host, err
-}
-
-// Fault is how a relay fails.
-type Fault string
-
-// The faults.
-const (
-	// Silence drops the relay's packets. Where there is no lab, it freezes the relay's process.
-	Silence Fault = "silence"
-	Kill    Fault = "kill"
-)
-
-func (m *machine) awaitFault(ctx context.Context, id PartID, host *netlab.Host, process *os.Process, kill func()) {
-	fault, err := Await[Fault](ctx, &m.Crowd, "fault/"+id.String())
-	switch {
-	case err != nil:
-	case fault == Kill:
-		kill()
-	case host != nil:
-		host.Cut(netlab.Both)
-	default:
-		if err := rig.Freeze(process); err != nil {
-			m.board.fail(err)
-		}
-	}
 }
 
 func (m *machine) awaitCap(ctx context.Context, id PartID, host *netlab.Host) {

@@ -18,7 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/threads"
 )
@@ -47,6 +50,9 @@ type Part struct {
 
 	mu      sync.Mutex
 	records map[int][]load.Record // by strand
+	samples []sample
+	// stages carries the name of each stage as it begins, if this part saves profiles.
+	stages chan string
 }
 
 // Node is a server or a device. Servers are always awake. A device is suspended unless something holds it.
@@ -101,6 +107,15 @@ func (p *Part) Note(strand int, r load.Record) {
 	p.records[strand] = append(p.records[strand], r)
 }
 
+// Count adds an outcome of something other than a payment to the bulletins.
+func (p *Part) Count(what string, err error) {
+	if err == nil {
+		p.tally.add(what + ".done")
+	} else {
+		p.tally.add(what + "." + string(failure.From(err).Code))
+	}
+}
+
 // Meet waits until the conductor and every storage and device part that has a script have called it with this name.
 // It returns the same moment to all of them, shortly ahead.
 func (p *Part) Meet(ctx context.Context, name string) (time.Time, error) {
@@ -125,7 +140,7 @@ func Each[T any](ctx context.Context, items []T, do func(context.Context, T) err
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// runPart returns the process's exit status. Its nodes are not closed: their folders are about to be deleted.
+// runPart returns the process's exit status. Its nodes are not closed, which would take long and prove nothing.
 func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) func(context.Context, *Part) error) int {
 	var t ticket
 	err := json.Unmarshal([]byte(encoded), &t)
@@ -146,11 +161,12 @@ func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) f
 	go p.meter(ctx)
 	go p.postBulletins(ctx)
 	if p.Layout.Profiles != "" && p.ID.Index == 0 {
+		p.stages = make(chan string)
 		go p.profile(ctx)
 	}
-	if t.ID.Role == Relay {
+	if err = p.enter(ctx); err == nil && t.ID.Role == Relay {
 		err = p.playRelay(ctx, t.Listen, script)
-	} else {
+	} else if err == nil {
 		err = p.playNodes(ctx, script)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -189,6 +205,31 @@ func (p *Part) playRelay(ctx context.Context, listen string, script func(context
 	return script(ctx, p)
 }
 
+// TakeCores confines a relay to so many of its machine's cores, which no other relay there has if there are enough.
+func (p *Part) TakeCores(count int) error {
+	cores, err := rig.Cores()
+	if err != nil {
+		return err
+	}
+	slices.Reverse(cores) // the first ones serve the most interrupts
+	neighbours := slices.DeleteFunc(p.Layout.Parts(Relay), func(id PartID) bool { return !p.Layout.runsHere(id) })
+	own := make([]int, count)
+	for i := range own {
+		own[i] = cores[(slices.Index(neighbours, p.ID)*count+i)%len(cores)]
+	}
+	return rig.Confine(os.Getpid(), own...)
+}
+
+// IsHome reports whether a relay is the first that a device tries.
+func (p *Part) IsHome(index int, n *Node) bool {
+	addresses := make([]relay.Address, len(p.Relays))
+	for i, text := range p.Relays {
+		addresses[i], _ = relay.ParseAddress(text) // the relays printed them
+	}
+	device, _ := ids.ParseDevice(n.Device()) // a node's own id is well formed
+	return relay.Rank(device, addresses)[0].Key == addresses[index].Key
+}
+
 // restartCapped gives a relay its cap when the conductor says so. Until then a scenario can move its data quickly.
 func (p *Part) restartCapped(ctx context.Context, server *relay.Server, config relay.Config) error {
 	const payloadShare = 0.9 // of a link, leaving room for headers
@@ -222,6 +263,7 @@ func (p *Part) playNodes(ctx context.Context, script func(context.Context, *Part
 	if p.Ready, err = p.Meet(ctx, "ready"); err != nil {
 		return err
 	}
+	p.beginStage(ctx, "script")
 	if err := script(ctx, p); err != nil {
 		return err
 	}

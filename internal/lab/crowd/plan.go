@@ -15,6 +15,8 @@ type Plan struct {
 	// Settled starts every replica up to date. Otherwise a device wakes to the joins of all who came after it,
 	// which in a real network are spread over years.
 	Settled bool
+	// Tables are made in every strand, besides its economy's.
+	Tables []load.Statement
 	// Weigh, if set, gives a relay's weight in the strands that a server founds.
 	Weigh func(server, relay int) int
 }
@@ -26,6 +28,17 @@ type Strand struct {
 	// Members lists each member's devices.
 	Members [][]int
 	Economy load.Economy
+	// Laptop makes the first member's first device a voter too.
+	Laptop bool
+	// Grows says that the script makes it large, so that even a Settled plan leaves its devices behind.
+	Grows bool
+}
+
+func (s Strand) voters() int {
+	if s.Laptop {
+		return len(s.Servers) + 1
+	}
+	return len(s.Servers)
 }
 
 // AddDevices adds devices to the plan, and returns their numbers.

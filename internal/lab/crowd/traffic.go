@@ -25,6 +25,8 @@ type Traffic struct {
 	Rate func(*Seat) float64
 	// Linger is how long a device that woke to pay stays online afterwards.
 	Linger time.Duration
+	// Pay makes each payment. The default is Part.Pay.
+	Pay func(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record
 }
 
 // Offer makes this part's share of the traffic, and returns when every payment is answered or given up.
@@ -37,11 +39,14 @@ func (p *Part) Offer(ctx context.Context, random *rand.Rand, t Traffic) {
 	if total == 0 {
 		return
 	}
+	if t.Pay == nil {
+		t.Pay = p.Pay
+	}
 	load.OpenLoop(ctx, random, t.Window, total, func(start time.Time) func() {
 		i, _ := slices.BinarySearch(totals, (1-random.Float64())*total)
 		s := p.Seats[i]
 		payment := p.Draw(random, s)
-		return func() { p.Pay(ctx, s, payment, start, t.Linger) }
+		return func() { t.Pay(ctx, s, payment, start, t.Linger) }
 	})
 }
 
@@ -57,8 +62,19 @@ func (p *Part) Teller(s *Seat) load.Teller {
 
 // Pay makes and notes one payment, waking the device if need be.
 func (p *Part) Pay(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
+	return p.awake(s, linger, func() load.Record { return p.Teller(s).Pay(ctx, s.DB(), payment, start) })
+}
+
+// PayImpatiently is Pay for a payer who tries again.
+func (p *Part) PayImpatiently(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
+	return p.awake(s, linger, func() load.Record {
+		return p.Teller(s).PayImpatiently(ctx, load.Embedded{Strand: s.Strand}, payment, start)
+	})
+}
+
+func (p *Part) awake(s *Seat, linger time.Duration, pay func() load.Record) load.Record {
 	release, woke := s.Node.Hold()
-	r := p.Teller(s).Pay(ctx, s.DB(), payment, start)
+	r := pay()
 	time.AfterFunc(linger, release)
 	if woke {
 		r.Class = Woken

@@ -18,6 +18,8 @@ type Audit struct {
 	Records []Record
 	// Skew is how far apart the payers' clocks may be.
 	Skew time.Duration
+	// Began, if set, admits entries that were made up before it. They are an earlier run's, on the same ledger.
+	Began time.Time
 }
 
 // Replicas reads every replica's ledger and checks it. It returns the first one.
@@ -60,6 +62,8 @@ func (a Audit) match(l Ledger, v *rig.Verdict) []Record {
 	for i, entry := range l.Entries {
 		r, ok := absent[entry.ID]
 		switch {
+		case !ok && entry.At < a.Began.UnixMicro():
+			r = Record{Payment: entry.Payment, Outcome: Unknown}
 		case !ok || r.Payment != entry.Payment:
 			v.Violate("payment %v is in the ledger twice, altered, or was never offered", entry.ID)
 		case r.Outcome == Declined || r.Outcome == Refused:

@@ -21,7 +21,7 @@ func simulate(e Economy, count int) ([]Record, Ledger) {
 			l.Balances[p.Payer] -= p.Amount + e.Fee
 			l.Balances[p.Payee] += p.Amount
 			l.Balances[FeeAccount] += e.Fee
-			l.Entries = append(l.Entries, Entry{p, int64(len(l.Entries) + 1)})
+			l.Entries = append(l.Entries, Entry{Payment: p, RowID: int64(len(l.Entries) + 1)})
 		}
 		records = append(records, r)
 	}

@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // pageRows keeps each of the audit's queries within any database's limit on results.
@@ -25,6 +26,8 @@ type Ledger struct {
 type Entry struct {
 	Payment
 	RowID int64
+	// At is when its payer made it up, in Unix microseconds.
+	At int64
 }
 
 // Digest is equal for equal ledgers.
@@ -38,12 +41,23 @@ func (l Ledger) Digest() uint64 {
 	return hash.Sum64()
 }
 
+// Since leaves out the entries that are ordered before every payment made from a moment on. It returns the last one's row id.
+func (l Ledger) Since(moment time.Time) (rest Ledger, rowID int64) {
+	for len(l.Entries) > 0 && l.Entries[0].At < moment.UnixMicro() {
+		rowID, l.Entries = l.Entries[0].RowID, l.Entries[1:]
+	}
+	return l, rowID
+}
+
 // ReadLedger reads a SQLite replica. Nothing may commit meanwhile.
-func ReadLedger(ctx context.Context, db DB) (Ledger, error) {
+func ReadLedger(ctx context.Context, db DB) (Ledger, error) { return ReadLedgerAfter(ctx, db, 0) }
+
+// ReadLedgerAfter is ReadLedger without the entries up to a row id.
+func ReadLedgerAfter(ctx context.Context, db DB, rowID int64) (Ledger, error) {
 	l := Ledger{Ordered: true}
-	for last := int64(0); ; last = l.Entries[len(l.Entries)-1].RowID {
+	for last := rowID; ; last = l.Entries[len(l.Entries)-1].RowID {
 		rows, err := db.Query(ctx, Statement{
-			SQL:  "SELECT id, payer, payee, amount, rowid FROM ledger WHERE rowid > ? ORDER BY rowid LIMIT ?",
+			SQL:  "SELECT id, payer, payee, amount, rowid, at FROM ledger WHERE rowid > ? ORDER BY rowid LIMIT ?",
 			Args: []any{last, int64(pageRows)},
 		})
 		if err != nil {
@@ -61,7 +75,7 @@ func ReadLedger(ctx context.Context, db DB) (Ledger, error) {
 
 // ReadUnorderedLedger reads a replica that has no row ids.
 func ReadUnorderedLedger(ctx context.Context, db DB) (l Ledger, err error) {
-	rows, err := db.Query(ctx, Statement{SQL: "SELECT id, payer, payee, amount, 0 FROM ledger"})
+	rows, err := db.Query(ctx, Statement{SQL: "SELECT id, payer, payee, amount, 0, at FROM ledger"})
 	if err != nil {
 		return l, fmt.Errorf("read the ledger: %w", err)
 	}
@@ -79,7 +93,7 @@ func (l *Ledger) addEntries(rows [][]any) error {
 		if !ok || !whole {
 			return fmt.Errorf("the ledger holds a malformed row: %v", row)
 		}
-		l.Entries = append(l.Entries, Entry{Payment{id, int(numbers[0]), int(numbers[1]), numbers[2]}, numbers[3]})
+		l.Entries = append(l.Entries, Entry{Payment{id, int(numbers[0]), int(numbers[1]), numbers[2]}, numbers[3], numbers[4]})
 	}
 	return nil
 }

@@ -104,8 +104,13 @@ func Tethered() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// Freeze stops a process with its sockets open.
-func Freeze(p *os.Process) error { return p.Signal(syscall.SIGSTOP) }
+// Freeze stops a process with its sockets open, or lets it go on.
+func Freeze(p *os.Process, frozen bool) error {
+	if frozen {
+		return p.Signal(syscall.SIGSTOP)
+	}
+	return p.Signal(syscall.SIGCONT)
+}
 
 // PeakMemory is the largest resident size that a process has had, in bytes.
 func PeakMemory(pid int) (bytes int64) {

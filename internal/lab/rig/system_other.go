@@ -34,7 +34,7 @@ func UDPOverflows() int64 { return 0 }
 func Tethered() *syscall.SysProcAttr { return nil }
 
 // Freeze needs Linux.
-func Freeze(*os.Process) error { return errors.ErrUnsupported }
+func Freeze(*os.Process, bool) error { return errors.ErrUnsupported }
 
 // PeakMemory is zero here.
 func PeakMemory(int) int64 { return 0 }

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/strandline/strandline/internal/lab/crowd"
+	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
+)
+
+type tallyfieldResult struct {
+	Network string   `json:"network"`
+	Scale   float64  `json:"scale"`
+	Devices int      `json:"devices"`
+	Strands int      `json:"strands"`
+	Without []string `json:"without,omitempty"`
+	// Each of these is the worst of the phases at the usual load.
+	AnsweredShare float64 `json:"answered_share"`
+	AnsweredPerS  float64 `json:"answered_per_s"`
+	BusyP99Ms     float64 `json:"busy_p99_ms"`
+	ColdP99Ms     float64 `json:"cold_p99_ms"`
+	// RecoveredS is the worst of all phases.
+	RecoveredS  float64         `json:"recovered_s"`
+	CalmP99Ms   float64         `json:"calm_p99_ms"`
+	Levelling   crowd.Levelling `json:"levelling"`
+	Phases      []phaseResult   `json:"phases"`
+	Storm       phonesResult    `json:"storm,omitzero"`
+	Replicas    int             `json:"audited_replicas"`
+	LoadAverage float64         `json:"load_average"`
+	rig.Verdict
+
+	headlined bool
+}
+
+type phaseResult struct {
+	Name     string  `json:"name"`
+	Multiple float64 `json:"multiple"`
+	// RecoveredS runs from the start of a fault, or from the end of an overload. It is the whole time if Recovered is false.
+	RecoveredS float64      `json:"recovered_s"`
+	Recovered  bool         `json:"recovered"`
+	PerPayment paymentCost  `json:"per_payment"`
+	All        load.Summary `json:"all"`
+	// Busy is the payments by online devices into busy strands, and Cold those by devices that had no socket open.
+	Busy load.Summary `json:"busy"`
+	Cold load.Summary `json:"cold"`
+	// These are the cold payments into busy strands, and into those that grew while the payer slept.
+	ColdInBusy load.Summary `json:"cold_in_busy,omitzero"`
+	ColdBehind load.Summary `json:"cold_behind,omitzero"`
+	// Struck is the payments into a dead server's strands, and Spared the rest.
+	Struck load.Summary                  `json:"struck,omitzero"`
+	Spared load.Summary                  `json:"spared,omitzero"`
+	Rest   load.Summary                  `json:"rest,omitzero"`
+	Costs  map[crowd.Role]crowd.RoleCost `json:"costs"`
+}
+
+// paymentCost is all that a role spent in a phase, for each payment answered.
+type paymentCost struct {
+	ServersMs float64 `json:"servers_ms"`
+	DevicesMs float64 `json:"devices_ms"`
+	RelaysMs  float64 `json:"relays_ms"`
+	RelaysKB  float64 `json:"relays_kb"`
+}
+
+func (r *tallyfieldResult) add(p phaseResult) {
+	r.Phases, r.RecoveredS = append(r.Phases, p), max(r.RecoveredS, p.RecoveredS)
+	if p.Multiple > 1 {
+		return
+	}
+	if !r.headlined {
+		r.AnsweredShare, r.AnsweredPerS, r.headlined = p.All.AnsweredShare, p.All.AnsweredPerS, true
+	}
+	r.AnsweredShare, r.AnsweredPerS = min(r.AnsweredShare, p.All.AnsweredShare), min(r.AnsweredPerS, p.All.AnsweredPerS)
+	r.BusyP99Ms, r.ColdP99Ms = max(r.BusyP99Ms, p.Busy.P99Ms), max(r.ColdP99Ms, p.Cold.P99Ms)
+}
+
+func (p phaseResult) String() string {
+	return fmt.Sprintf("RESULT %s: %.2f%% answered, goodput %.0f/s; p99 %.0f ms, busy %.0f, cold %.0f; recovered: %v after %.1f s; each payment %+v",
+		p.Name, 100*p.All.AnsweredShare, p.All.GoodputPerS, p.All.P99Ms, p.Busy.P99Ms, p.Cold.P99Ms, p.Recovered, p.RecoveredS, p.PerPayment)
+}
+
+func (t *tallyfield) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) phaseResult {
+	counts := p.counts(c)
+	of := func(keep func(strand int, class uint8) bool) load.Summary {
+		kept := outcome.Select(func(strand int, r load.Record) bool { return keep(strand, r.Class) && counts(strand, r) })
+		if len(kept) == 0 {
+			return load.Summary{}
+		}
+		return load.Summarize(kept, p.Window)
+	}
+	r := phaseResult{Name: p.Name, Multiple: p.multiple, Costs: outcome.Costs(p.Window)}
+	r.All = of(func(int, uint8) bool { return true })
+	r.Busy = of(func(strand int, class uint8) bool { return class == crowd.Awake && t.isBusy(strand) })
+	r.Cold = of(func(_ int, class uint8) bool { return class == crowd.Woken })
+	r.ColdInBusy = of(func(strand int, class uint8) bool { return class == crowd.Woken && t.isBusy(strand) })
+	r.ColdBehind = of(func(strand int, class uint8) bool { return class == crowd.Woken && c.Plan.Strands[strand].Grows })
+	if p.role == crowd.Storage {
+		r.Struck = of(func(strand int, _ uint8) bool { return p.strikes(c, strand) })
+		r.Spared = of(func(strand int, _ uint8) bool { return !p.strikes(c, strand) })
+	}
+	each := func(perSecond float64) float64 { return load.Ratio(perSecond, r.All.AnsweredPerS) }
+	milliseconds := func(role crowd.Role) float64 { return each(1000 * r.Costs[role].Cores) }
+	r.PerPayment = paymentCost{milliseconds(crowd.Storage), milliseconds(crowd.Device), milliseconds(crowd.Relay), each(r.Costs[crowd.Relay].SentMbit * 1000 / 8)}
+	return r
+}
