@@ -75,20 +75,12 @@ func (c *connector) Close() error {
 	return c.owned.Close()
 }
 
-// conn holds nothing between transactions. It never returns driver.ErrBadConn, which would make database/sql repeat a write.
+// conn holds only its settings between transactions. It never returns driver.ErrBadConn, which would make database/sql repeat a write.
 type conn struct {
-	strand *Strand
-	opts   []Option
-	tx     *Tx
-	// foreignKeysOff is set by the pragma outside a transaction, and lasts as it does on a SQLite connection.
-	foreignKeysOff bool
-}
-
-func (c *conn) options() []Option {
-	if c.foreignKeysOff {
-		return append(c.opts, ForeignKeysOff())
-	}
-	return c.opts
+	strand  *Strand
+	opts    []Option
+	tx      *Tx
+	session engine.Session
 }
 
 func (c *conn) Close() error {
@@ -107,12 +99,21 @@ func (c *conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(
 
 // BeginTx ignores the isolation level, as serializable satisfies them all.
 func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (_ driver.Tx, err error) {
-	opts := c.options()
+	opts := c.opts
 	if o.ReadOnly {
 		opts = append(opts, ReadOnly())
 	}
-	c.tx, err = c.strand.Begin(ctx, opts...)
-	return connTx{ctx, c}, err
+	if c.tx, err = c.strand.Begin(ctx, opts...); err != nil {
+		return nil, err
+	}
+	if given := gather(opts); !given.readOnly && !given.remote {
+		if _, err := c.runInside(ctx, bare(c.session.Prelude())); err != nil {
+			c.tx.Discard()
+			c.tx = nil
+			return nil, err
+		}
+	}
+	return connTx{ctx, c}, nil
 }
 
 func (c *conn) Prepare(text string) (driver.Stmt, error) { return connStmt{c, text}, nil }
@@ -128,28 +129,45 @@ func (c *conn) QueryContext(ctx context.Context, text string, args []driver.Name
 }
 
 // run returns the result of the last statement. Text without arguments may be a script.
-func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (last *Result, err error) {
-	statements := []Statement{SQL(text, convert(args, argument)...)}
-	if len(args) == 0 {
-		if statements, err = split(text); err != nil || len(statements) == 0 {
-			return &Result{}, err
-		}
+func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (*Result, error) {
+	if len(args) > 0 {
+		return c.runAll(ctx, []Statement{SQL(text, convert(args, argument)...)})
 	}
-	if kind := engine.Classify(text); kind.SetsForeignKeys() && c.tx == nil {
-		c.foreignKeysOff = kind == engine.ForeignKeysOff
+	texts, err := engine.Split(c.session.Answer(text))
+	switch {
+	case err != nil || len(texts) == 0:
+		return &Result{}, err
+	case c.tx != nil:
+		return c.runInside(ctx, bare(texts))
+	case c.session.Absorb(texts):
 		return &Result{}, nil
 	}
-	if c.tx == nil {
-		return lastResult(c.strand.Run(ctx, unwrap(statements), c.options()...))
+	after := c.session
+	flat, _ := after.Flatten(texts)
+	result, err := c.runAll(ctx, bare(flat))
+	if err == nil {
+		c.session = after
 	}
-	last = &Result{}
+	return result, err
+}
+
+// runAll runs statements in the open transaction, or else as one of their own.
+func (c *conn) runAll(ctx context.Context, statements []Statement) (*Result, error) {
+	if c.tx != nil {
+		return c.runInside(ctx, statements)
+	}
+	if prelude := c.session.Prelude(); prelude != nil && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+		statements = append(bare(prelude), statements...)
+	}
+	return lastResult(c.strand.Run(ctx, statements, c.opts...))
+}
+
+func (c *conn) runInside(ctx context.Context, statements []Statement) (last *Result, err error) {
 	for _, s := range statements {
-		if c.foreignKeysOff && engine.Classify(s.SQL).SetsForeignKeys() {
-			continue
-		}
 		if last, err = c.tx.Run(ctx, s); err != nil {
 			return nil, err
 		}
+		c.session.Observe(s.SQL)
 	}
 	return last, nil
 }

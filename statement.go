@@ -4,7 +4,6 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -26,36 +25,17 @@ type Statement struct {
 // SQL makes a [Statement]. An argument made by sql.Named binds by name.
 func SQL(text string, args ...any) Statement { return Statement{SQL: text, Args: args} }
 
-// Script splits text into the statements of one transaction, keeping triggers whole. It may be wrapped in BEGIN and COMMIT.
+// Script turns text into the statements of one transaction that has the same effect, keeping triggers whole.
+// The text may hold any number of transactions of its own, from BEGIN to COMMIT or ROLLBACK.
 func Script(text string) ([]Statement, error) {
-	statements, err := split(text)
-	return unwrap(statements), err
-}
-
-func split(text string) ([]Statement, error) {
 	texts, err := engine.Split(text)
-	return convert(texts, func(text string) Statement { return SQL(text) }), err
+	flat, _ := new(engine.Session).Flatten(texts)
+	return bare(flat), err
 }
 
-// unwrap takes off the BEGIN and COMMIT around a script, which is one transaction anyway. Dumps and migrations have
-// them, with foreign key pragmas outside. The rest keep their numbers, by which errors name them.
-func unwrap(script []Statement) []Statement {
-	kinds := convert(script, func(s Statement) engine.Kind { return engine.Classify(s.SQL) })
-	first, last := 0, len(script)-1
-	for first < last && kinds[first] == engine.ForeignKeysOff {
-		first++
-	}
-	for first < last && kinds[last] == engine.ForeignKeysOn {
-		last--
-	}
-	if first >= last || !kinds[first].IsBegin() || kinds[last] != engine.Commit {
-		return script
-	}
-	if kinds[first] == engine.BeginReadOnly && slices.ContainsFunc(script, func(s Statement) bool { return engine.Writes(s.SQL) }) {
-		return script // to be refused
-	}
-	script[first].SQL = "-- BEGIN"
-	return script[:last]
+// bare makes statements that have no arguments.
+func bare(texts []string) []Statement {
+	return convert(texts, func(text string) Statement { return SQL(text) })
 }
 
 // bind reduces the arguments to SQLite's five types.
@@ -95,10 +75,6 @@ func sqlValue(arg any) (any, error) {
 
 // oneShot encodes statements for the leader to run.
 func oneShot(statements []Statement, o options) (program []byte, err error) {
-	if len(statements) == 1 && engine.Classify(statements[0].SQL) == engine.ForeignKeysOff {
-		// Succeeding would let the caller believe that its next DROP TABLE runs no cascades.
-		return nil, failure.New(ErrSQL, "foreign keys can be off for one transaction only: send the pragma together with the migration")
-	}
 	bound := make([]engine.Statement, len(statements))
 	for i, s := range statements {
 		if bound[i], err = s.bind(); err != nil {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -65,7 +64,7 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 		case kind == engine.Commit: // remote reads take one round trip together, and one each apart
 			c.commit = i
 			return c, s.level == jsonapi.Remote && mode != engine.BeginImmediate && len(c.statements) > 0
-		case s.runsInside(kind):
+		case runsInside(kind):
 			c.statements, c.steps = append(c.statements, statement), append(c.steps, i)
 			c.writes = c.writes || engine.Writes(statement.SQL)
 		}
@@ -89,27 +88,7 @@ func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outc
 		return
 	}
 	for i, step := range c.steps {
+		s.session.Observe(c.statements[i].SQL)
 		outcomes[step].Result = s.present(reply.Results[i], &steps[step].Stmt)
 	}
-}
-
-// sequence runs a script until a statement fails. That is a batch in which each step follows the one before.
-func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
-	script, err := s.resolve(q)
-	if err != nil {
-		return err
-	}
-	texts, err := engine.Split(script.SQL)
-	if err != nil {
-		return err
-	}
-	steps := make([]hrana.Step, len(texts))
-	for i, text := range texts {
-		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
-	}
-	outcomes := s.batch(ctx, steps)
-	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
-		return outcomes[i].Err.Failure()
-	}
-	return nil
 }

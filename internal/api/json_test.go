@@ -28,7 +28,8 @@ func TestSQL(t *testing.T) {
 	}
 	post(`{"sql":"PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; `+credit+`; COMMIT;"}`).want(t, 200) // as a dump is written
 	post(`{"sql":"`+debit+`; `+overdraft+`"}`).want(t, 422, `"code":"rejected"`, `"statement":2`)
-	post(`{"sql":"BEGIN; `+debit+`; ROLLBACK"}`).want(t, 400)
+	post(`{"sql":"BEGIN; `+debit+`; ROLLBACK"}`).want(t, 200)
+	post(`{"sql":"BEGIN; `+debit+`"}`).want(t, 400)
 	d.wantBalances(t, 90, 110)
 
 	post(`{"sql":"BEGIN; SELECT 1; SELECT nonsense; COMMIT"}`).want(t, 400, `"statement":3`)

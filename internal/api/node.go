@@ -2,11 +2,9 @@ package api
 
 import (
 	"context"
-	"path/filepath"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/failure"
 )
 
 func (s *Server) nodeStatus(ctx context.Context, _ call) (any, error) { return s.node.Status(ctx) }
@@ -25,8 +23,8 @@ func (s *Server) listStrands(ctx context.Context, _ call) (any, error) {
 }
 
 func (s *Server) create(ctx context.Context, _ call, q jsonapi.Create) (any, error) {
-	if q.From != "" && !filepath.IsAbs(q.From) {
-		return nil, errRelativePath
+	if err := checkPath(q.From); q.From != "" && err != nil {
+		return nil, err
 	}
 	strand, err := s.node.Create(ctx, q.Name, q.CreateOptions)
 	if err != nil {
@@ -34,8 +32,6 @@ func (s *Server) create(ctx context.Context, _ call, q jsonapi.Create) (any, err
 	}
 	return strand.Status(ctx)
 }
-
-var errRelativePath = failure.New(failure.Invalid, "give an absolute path: the file is on the node's machine, and the node has its own working folder")
 
 func (s *Server) join(ctx context.Context, c call, q jsonapi.Join) (any, error) {
 	join := func(ctx context.Context) (strandline.Status, error) {
@@ -69,8 +65,8 @@ func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.St
 func recoverStrand(ctx context.Context, c call) (any, error) { return c.strand.Recover(ctx) }
 
 func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
-	if !filepath.IsAbs(q.Path) {
-		return nil, errRelativePath
+	if err := checkPath(q.Path); err != nil {
+		return nil, err
 	}
 	opts, err := readOptions(q.Read)
 	if err != nil {

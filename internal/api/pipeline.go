@@ -116,9 +116,7 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, re
 	stream.turn = turn{key: key}
 	stream.keyTransaction()
 	responses := make([]hrana.Response, len(requests))
-	for i := range requests {
-		responses[i] = stream.handle(ctx, &requests[i])
-	}
+	stream.handleAll(ctx, requests, responses)
 	if stamp, ok := stream.stamp(); ok {
 		setStamp(header, stamp)
 	}

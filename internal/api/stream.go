@@ -29,8 +29,8 @@ type stream struct {
 	keyed      bool // tx has an idempotency key
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
-	aborted        bool
-	foreignKeysOff bool
+	aborted bool
+	session engine.Session
 
 	stored      map[int32]string
 	storedBytes int
@@ -43,6 +43,7 @@ type turn struct {
 	key        string     // the Idempotency-Key
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
 	keysUsed   int
+	ran        bool // a statement has reached the database
 	replyBytes int
 	last       strandline.Stamp
 	stamped    bool
@@ -53,7 +54,9 @@ type turn struct {
 
 func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
 
-func (s *stream) isBlank() bool { return s.autocommit() && !s.foreignKeysOff && len(s.stored) == 0 }
+func (s *stream) isBlank() bool {
+	return s.autocommit() && s.session == engine.Session{} && len(s.stored) == 0
+}
 
 func (s *stream) close() {
 	s.discard()
@@ -150,12 +153,16 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	if err != nil {
 		return nil, err
 	}
-	if kind := engine.Classify(statement.SQL); kind != engine.Other && (s.autocommit() || !s.runsInside(kind)) {
+	if s.autocommit() && s.session.Set(statement.SQL) {
+		return noResult, nil
+	}
+	if kind := engine.Classify(statement.SQL); kind != engine.Other && (s.autocommit() || !runsInside(kind)) {
 		if err := s.control(ctx, kind); err != nil {
 			return nil, err
 		}
 		return noResult, nil
 	}
+	statement.SQL = s.session.Answer(statement.SQL)
 	var result *strandline.Result
 	switch {
 	case s.aborted:
@@ -165,7 +172,10 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	case s.replyBytes > maxReplyBytes:
 		err = errReplyTooLarge
 	case s.tx != nil:
-		result, err = s.tx.Run(ctx, statement)
+		s.ran = true
+		if result, err = s.tx.Run(ctx, statement); err == nil {
+			s.session.Observe(statement.SQL)
+		}
 	default:
 		var reply strandline.Reply
 		if reply, err = s.runAlone(ctx, []strandline.Statement{statement}, engine.Writes(statement.SQL)); err == nil {
@@ -188,12 +198,8 @@ var (
 
 // runAlone runs statements as a transaction of their own: one-shot if they write, and a read at the stream's level if not.
 func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement, writes bool) (reply strandline.Reply, err error) {
-	if writes {
-		opts := s.writeOptions()
-		if s.key != "" {
-			opts = append(opts, strandline.Key(s.nextKey()))
-		}
-		reply, err = s.strand.Batch(ctx, statements, opts...)
+	if s.ran = true; writes {
+		reply, err = s.commitAlone(ctx, statements)
 	} else {
 		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)
 	}
@@ -201,13 +207,6 @@ func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement
 		s.note(reply.Stamp)
 	}
 	return reply, err
-}
-
-func (s *stream) writeOptions() []strandline.Option {
-	if s.foreignKeysOff {
-		return []strandline.Option{strandline.ForeignKeysOff()}
-	}
-	return nil
 }
 
 // present converts a result. Inside a transaction, that also makes the commit depend on its counts.

@@ -9,10 +9,10 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 )
 
-// runsInside reports whether a transaction passes a statement on to the database. Foreign keys that were switched
-// off before it began stay off throughout, as in SQLite: migration tools rely on that.
-func (s *stream) runsInside(kind engine.Kind) bool {
-	return kind == engine.Other || kind == engine.Savepoint || kind.SetsForeignKeys() && !s.foreignKeysOff
+// runsInside reports whether a transaction passes a statement on to the database.
+// Foreign keys that are off stay off throughout, as in SQLite: migration tools rely on that.
+func runsInside(kind engine.Kind) bool {
+	return kind == engine.Other || kind == engine.Savepoint || kind == engine.ForeignKeysOff
 }
 
 // control carries out a statement that acts on the connection and not on the database.
@@ -32,8 +32,6 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 			s.unbegun = refusal
 		}
 		return refusal
-	case kind.SetsForeignKeys() && s.autocommit():
-		s.foreignKeysOff = kind == engine.ForeignKeysOff
 	}
 	return nil
 }
@@ -46,18 +44,20 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	optimistic := kind == engine.BeginImmediate && s.level == jsonapi.Optimistic
 	switch {
 	case optimistic:
-		opts = append(s.writeOptions(), strandline.Chained())
+		opts = append(opts, strandline.Chained())
 		if first, err := s.resolve(&s.upcoming); err == nil && first.SQL != "" && !engine.Writes(first.SQL) {
 			opts = append(opts, strandline.StartsWith(first))
 		}
 	case kind == engine.BeginImmediate: // it means to write, so it reads fresh under /stale/ and /remote/ too
-		opts = s.writeOptions()
 	case kind == engine.BeginReadOnly:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:
-		opts = withLevel(s.writeOptions(), s.level)
+		opts = withLevel(nil, s.level)
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
+	if mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote; err == nil && mayWrite {
+		err = s.applySettings(ctx, tx)
+	}
 	if s.unbegun = err; err == nil {
 		s.tx, s.optimistic, s.keyed = tx, optimistic, false
 		s.keyTransaction()

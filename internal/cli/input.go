@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -13,6 +16,7 @@ import (
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -38,6 +42,45 @@ func readText(ctx context.Context, r io.Reader) (string, error) {
 	}
 	return string(data), checkText(data)
 }
+
+// spool replaces the path of a pipe, or - for standard input, by that of a copy that the node can open.
+func (a *app) spool(ctx context.Context, path *string) (remove func(), err error) {
+	stream := a.stdin
+	if absolute, _ := filepath.Abs(*path); *path == "" || *path != "-" && !jsonapi.IsStream(absolute) {
+		return func() {}, nil
+	} else if *path != "-" {
+		file, err := interruptibly(ctx, func() (*os.File, error) { return os.Open(*path) })
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		stream = file
+	}
+	dir, err := a.dataDir()
+	if err != nil {
+		return nil, err
+	}
+	dir = filepath.Join(dir, spoolDir)
+	_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
+	copied, err := os.CreateTemp(dir, "input-")
+	if err != nil {
+		return nil, err
+	}
+	remove = func() { _ = os.Remove(copied.Name()) }
+	size, err := interruptibly(ctx, func() (int64, error) { return io.Copy(copied, stream) })
+	if err = errors.Join(err, copied.Close()); err == nil && size == 0 {
+		err = withHint(failure.New(failure.Invalid, "nothing came from %s", *path), "Check the command that should have written to it.")
+	}
+	if err != nil {
+		remove()
+		return nil, err
+	}
+	*path = copied.Name()
+	return remove, nil
+}
+
+// spoolDir is in the data folder, which the node can certainly read. The node empties it whenever it starts.
+const spoolDir = "imports.tmp"
 
 // checkText refuses what would otherwise be stored with its characters silently replaced, or cut short.
 func checkText(data []byte) error {

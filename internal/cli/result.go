@@ -72,7 +72,7 @@ func explainScript(err error, script string, statements []string) error {
 		return err
 	}
 	if kind := engine.Classify(statements[number-1]); kind.IsBegin() || kind == engine.Commit || kind == engine.Rollback {
-		err = withHint(err, "The whole text is one transaction. It may start with BEGIN and end with COMMIT, or have neither.")
+		err = withHint(err, "The whole text is one transaction. Each BEGIN in it needs its COMMIT or ROLLBACK.")
 	}
 	if line, ok := lineOf(script, statements[:number]); ok && len(statements) > 1 {
 		return fmt.Errorf("line %d: %w", line, err)

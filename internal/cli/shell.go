@@ -185,8 +185,8 @@ func (s *shell) statement(ctx context.Context, sql string) error {
 		return nil
 	case kind == engine.Commit || kind == engine.Rollback:
 		return failure.New(failure.Invalid, "no transaction is open; outside one, each statement commits by itself")
-	case kind == engine.ForeignKeysOff:
-		return withHint(failure.New(failure.Invalid, "foreign keys can be off for one transaction only"), "Put the pragma right after BEGIN.")
+	case engine.LeavesState(sql):
+		return withHint(failure.New(failure.Invalid, "that would last for one transaction only"), "Put it after a BEGIN.")
 	}
 	o := s.options
 	if o.queue && !engine.Writes(sql) {

@@ -39,8 +39,8 @@ const (
 	ownObjects = `FROM sqlite_schema s WHERE s.name NOT GLOB 'sqlite_*' AND s.tbl_name NOT GLOB 'strand_*'`
 	listTables = `SELECT name, type ` + ownObjects + ` AND type IN ('table', 'view') ORDER BY name`
 	listSchema = `SELECT sql || ';' ` + ownObjects + ` ORDER BY rowid`
-	listNamed  = `SELECT sql || ';' FROM sqlite_schema WHERE sql NOT NULL AND ?1 COLLATE NOCASE IN (name, tbl_name) ORDER BY rowid`
-	listNames  = `WITH t AS (SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND name NOT GLOB 'strand_private_*')
+	listNamed  = `SELECT sql || ';' FROM main.sqlite_schema WHERE sql NOT NULL AND ?1 COLLATE NOCASE IN (name, tbl_name) ORDER BY rowid`
+	listNames  = `WITH t AS (SELECT name FROM main.sqlite_schema WHERE type IN ('table', 'view') AND name NOT GLOB 'strand_private_*')
 		SELECT name FROM t UNION SELECT c.name FROM t, pragma_table_info(t.name) c`
 )
 

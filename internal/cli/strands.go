@@ -30,6 +30,11 @@ func (a *app) createCommand() *cobra.Command {
 			for i, host := range o.Hosts {
 				o.Hosts[i] = clean(host)
 			}
+			remove, err := a.spool(ctx, &o.From)
+			if err != nil {
+				return err
+			}
+			defer remove()
 			s, err := node.Create(ctx, args[0], o)
 			if err != nil {
 				return uncertain(err)
@@ -41,7 +46,7 @@ func (a *app) createCommand() *cobra.Command {
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&o.From, "from", "", "start from `FILE`, a SQLite database or SQL script")
+	flags.StringVar(&o.From, "from", "", "start from `FILE`, a SQLite database or SQL script; - is standard input")
 	flags.StringVar(&o.DefaultCan, "default-can", "", "grant `CAPS` in invitations that name none (default write)")
 	flags.StringArrayVar(&o.Hosts, "host", nil, "have the host at `ADDR` store it too; repeat for more")
 	flags.StringVar(&o.As, "as", "", "take this `NAME` as a member (default founder)")

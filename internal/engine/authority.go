@@ -35,6 +35,10 @@ func (c *conn) permit(s *shape) error {
 		f := failure.New(failure.SQL, "this transaction is read-only")
 		f.SQLite = int(sqlite3.READONLY)
 		return f
+	case s.temporary && held.Has(caps.Write) && !c.foreignKeysOff:
+		return nil
+	case c.foreignKeysOff && !held.Has(caps.Schema):
+		return forbidden("writing with foreign keys off needs the schema capability")
 	case s.class == classSchema || isInternal(s.table):
 		if !held.Has(caps.Schema) {
 			return forbidden("changing the schema or its settings needs the schema capability")

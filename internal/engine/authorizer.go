@@ -28,36 +28,11 @@ func IsPrivate(name string) bool { return hasPrefix(name, privatePrefix) }
 // isInternal reports whether a table is SQLite's own, such as sqlite_sequence.
 func isInternal(name string) bool { return hasPrefix(name, "sqlite_") }
 
-type pragmaUse uint8
-
-const (
-	pragmaRefused  pragmaUse = iota
-	pragmaReadOnly           // without a value
-	pragmaLookup             // its argument names something to describe
-	pragmaSettable           // by a schema transaction
-)
-
-// pragmas lists those whose answer is the same on every replica.
-var pragmas = map[string]pragmaUse{
-	"application_id": pragmaSettable, "user_version": pragmaSettable,
-	"defer_foreign_keys": pragmaSettable, "legacy_alter_table": pragmaSettable,
-
-	"foreign_key_check": pragmaLookup, "foreign_key_list": pragmaLookup, "index_info": pragmaLookup,
-	"index_list": pragmaLookup, "index_xinfo": pragmaLookup, "integrity_check": pragmaLookup,
-	"quick_check": pragmaLookup, "table_info": pragmaLookup, "table_list": pragmaLookup, "table_xinfo": pragmaLookup,
-
-	"auto_vacuum": pragmaReadOnly, "collation_list": pragmaReadOnly, "compile_options": pragmaReadOnly,
-	"database_list": pragmaReadOnly, "encoding": pragmaReadOnly, "foreign_keys": pragmaReadOnly,
-	"freelist_count": pragmaReadOnly, "function_list": pragmaReadOnly, "journal_mode": pragmaReadOnly,
-	"page_count": pragmaReadOnly, "page_size": pragmaReadOnly, "pragma_list": pragmaReadOnly,
-	"recursive_triggers": pragmaReadOnly, "schema_version": pragmaReadOnly,
-}
-
 // authorize is SQLite's authorizer. It refuses what no member may do, in a trigger or not. It can't consider
 // capabilities, since it runs only when a statement is compiled.
 func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) sqlite3.AuthorizerReturnCode {
 	if p := c.compiling; p != nil {
-		p.note(action, name, detail, inner)
+		p.note(action, name, detail, schema, inner)
 	}
 	switch {
 	case c.trusted:
@@ -68,6 +43,8 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 		return sqlite3.AUTH_IGNORE
 	case action == sqlite3.AUTH_PRAGMA && name == "data_version":
 		return sqlite3.AUTH_OK // FTS5 asks; a member who does has been screened out
+	case action == sqlite3.AUTH_INSERT && schema == "temp" && (c.mayDefineTemporary || !isInternal(name)):
+		return sqlite3.AUTH_OK
 	}
 	if reason := forbid(action, name, detail, schema); reason != nil {
 		if reason.SQLite = int(sqlite3.AUTH); c.world.refusal == nil {
@@ -102,7 +79,7 @@ func forbid(action sqlite3.AuthorizerActionCode, name, detail, schema string) *f
 	case sqlite3.AUTH_INSERT:
 		// However a temporary object is spelled, creating it inserts into the temporary schema.
 		if schema == "temp" {
-			return unsupported("a temporary table, view or trigger", "it would exist on one connection only; use WITH")
+			return unsupported("a temporary trigger or virtual table", "it would exist on one connection only")
 		}
 	}
 	return forbidSystem(name)
@@ -125,22 +102,12 @@ func forbidRead(table string) *failure.Error {
 	return nil
 }
 
-func forbidPragma(name string, hasValue bool) *failure.Error {
-	switch use := pragmas[name]; {
-	case use == pragmaRefused:
-		return unsupported("PRAGMA "+name, "it concerns one connection or file, and a strand has many")
-	case use == pragmaReadOnly && hasValue:
-		return unsupported("setting PRAGMA "+name, "it must be the same on every replica")
-	}
-	return nil
-}
-
 var verbs = map[sqlite3.AuthorizerActionCode]caps.Verb{
 	sqlite3.AUTH_INSERT: caps.Insert, sqlite3.AUTH_UPDATE: caps.Update, sqlite3.AUTH_DELETE: caps.Delete,
 }
 
 // note learns what a statement touches while it is compiled.
-func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, inner string) {
+func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) {
 	switch action {
 	case sqlite3.AUTH_READ:
 		p.reads = addName(p.reads, caps.Fold(name))
@@ -152,7 +119,7 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, inner
 		p.asksChanges = p.asksChanges || detail == "changes"
 		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
-		name = caps.Fold(name)
+		name, p.writesMain = caps.Fold(name), p.writesMain || schema == "main"
 		if p.writes = addName(p.writes, name); inner == "" && name == p.table {
 			p.sawTarget = p.sawTarget || verbs[action] == p.verb
 			p.setsRowID = p.setsRowID || action == sqlite3.AUTH_UPDATE && detail == "ROWID"

@@ -26,11 +26,6 @@ func (t *table) isHiddenRowID(column string) bool {
 	return (column == "rowid" || column == "oid" || column == "_rowid_") && !slices.Contains(t.columns, column)
 }
 
-// lookUp runs a pragma about one table. The pragma_ functions won't do, since a member's table can take their names.
-func (c *conn) lookUp(pragma, table string) ([][]any, error) {
-	return c.query("PRAGMA main." + pragma + "(" + sqlite3.QuoteIdentifier(table) + ")")
-}
-
 func (c *conn) describeTable(name string) (*table, error) {
 	if t := c.tables[name]; t != nil {
 		return t, nil
@@ -50,7 +45,7 @@ func (c *conn) describeTable(name string) (*table, error) {
 
 func (c *conn) describeKey(t *table) error {
 	const columnName, columnInKey, indexOrigin = 1, 5, 3
-	columns, err := c.lookUp("table_xinfo", t.name)
+	columns, err := c.query(pragmaOn("table_xinfo", t.name))
 	if err != nil {
 		return err
 	}
@@ -62,12 +57,12 @@ func (c *conn) describeKey(t *table) error {
 		}
 	}
 	// index_info describes a table only if it is WITHOUT ROWID.
-	clustered, err := c.lookUp("index_info", t.name)
+	clustered, err := c.query(pragmaOn("index_info", t.name))
 	if t.hasRowID = len(clustered) == 0; err != nil || !t.hasRowID || t.virtual || key == "" {
 		return err
 	}
 	// A primary key that needs no index of its own is the row id.
-	indexes, err := c.lookUp("index_list", t.name)
+	indexes, err := c.query(pragmaOn("index_list", t.name))
 	if err != nil || slices.ContainsFunc(indexes, func(index []any) bool { return index[indexOrigin] == "pk" }) {
 		return err
 	}
@@ -94,10 +89,10 @@ func (c *conn) lastRowID(t *table) (int64, error) {
 // joined with USING, and a live query would then miss its changes.
 func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	const opcode, rootPage = 1, 3
-	if p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.pragma != "" {
+	if p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.pragma != "" || p.stmt == nil {
 		return p.scanned, nil
 	}
-	code, err := c.query("EXPLAIN "+p.sql[cutStatement(p.sql).start:], make([]any, p.params)...)
+	code, err := c.query("EXPLAIN "+p.text[cutStatement(p.text).start:], make([]any, p.params)...)
 	if err != nil {
 		return nil, err
 	}

@@ -40,18 +40,13 @@ func rowChecks(sql string) (checks []string) {
 }
 
 // verifyChecks finds rows that were written while checks were switched off, or before the schema was edited by hand.
-func (f *plainFile) verifyChecks() error {
-	tables, err := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
-	if err != nil {
-		return err
-	}
-	for _, table := range tables {
-		for _, check := range rowChecks(text(table[1])) {
-			// An SQL error is no violation: the check may call a function that only the file's own program had.
-			rows, err := f.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " WHERE NOT " + check + " LIMIT 1")
-			if len(rows) > 0 || errors.Is(err, failure.Rejected) {
-				return failure.New(failure.Invalid, "a row of %s breaks its CHECK %s: correct the row or the check", table[0], shorten(check, 200))
-			}
+func verifyChecks(query queryFunc, table, create string) error {
+	for _, check := range rowChecks(create) {
+		rows, err := query("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(table) + " WHERE NOT " + check + " LIMIT 1")
+		if len(rows) > 0 || errors.Is(err, failure.Rejected) {
+			return failure.New(failure.Rejected, "a row of %s breaks its CHECK %s: correct the row or the check", table, shorten(check, 200))
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -65,12 +60,11 @@ func (p *prepared) inspectsIntegrity() bool {
 	return p.class == classQuery && (isInspection(p.pragma) || slices.ContainsFunc(p.reads, isInspection))
 }
 
-// executeWithoutChecks keeps a query from calling a row damaged because its reader couldn't have written it.
-// Every row passed its checks as it was written.
-func (c *conn) executeWithoutChecks(p *prepared, args []byte) error {
+// withoutChecks runs fn on rows that passed their checks as they were written, perhaps by another member.
+func (c *conn) withoutChecks(fn func() error) error {
 	err := c.exec("PRAGMA ignore_check_constraints = ON")
 	if err == nil {
-		err = c.execute(p, args, &c.out)
+		err = fn()
 	}
 	if restoring := c.exec("PRAGMA ignore_check_constraints = OFF"); restoring != nil {
 		c.ended, c.spoiled = true, true

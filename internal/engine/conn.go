@@ -44,6 +44,8 @@ type conn struct {
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool
 	compiling *prepared
+	// mayDefineTemporary is set while the statement in hand is a temporary table's, view's or index's definition.
+	mayDefineTemporary bool
 
 	transaction
 	reader  programReader
@@ -98,6 +100,7 @@ func openSQLite(uri string, maxMemory int64) (db *sqlite3.Conn, m module, err er
 	if m, err = moduleOf(db); err != nil {
 		return nil, m, errors.Join(err, db.Close())
 	}
+	m.enlargeStack()
 	return db, m, nil
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -51,25 +52,24 @@ func TestDialect(t *testing.T) {
 func TestRefusalsGiveAReason(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v)`)
 	for sql, reason := range map[string]string{
-		`ATTACH ':memory:' AS other`:                "outside its strand",
-		`VACUUM`:                                    "export",
-		`VACUUM INTO 'copy.db'`:                     "export",
-		`SELECT load_extension('x')`:                "no such function",
-		`CREATE TEMP TABLE x(v)`:                    "one connection",
-		`CREATE TABLE temp.t(v)`:                    "one connection",
-		`CREATE TEMP VIEW t AS SELECT 1`:            "one connection",
-		`CREATE VIRTUAL TABLE temp.f USING fts5(v)`: "one connection",
-		`CREATE TRIGGER temp.g AFTER INSERT ON main.t BEGIN SELECT 1; END`: "one connection",
-		`PRAGMA journal_mode = WAL`:                                        "every replica",
-		`PRAGMA schema_version = 1`:                                        "every replica",
-		`PRAGMA writable_schema = ON`:                                      "one connection",
-		`PRAGMA case_sensitive_like = ON`:                                  "one connection",
-		`PRAGMA data_version`:                                              "one connection",
-		`SELECT * FROM pragma_data_version`:                                "one connection",
-		`SELECT * FROM pragma_cache_size`:                                  "one connection",
-		`SELECT datetime('now', 'local' || 'time')`:                        "time zones",
-		`SELECT strftime('%H', '2020-01-01', '+1 day', 'UTC')`:             "time zones",
-		`INSERT INTO t VALUES(strand_position())`:                          "describe a read",
+		`ATTACH ':memory:' AS other`:       "outside its strand",
+		`VACUUM`:                           "export",
+		`VACUUM INTO 'copy.db'`:            "export",
+		`SELECT load_extension('x')`:       "no such function",
+		`CREATE TABLE temp.t(v); SELECT 1`: "hide a lasting object",
+		`CREATE TEMP VIEW u AS SELECT 1; ALTER TABLE t RENAME TO u`:                      "hide a lasting object",
+		`CREATE TEMP TABLE x(v); CREATE TRIGGER g AFTER INSERT ON x BEGIN SELECT 1; END`: "one connection",
+		`CREATE TABLE x(v DEFAULT (datetime('now', 'localtime')))`:                       "time zones",
+		`CREATE VIRTUAL TABLE temp.f USING fts5(v)`:                                      "one connection",
+		`CREATE TRIGGER temp.g AFTER INSERT ON main.t BEGIN SELECT 1; END`:               "one connection",
+		`PRAGMA schema_version = 1`:                                                      "every replica",
+		`PRAGMA case_sensitive_like = ON`:                                                "every replica",
+		`PRAGMA data_version`:                                                            "one connection",
+		`SELECT * FROM pragma_data_version`:                                              "one connection",
+		`SELECT * FROM pragma_cache_size`:                                                "one connection",
+		`SELECT datetime('now', 'local' || 'time')`:                                      "time zones",
+		`SELECT strftime('%H', '2020-01-01', '+1 day', 'UTC')`:                           "time zones",
+		`INSERT INTO t VALUES(strand_position())`:                                        "describe a read",
 		`BEGIN`:                             "SAVEPOINT",
 		`UPDATE sqlite_schema SET sql = ''`: "may not be modified",
 	} {
@@ -81,7 +81,7 @@ func TestRefusedPragmaHasNoEffect(t *testing.T) {
 	s := newStrand(t, "")
 	tx := s.begin(member("eve", "read"))
 	for _, sql := range []string{
-		`PRAGMA recursive_triggers = ''`, `PRAGMA foreign_keys = ''`, `PRAGMA journal_mode = ''`, `PRAGMA encoding = ''`, `PRAGMA schema_version = ''`,
+		`PRAGMA recursive_triggers = ''`, `PRAGMA foreign_keys = ''`, `PRAGMA schema_version = ''`,
 		`PRAGMA defer_foreign_keys == 1`, `PRAGMA "main"."defer_foreign_keys" = +1`, `PRAGMA foreign_keys = -1`, `PRAGMA foreign_keys = 'nonsense'`,
 	} {
 		if _, err := tx.Run(background, stmt(sql)); err == nil {
@@ -120,6 +120,7 @@ func TestForeignKeysCanWaitForTheCommit(t *testing.T) {
 	} {
 		wantFailure(t, s.try(admin, sql), failure.Rejected, "FOREIGN KEY")
 	}
+	wantFailure(t, s.try(member("eve", "write"), `PRAGMA foreign_keys = OFF; DELETE FROM p`), failure.Forbidden, "schema")
 }
 
 func TestLargeBlob(t *testing.T) {
@@ -223,4 +224,61 @@ func TestSystem(t *testing.T) {
 	}))
 	// The system's cached statements aren't a member's.
 	wantFailure(t, s.submit(admin, oneShot(t, stmt(upsert, 1, 1))).Err, failure.Forbidden, "private")
+}
+
+func TestAnyMemberCanRunAMigrationThatHasNothingToDo(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v); CREATE INDEX i ON t(v)`)
+	const idle = `CREATE TABLE IF NOT EXISTS "T"(v); CREATE INDEX IF NOT EXISTS i ON t(v); DROP VIEW IF EXISTS gone;
+		PRAGMA foreign_keys = OFF; SELECT * FROM t; PRAGMA foreign_keys = ON`
+	must(t, s.try(member("eve", "read"), idle))
+	must(t, s.try(member("eve", "write"), idle+`; CREATE TEMP TABLE x(v); CREATE INDEX j ON x(v); INSERT INTO t VALUES(1); DROP TABLE x`))
+	for _, sql := range []string{
+		`CREATE TABLE IF NOT EXISTS u(v)`, `DROP TABLE IF EXISTS t`, `CREATE TEMP TABLE x(v); DROP TABLE t`,
+		`CREATE TEMP TABLE x(v); CREATE TABLE main.x(v)`, `CREATE TEMP TABLE x(v); CREATE INDEX x ON t(v)`,
+	} {
+		wantFailure(t, s.try(member("eve", "write"), sql), failure.Forbidden, "schema")
+	}
+	s.exec(`DROP TABLE t`)
+	wantFailure(t, s.try(member("eve", "read"), idle), failure.Forbidden, "schema")
+}
+
+func TestTheSchemaListsOnlyTheMembersObjects(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	for _, sql := range []string{
+		`SELECT name FROM sqlite_master`, `SELECT m.name FROM "sqlite_schema" m JOIN pragma_table_info(m.name)`,
+		`WITH RECURSIVE x AS (SELECT name FROM sqlite_master) SELECT * FROM x`, `SELECT name FROM pragma_table_list WHERE name NOT LIKE 'sqlite%'`,
+	} {
+		s.want(sql, "t")
+	}
+	equal(t, len(s.query(`PRAGMA table_list`)), 3) // with the two schema tables
+}
+
+func TestAlterColumn(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE p(id INTEGER PRIMARY KEY); INSERT INTO p VALUES(12);
+		CREATE TABLE t(id INTEGER PRIMARY KEY, "a,b" TEXT /* , */, u TEXT UNIQUE, n CHECK (n IN (1, 2))); CREATE INDEX i ON t("a,b");
+		INSERT INTO t VALUES(1, '12', NULL, 1); ALTER TABLE t ADD late DEFAULT 'old';
+		CREATE TRIGGER g BEFORE UPDATE ON t BEGIN SELECT RAISE(ABORT, 'no updates'); END`)
+	s.exec(`ALTER TABLE t ALTER COLUMN "a,b" TO "a,b" integer NOT NULL REFERENCES p(id); ALTER TABLE t ALTER late TO late DEFAULT 'new' -- why
+		; INSERT INTO t("a,b") VALUES(12)`)
+	s.want(`SELECT typeof("a,b"), late, integrity_check FROM t, pragma_integrity_check WHERE "a,b" = 12`, "integer|old|ok integer|new|ok")
+	for change, reason := range map[string]string{
+		`u TO u TEXT UNIQUE NOT NULL`: "NOT NULL", `n TO n CHECK (n > 1)`: "CHECK", `n TO n REFERENCES p`: "FOREIGN KEY",
+		`id TO id INTEGER`: "new table", `u TO u TEXT`: "new table", `n TO n UNIQUE`: "new table", `n TO n AS (1)`: "new table",
+		`u TO u TEXT UNIQUE COLLATE NOCASE`: "new table", `n TO n DEFAULT`: "new table", `id TO id INTEGER PRIMARY KEY AUTOINCREMENT`: "new table",
+		`n TO m`: "one definition", `n TO n, extra`: "one definition", `n TO n) WITHOUT ROWID --`: "one definition", `none TO none`: "no such column",
+	} {
+		if err := s.try(admin, `ALTER TABLE t ALTER COLUMN `+change); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%s: got %v, want %q", change, err, reason)
+		}
+	}
+	s.want(`PRAGMA integrity_check`, "ok")
+}
+
+func TestAQuotedNameIsAStringOnlyWhereAValueStands(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(a CHECK (a IN ("x", "it's", "y")), b); INSERT INTO t VALUES`+strings.Repeat(`("x", 1), `, 500)+`("it's", "b");
+		UPDATE t SET a = "y", b = "a" WHERE a <> "x"; ALTER TABLE t RENAME TO u`)
+	s.want(`SELECT * FROM u WHERE a LIKE "y%"`, "y|it's")
+	for _, sql := range []string{`SELECT "gone" FROM u`, `DELETE FROM u WHERE "gone" IS NOT NULL`, `INSERT INTO u SELECT a, "gone" FROM u`, `SELECT sum("gone") FROM u`} {
+		wantFailure(t, s.try(admin, sql), failure.SQL, "no such column")
+	}
 }

@@ -112,7 +112,7 @@ type Outcome struct {
 // OneShotOptions adjusts a one-shot program.
 type OneShotOptions struct {
 	// ForeignKeysOff suspends foreign keys and their actions, and checks all of them at the commit.
-	// It needs the schema capability.
+	// Writing then needs the schema capability.
 	ForeignKeysOff bool
 }
 

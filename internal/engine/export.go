@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/secretfile"
 )
 
 // Export writes src as an ordinary SQLite file that only its owner can read, without the system's private tables.
@@ -27,7 +28,7 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(privatePrefix) })
 	}
 	if err == nil {
-		err = os.Rename(partial.Name(), path)
+		err = secretfile.Install(partial.Name(), path)
 	}
 	if err != nil {
 		_ = os.Remove(partial.Name())

@@ -121,8 +121,8 @@ func (w *world) allowModifiers(ctx sqlite3.Context, modifiers []sqlite3.Value) b
 			continue
 		}
 		text, _, _ := bytes.Cut(m.RawText(), []byte{0})
-		if bytes.EqualFold(text, []byte("localtime")) || bytes.EqualFold(text, []byte("utc")) {
-			w.fail(ctx, unsupported("the modifier '"+string(text)+"'", "devices are in different time zones; give an offset such as '+02:00'"))
+		if len(text) <= len("localtime") && isTimeZoneModifier(string(text)) {
+			w.fail(ctx, errTimeZone(string(text)))
 			return false
 		}
 	}

@@ -23,7 +23,8 @@ import (
 const sqliteMagic = "SQLite format 3\x00"
 
 // Import turns a SQLite database, in any journal mode and with any page size, or a SQL script, into the pages of a new
-// strand. Whatever is named strand_* is dropped. The pages live in a folder under tmpDir until cleanUp is called.
+// strand. An export's system tables are dropped, and any other object that a strand can't use is an error.
+// The pages live in a folder under tmpDir until cleanUp is called.
 func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp func() error, err error) {
 	_ = os.Mkdir(tmpDir, 0o700) // it may exist, and any other failure shows below
 	dir, err := os.MkdirTemp(tmpDir, "import-")
@@ -56,12 +57,13 @@ func importInto(ctx context.Context, path, target string) (*pageFile, error) {
 	}
 	defer func() { _ = input.Close() }() // only read
 	script := bufio.NewReader(input)
-	if magic, _ := script.Peek(len(sqliteMagic)); string(magic) == sqliteMagic {
-		err = withFile(ctx, path, "ro", func(f *plainFile) error {
-			return f.exec(`PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(target))
-		})
-	} else {
+	if magic, _ := script.Peek(len(sqliteMagic)); string(magic) != sqliteMagic {
 		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return f.runScript(script) })
+		if err == nil {
+			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
+		}
+	} else if path, err = seekable(input, script, target+"-piped"); err == nil {
+		err = withFile(ctx, path, "ro", func(f *plainFile) error { return f.copyTo(target) })
 	}
 	if err == nil {
 		err = withFile(ctx, target, "rwc", (*plainFile).becomeStrand)
@@ -70,6 +72,31 @@ func importInto(ctx context.Context, path, target string) (*pageFile, error) {
 		return nil, err
 	}
 	return openPageFile(target)
+}
+
+// seekable returns a path at which SQLite can open input. What comes through a pipe is first copied to spare.
+func seekable(input *os.File, contents io.Reader, spare string) (string, error) {
+	if info, err := input.Stat(); err != nil || info.Mode().IsRegular() {
+		return input.Name(), err
+	}
+	file, err := os.Create(spare)
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(file, contents)
+	return spare, errors.Join(err, file.Close())
+}
+
+// copyTo writes the database with a strand's layout.
+func (f *plainFile) copyTo(target string) error {
+	uri, err := fileURI(target, "reserve=0")
+	if err == nil {
+		err = f.checkUsable()
+	}
+	if err != nil {
+		return err
+	}
+	return f.exec(`PRAGMA foreign_keys=OFF; PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(uri))
 }
 
 // runScript streams the script, since a dump can be larger than memory.
@@ -126,7 +153,7 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 }
 
 // authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
-func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, _, _, _ string) sqlite3.AuthorizerReturnCode {
+func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, value, _, _ string) sqlite3.AuthorizerReturnCode {
 	switch action {
 	case sqlite3.AUTH_ATTACH:
 		f.world.refusal = forbid(action, "", "", "")
@@ -134,7 +161,9 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, _
 	case sqlite3.AUTH_PRAGMA:
 		switch strings.ToLower(name) {
 		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "temp_store_directory":
-			return sqlite3.AUTH_IGNORE
+			if value != "" { // R*Tree reads the page size
+				return sqlite3.AUTH_IGNORE
+			}
 		}
 	}
 	return sqlite3.AUTH_OK
@@ -143,6 +172,12 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, _
 // becomeStrand checks an imported file and clears the way for the system's tables.
 func (f *plainFile) becomeStrand() error {
 	if err := f.dropAll(systemPrefix); err != nil {
+		return err
+	}
+	// Renaming a column makes SQLite put every double-quoted string of the schema in single quotes.
+	// With writable_schema it passes over a view that is broken already.
+	if err := f.exec(`PRAGMA writable_schema=ON; BEGIN; CREATE TABLE strand_quotes(a); ALTER TABLE strand_quotes RENAME a TO b;
+		DROP TABLE strand_quotes; COMMIT; PRAGMA writable_schema=RESET`); err != nil {
 		return err
 	}
 	// A check that asks who writes held only as its row was written, and would pass for damage. The others follow below.
@@ -156,7 +191,15 @@ func (f *plainFile) becomeStrand() error {
 	if verdict := text(problems[0][0]); verdict != "ok" {
 		return fmt.Errorf("the database is damaged: %s", verdict)
 	}
-	return errors.Join(f.verifyChecks(), checkSystemReferences(f.query))
+	tables, err := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
+	for _, table := range tables {
+		if err := verifyChecks(f.query, text(table[0]), text(table[1])); errors.Is(err, failure.Rejected) {
+			return failure.New(failure.Invalid, "%v", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(err, f.checkValueSizes(), checkSystemReferences(f.query))
 }
 
 // pageFile is a [pages.Source] in an ordinary file.

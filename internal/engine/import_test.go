@@ -56,8 +56,7 @@ func TestImportDatabase(t *testing.T) {
 			db, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READWRITE)
 			must(t, err)
 			defer func() { must(t, db.Close()) }() // still open, so that the rows are only in the log
-			must(t, db.Exec(settings+`; CREATE TABLE t(v); INSERT INTO t(rowid, v) VALUES(7, 'é'); PRAGMA user_version=3;
-				CREATE TABLE strand_members(id); CREATE INDEX i ON strand_members(id); CREATE VIEW Strand_view AS SELECT 1`))
+			must(t, db.Exec(settings+`; CREATE TABLE t(v); INSERT INTO t(rowid, v) VALUES(7, 'é'); PRAGMA user_version=3`))
 			s := importStrand(t, path)
 			s.want(`SELECT t.rowid, v, user_version FROM t, pragma_user_version`, "7|é|3")
 			s.want(`SELECT name FROM sqlite_schema`, "t")
@@ -85,10 +84,14 @@ func TestImportScript(t *testing.T) {
 func TestImportExplainsBadInput(t *testing.T) {
 	outside := filepath.Join(t.TempDir(), "outside.db")
 	for contents, want := range map[string]failure.Error{
-		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);":        {Code: failure.SQL, Message: "line 3: no such table"},
-		"BEGIN; CREATE TABLE t(v);":                             {Code: failure.Invalid, Message: "cut short"},
-		"CREATE TABLE t(v);\nINSERT INTO t VALUES('Zo\xeb');":   {Code: failure.Invalid, Message: "line 2: it is neither"},
-		"CREATE TABLE t(v);\r-- rows\rINSERT INTO t VALUES(1);": {Code: failure.SQL, Message: "carriage return"},
+		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);":                                        {Code: failure.SQL, Message: "line 3: no such table"},
+		"BEGIN; CREATE TABLE t(v);":                                                             {Code: failure.Invalid, Message: "cut short"},
+		"CREATE TABLE t(v);\nINSERT INTO t VALUES('Zo\xeb');":                                   {Code: failure.Invalid, Message: "line 2: it is neither"},
+		"CREATE TABLE t(v);\r-- rows\rINSERT INTO t VALUES(1);":                                 {Code: failure.SQL, Message: "carriage return"},
+		"CREATE TABLE strand_members(gene)":                                                     {Code: failure.SQL, Message: "the table strand_members"},
+		"CREATE TABLE t(v); CREATE TRIGGER g BEFORE DELETE ON t BEGIN SELECT md5(1); END":       {Code: failure.SQL, Message: "the trigger g (no such function"},
+		"CREATE TABLE t(v); CREATE VIEW spy AS SELECT 1 FROM t, 'strand_private_keys' USING(v)": {Code: failure.SQL, Message: "the view spy"},
+		"CREATE TABLE t(v); INSERT INTO t VALUES(zeroblob(17e6))":                               {Code: failure.SQL, Message: "the table t (one of its values"},
 		"\x89PNG\x00\x00":                                               {Code: failure.Invalid, Message: "neither"},
 		sqliteMagic + strings.Repeat("x", 5000):                         {Code: failure.Invalid, Message: "not a database"},
 		"ATTACH '" + outside + "' AS o":                                 {Code: failure.SQL, Message: "ATTACH"},

@@ -33,9 +33,7 @@ const maxOverlayPages = MaxMemory / 4096
 
 // sqliteLimits differ from SQLite's defaults.
 var sqliteLimits = map[sqlite3.LimitCategory]int{
-	sqlite3.LIMIT_LENGTH:     MaxValue,
-	sqlite3.LIMIT_SQL_LENGTH: MaxSQL + 4096, // SQLite quotes a CREATE statement in one of its own
-	// The module's stack is 64 KiB, which SQLite's default depth overflows.
-	sqlite3.LIMIT_EXPR_DEPTH:          250,
+	sqlite3.LIMIT_LENGTH:              MaxValue,
+	sqlite3.LIMIT_SQL_LENGTH:          MaxSQL + 4096, // SQLite quotes a CREATE statement in one of its own
 	sqlite3.LIMIT_LIKE_PATTERN_LENGTH: 10_000,
 }

@@ -91,9 +91,9 @@ func TestSizeLimits(t *testing.T) {
 		`SELECT zeroblob(17e6)`:                                                      "blob",
 		`SELECT randomblob(17e6)`:                                                    "blob",
 		`SELECT zeroblob(1e6) FROM generate_series(1, 100)`:                          "result",
-		`SELECT 1` + strings.Repeat("+1", 500):                                       "Expression tree",
+		`SELECT 1` + strings.Repeat("+1", 1000):                                      "Expression tree",
 		`SELECT 'a' LIKE printf('%.*c', 20000, 'a')`:                                 "pattern",
-		`SELECT ` + strings.Repeat("(SELECT ", 240) + "1" + strings.Repeat(")", 240): "",
+		`SELECT ` + strings.Repeat("(SELECT ", 999) + "1" + strings.Repeat(")", 999): "",
 		`SELECT 'a' REGEXP printf('%.*c', 16e6, '(')`:                                "pattern",
 		chain + ` SELECT * FROM t2000`:                                               "nested too deep",
 		hoard:                                                                        "memory",
@@ -116,13 +116,21 @@ func TestSizeLimits(t *testing.T) {
 
 func TestStackOverflowIsAVerdict(t *testing.T) {
 	var schema strings.Builder
-	for i := range 300 {
-		fmt.Fprintf(&schema, "CREATE TABLE t%d(v); CREATE TRIGGER g%[1]d AFTER INSERT ON t%[1]d BEGIN INSERT INTO t%d VALUES(1); END;", i, i+1)
+	for i := range 12 { // each level is compiled from deep within a compound select of the one before
+		fmt.Fprintf(&schema, "CREATE VIEW v%d AS SELECT * FROM v%d%s;", i, i+1, strings.Repeat(" UNION ALL SELECT 1", 498)+" LIMIT 1")
 	}
-	s := newStrand(t, schema.String()+"CREATE TABLE t300(v)")
-	wantFailure(t, s.try(admin, `INSERT INTO t0 VALUES(1)`), failure.TooLarge, "nested too deeply")
-	s.exec(`INSERT INTO t290 VALUES(1)`)
-	s.want(`SELECT count(*) FROM t300`, "1")
+	s := newStrand(t, schema.String()+"CREATE TABLE v12(v)")
+	wantFailure(t, s.try(admin, `SELECT * FROM v0`), failure.TooLarge, "nested too deeply")
+	s.want(`SELECT * FROM v11`, "1")
+}
+
+func TestSQLitesDefaultLimitsHold(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(a, b); CREATE INDEX by_a ON t(a)`)
+	s.exec(`INSERT INTO t SELECT 1, 2` + strings.Repeat(` UNION ALL SELECT 1, 2`, 499))
+	s.want(`SELECT count(*) FROM t WHERE a = 0`+strings.Repeat(` OR (a = 1 AND b = 2)`, 990), "500")
+	s.want(`SELECT count(*) FROM t WHERE a = 1`+strings.Repeat(` AND b > 0`, 990), "500")
+	s.want(`SELECT 1`+strings.Repeat("+1", 998), "999")
+	s.want(`SELECT 1`+strings.Repeat(" EXCEPT SELECT 2", 499)+" ORDER BY 1", "1")
 }
 
 func TestFullStrandCanStillShrink(t *testing.T) {

@@ -13,13 +13,16 @@ import (
 
 // module is one connection's instance of SQLite, which is WebAssembly translated to Go, as an extension sees it.
 // This file holds all that depends on how the library is built.
-type module struct{ *sqlite3.ExtEnv }
+type module struct {
+	*sqlite3.ExtEnv
+	ownStack, stackEnd int32 // the top of the stack that the module was built with, and the bottom of the one in use
+}
 
 func (module) Xsqlite3_extension_init(_, _, _ int32) int32 { return 0 } //nolint:revive // the library's name
 
 func moduleOf(db *sqlite3.Conn) (m module, err error) {
 	err = sqlite3.ExtensionInit(db, //nolint:staticcheck // its replacement needs Go 1.27
-		func(env *sqlite3.ExtEnv) module { m = module{env}; return m },
+		func(env *sqlite3.ExtEnv) module { m = module{ExtEnv: env}; return m },
 		func() (_, _, _, _ int64) { return })
 	return m, err
 }
@@ -30,8 +33,28 @@ func (m module) memory() []byte { return m.Buf[:cap(m.Buf)] }
 // memoryUsed never shrinks.
 func (m module) memoryUsed() int { return len(m.Buf) }
 
-// stackOverflowed is meaningful after a panic. The stack starts the memory and grows down, out of it.
-func (m module) stackOverflowed() bool { return *m.X__stack_pointer() < 0 }
+// The module is built with a stack of 64 KiB, which SQLite's default limits overflow: 500 terms of a UNION need more.
+const (
+	stackSize = 1 << 20
+	// guardSize is a whole number of pages on every system, and more than any function's frame.
+	guardSize = 64 << 10
+)
+
+// enlargeStack moves the stack to the heap, between calls, when nothing is on it. Only the part in use takes memory.
+// Beneath it is a range that can't be touched, so that an overflow panics rather than overwrites the heap.
+func (m *module) enlargeStack() {
+	// A margin comes first, because looking for the end of a string reads a little past it.
+	guard := m.Xmemalign(guardSize, 2*guardSize+stackSize) + guardSize
+	freeze(m.Buf[guard : guard+guardSize])
+	pointer := m.X__stack_pointer()
+	m.ownStack, m.stackEnd, *pointer = *pointer, guard+guardSize, guard+guardSize+stackSize
+}
+
+// restoreStack must precede [sqlite3.Conn.Close], which takes a moved stack for the mark of a panic.
+func (m module) restoreStack() { *m.X__stack_pointer() = m.ownStack }
+
+// stackOverflowed is meaningful after a panic. A function that calls no other doesn't move the pointer.
+func (m module) stackOverflowed() bool { return *m.X__stack_pointer() < m.stackEnd+guardSize }
 
 // destroy frees the module without running any of its code, so it is safe in any state.
 func (m module) destroy() { _ = m.Close() }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -19,22 +20,30 @@ type plainFile struct {
 	world world
 }
 
+func fileURI(path, query string) (string, error) {
+	path, err := filepath.Abs(path)
+	uri := url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: query}
+	return uri.String(), err
+}
+
 // withFile opens path in one of SQLite's modes (ro, rw or rwc) for the length of fn.
 func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error) (err error) {
-	if path, err = filepath.Abs(path); err != nil {
-		return err
-	}
-	uri := url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: "mode=" + mode}
-	db, m, err := openSQLite(uri.String(), MaxMemory)
+	uri, err := fileURI(path, "mode="+mode)
 	if err != nil {
 		return err
 	}
+	db, m, err := openSQLite(uri, MaxMemory)
+	if err != nil {
+		return err
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // which is how the stack's guard works
 	defer func() {
 		if p := recover(); p != nil {
 			m.destroy()
 			err = fmt.Errorf("SQLite gave up: %v", p)
 			return
 		}
+		m.restoreStack()
 		err = errors.Join(err, db.Close())
 	}()
 	f := &plainFile{db: db}
@@ -43,10 +52,15 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	f.world.enter(db, env)
 	f.world.changed = true // a script has one connection throughout, as in SQLite
 	db.SetInterrupt(ctx)
-	if err := errors.Join(f.world.install(db, m), db.BusyTimeout(5*time.Second)); err != nil {
+	// Foreign keys and double-quoted strings are as in the sqlite3 shell, for which scripts are written.
+	_, inStatements := db.Config(sqlite3.DBCONFIG_DQS_DML, true)
+	_, inDefinitions := db.Config(sqlite3.DBCONFIG_DQS_DDL, true)
+	// The library would take any 8 reserved bytes at the end of a page for a checksum of its own.
+	unchecked := db.Exec(`PRAGMA checksum_verification=OFF`)
+	if err := errors.Join(inStatements, inDefinitions, unchecked, f.world.install(db, m), db.BusyTimeout(5*time.Second)); err != nil {
 		return err
 	}
-	if err := f.exec(`PRAGMA secure_delete=ON; PRAGMA trusted_schema=ON`); err != nil {
+	if err := f.exec(`PRAGMA foreign_keys=OFF; PRAGMA secure_delete=ON; PRAGMA trusted_schema=ON`); err != nil {
 		return err
 	}
 	return fn(f)
@@ -79,5 +93,5 @@ func (f *plainFile) dropAll(prefix string) error {
 			fmt.Fprintf(&script, "DROP %s IF EXISTS %s;", o[0], sqlite3.QuoteIdentifier(name))
 		}
 	}
-	return f.exec("PRAGMA foreign_keys=OFF; BEGIN;" + script.String() + "COMMIT")
+	return f.exec("BEGIN;" + script.String() + "COMMIT")
 }

@@ -245,6 +245,9 @@ func (r *programReader) release() {
 // OneShot encodes statements as a program that showed the application nothing, and so can't conflict.
 // The leader's time and seed apply to it, and any failure undoes all of it.
 func OneShot(statements []Statement, o OneShotOptions) ([]byte, error) {
+	if err := checkPurpose(statements); err != nil {
+		return nil, err
+	}
 	h := header{mode: modeOneShot}
 	if o.ForeignKeysOff {
 		h.flags |= flagForeignKeysOff

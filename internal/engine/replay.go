@@ -63,10 +63,8 @@ func (c *conn) finishProgram(r *programReader, now time.Time) (committed bool, e
 	if err := checkClock(&r.header, now); err != nil {
 		return false, err
 	}
+	c.keysStayOff = r.mode != modeOneShot || r.flags&flagForeignKeysOff != 0
 	if r.flags&flagForeignKeysOff != 0 {
-		if err := c.admit(&shape{class: classSchema}); err != nil {
-			return false, err
-		}
 		if err := c.setForeignKeys(false); err != nil {
 			return false, err
 		}

@@ -10,31 +10,39 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 )
 
-// startSchemaWork notes that the transaction has begun a permitted change to the schema or to a setting.
+// startSchemaWork notes that the transaction has begun a permitted change to the schema or to a setting,
+// or a write with foreign keys off.
 func (c *conn) startSchemaWork() {
 	c.spoiled, c.schemaChanged = true, true
+	c.checkForeignKeys = c.checkForeignKeys || c.foreignKeysOff
 	c.watchdog.extend(c.budget.SchemaTime)
 }
 
-// setForeignKeys works inside a transaction, where the pragma would be ignored.
+// applyPragma carries out the pragmas that SQLite isn't given.
+func (c *conn) applyPragma(p *prepared) error {
+	switch {
+	case p.kind == ForeignKeysOff, p.kind == ForeignKeysOn && !c.keysStayOff:
+		return c.setForeignKeys(p.kind == ForeignKeysOn)
+	case p.pragma == "writable_schema" && p.hasValue && !isOn(p.value):
+		return c.loadDumpedTables()
+	}
+	return nil
+}
+
+// setForeignKeys works inside a transaction, where the pragma would be ignored. Anyone may switch them off, as migration
+// tools do before they find that there is nothing to migrate. It is writing in that state that needs the capability.
 func (c *conn) setForeignKeys(on bool) error {
-	if on && !c.checkForeignKeys {
+	if on != c.foreignKeysOff {
 		return nil
 	}
-	c.checkForeignKeys = true
+	c.foreignKeysOff, c.spoiled = !on, true
 	_, err := c.db.Config(sqlite3.DBCONFIG_ENABLE_FKEY, on)
 	return c.world.explain(err)
 }
 
 // changeSchema runs a statement of classSchema.
 func (c *conn) changeSchema(p *prepared, args []byte) error {
-	switch {
-	case p.kind == ForeignKeysOff:
-		if err := c.execute(p, args, &c.out); err != nil {
-			return err
-		}
-		return c.setForeignKeys(false)
-	case p.pragma != "":
+	if p.pragma != "" {
 		// Switching defer_foreign_keys off makes SQLite forget the violations that it has counted.
 		c.checkForeignKeys = c.checkForeignKeys || p.pragma == "defer_foreign_keys"
 		return c.execute(p, args, &c.out)
@@ -46,6 +54,18 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if err := c.execute(p, args, &c.out); err != nil {
 		return err
 	}
+	if p.edit != nil {
+		if err := p.edit(c); err != nil {
+			c.ended = true // SQLite may have loaded a schema that a rollback wouldn't take back
+			return err
+		}
+	}
+	if err := c.checkTemporaryNames(); err != nil {
+		return err
+	}
+	if p.action == "create" && (p.objectType == "view" || p.objectType == "trigger") && strings.Contains(p.sql, `"`) {
+		c.quotedBodies = append(c.quotedBodies, p.object)
+	}
 	if p.searchTable != "" {
 		// FTS5 would otherwise keep the words of deleted rows, in their order, for every later member to read.
 		name := sqlite3.QuoteIdentifier(p.searchTable)
@@ -54,8 +74,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		}
 	}
 	if p.analyze {
-		// New statistics change query plans. Moving the schema cookie makes every connection load them.
-		return c.exec(`CREATE VIEW strand_private_analyzed AS SELECT 1; DROP VIEW strand_private_analyzed`)
+		return c.announceSchema() // new statistics change query plans
 	}
 	return c.checkSystemSchema(before)
 }
@@ -79,7 +98,7 @@ func (c *conn) checkSystemSchema(before [][]any) error {
 
 // checkSystemReferences refuses foreign keys that could obstruct the system's own writes or run in their course.
 // Members and devices keep their rows and ids for good, so a plain reference to one never does.
-func checkSystemReferences(query func(sql string, args ...any) ([][]any, error)) error {
+func checkSystemReferences(query queryFunc) error {
 	const position, parent, parentColumn, onUpdate, onDelete = 1, 2, 4, 5, 6
 	children, err := query(`SELECT name FROM sqlite_schema
 		WHERE type = 'table' AND sql LIKE '%strand\_%' ESCAPE '\' AND name NOT LIKE 'strand\_%' ESCAPE '\'`)
@@ -87,7 +106,7 @@ func checkSystemReferences(query func(sql string, args ...any) ([][]any, error))
 		return err
 	}
 	for _, child := range children {
-		keys, err := query("PRAGMA main.foreign_key_list(" + sqlite3.QuoteIdentifier(text(child[0])) + ")")
+		keys, err := query(pragmaOn("foreign_key_list", text(child[0])))
 		if err != nil {
 			return err
 		}

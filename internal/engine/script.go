@@ -85,25 +85,13 @@ func (l *lexer) savepointKind() Kind {
 }
 
 func (l *lexer) pragmaKind() Kind {
-	if name, value, _ := l.pragma(); name == "foreign_keys" {
-		switch value {
-		case "off", "false", "no", "0":
-			return ForeignKeysOff
-		case "on", "true", "yes", "1":
-			return ForeignKeysOn
-		}
+	switch name, value, _ := l.pragma(); {
+	case name == "foreign_keys" && isOff(value):
+		return ForeignKeysOff
+	case name == "foreign_keys" && isOn(value):
+		return ForeignKeysOn
 	}
 	return Other
-}
-
-// pragma consumes what follows the keyword PRAGMA.
-func (l *lexer) pragma() (name, value string, hasValue bool) {
-	name = l.qualifiedName()
-	if hasValue = l.accept("=") || l.accept("("); hasValue {
-		value = l.next().name()
-		l.accept(")")
-	}
-	return name, value, hasValue
 }
 
 // Split cuts a script into statements, without their semicolons. Triggers are kept whole.
@@ -196,8 +184,8 @@ func (l *lexer) acceptExplain() bool {
 	return true
 }
 
-// Writes reports, from its text alone, whether a statement may change the database.
+// Writes reports, from its text alone, whether a statement may change the database, or prepares for one that does.
 func Writes(sql string) bool {
 	s := shapeOf(sql)
-	return s.class == classChange || s.class == classSchema
+	return s.class != classQuery || s.kind == ForeignKeysOff
 }

@@ -23,9 +23,12 @@ type shape struct {
 	class    class
 	kind     Kind
 	explain  bool
-	analyze  bool
+	analyze  bool   // it changes statistics
 	pragma   string // the name, if this is one
-	hasValue bool   // of a pragma; the authorizer can't tell an empty value from none
+	value    string // of a pragma
+	hasValue bool   // the authorizer can't tell an empty value from none
+
+	definition
 
 	// The rest describes a classChange.
 	verb     caps.Verb
@@ -46,13 +49,19 @@ func shapeOf(sql string) shape {
 	switch {
 	case t.is("insert"), t.is("replace"), t.is("update"), t.is("delete"):
 		s.readChange(&l, t)
-	case t.is("create"), t.is("drop"), t.is("alter"), t.is("reindex"), t.is("analyze"):
+	case t.is("create"), t.is("drop"), t.is("alter"):
+		s.class = classSchema
+		s.read(&l, t)
+	case t.is("reindex"), t.is("analyze"):
 		s.class, s.analyze = classSchema, t.is("analyze")
 	case t.is("pragma"):
-		s.pragma, _, s.hasValue = l.pragma()
-		if s.kind == ForeignKeysOff || s.hasValue && pragmas[s.pragma] == pragmaSettable {
+		s.pragma, s.value, s.hasValue = l.pragma()
+		if s.hasValue && pragmas[s.pragma] == pragmaSettable {
 			s.class = classSchema
 		}
+	}
+	if isStatistics(s.table) {
+		s.class, s.analyze = classSchema, true
 	}
 	if s.explain {
 		return shape{explain: true, pragma: s.pragma}
@@ -118,38 +127,37 @@ func screen(sql string, s *shape) error {
 		return unsupported("VACUUM", "free pages are reused, and export writes a copy")
 	case s.explain && s.pragma != "":
 		return unsupported("EXPLAIN PRAGMA", "some pragmas act while they are explained")
-	case s.pragma != "" && s.kind == Other:
+	case s.pragma != "" && s.standIn() == "":
 		if reason := forbidPragma(s.pragma, s.hasValue); reason != nil {
 			return reason
 		}
 	}
-	return screenPrivateNames(l)
+	if s.action != "" || isInternal(s.table) { // a dump writes definitions straight into sqlite_schema
+		return screenDefinition(l)
+	}
+	return screenPrivateNames(l, false)
 }
+
+func screenDefinition(l lexer) error {
+	if reason := screenTimeZones(l); reason != nil {
+		return reason
+	}
+	return screenPrivateNames(l, true)
+}
+
+func isStatistics(table string) bool { return strings.HasPrefix(table, "sqlite_stat") }
 
 // screenCompiled refuses what only shows once SQLite has compiled the statement. Capabilities were checked
 // against its shape, so above all SQLite must have read the text in the same way.
 func (p *prepared) screenCompiled(tail string) error {
-	isStatistics := func(table string) bool { return strings.HasPrefix(table, "sqlite_stat") }
 	switch {
 	case Classify(tail) != Empty,
 		p.class == classChange && !p.sawTarget,
+		p.temporary && p.writesMain,
 		p.class == classQuery && !p.readOnly && !p.explain && p.pragma == "":
 		return unsupported("this statement", "what it changes can't be determined")
 	case p.class == classChange && slices.ContainsFunc(p.writes, isStatistics):
-		return unsupported("editing statistics", "open connections wouldn't notice; use ANALYZE")
-	}
-	return nil
-}
-
-// screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.
-func screenPrivateNames(l lexer) error {
-	var last token
-	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
-		isName := t.kind == tokenWord || t.kind == tokenName ||
-			t.kind == tokenString && (last.is("from") || last.is("join") || last.is("."))
-		if isName && len(t.text) >= len(privatePrefix) && IsPrivate(t.name()) {
-			return errPrivate(t.name())
-		}
+		return unsupported("editing statistics in a trigger", "open connections wouldn't notice; use ANALYZE")
 	}
 	return nil
 }

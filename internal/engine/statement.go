@@ -16,6 +16,8 @@ import (
 type prepared struct {
 	shape
 	sql      string
+	text     string        // what SQLite compiles, which is sql unless that had to be rewritten
+	edit     edit          // runs in place of stmt
 	stmt     *sqlite3.Stmt // nil if there is nothing for SQLite to run
 	readOnly bool
 	result   []Column
@@ -24,6 +26,7 @@ type prepared struct {
 	byName   map[string][]int // built on first use
 
 	reads, writes []string // tables and views, through triggers too
+	writesMain    bool     // rather than only the temporary schema
 	sawTarget     bool     // the authorizer agrees with shape
 	setsRowID     bool     // an UPDATE of the hidden row id
 	asksChanges   bool     // it calls changes(), perhaps in a trigger
@@ -76,9 +79,9 @@ func (s *statementCache) wants(p *prepared) bool {
 	return false
 }
 
-// add keeps p if it was wanted. Pragmas are never kept: some act when they are prepared.
+// add keeps p if it was wanted. Pragmas are never kept, since some act when they are prepared, nor is a definition that had nothing to do.
 func (s *statementCache) add(p *prepared) {
-	if !p.wanted || p.pragma != "" {
+	if !p.wanted || p.pragma != "" || p.action != "" {
 		return
 	}
 	if len(s.bySQL) >= maxCached {
@@ -113,14 +116,22 @@ func (p *prepared) release() {
 	}
 }
 
-// compile prepares p.sql and reports the text that follows the first statement.
+// compile prepares p.text and reports the text that follows the first statement.
 func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err error) {
 	var flags sqlite3.PrepareFlag // none lets SQLite use its small, quick pool of memory
 	if p.wanted = cache.wants(p); p.wanted {
 		flags = sqlite3.PREPARE_PERSISTENT
 	}
 	c.compiling = p
-	p.stmt, tail, err = c.db.PrepareFlags(p.sql, flags)
+	p.stmt, tail, err = c.db.PrepareFlags(p.text, flags)
+	for range maxRequotes {
+		requoted, ok := requote(p.text, err)
+		if !ok {
+			break
+		}
+		p.text = requoted
+		p.stmt, tail, err = c.db.PrepareFlags(p.text, flags)
+	}
 	c.compiling = nil
 	if err != nil {
 		return "", c.world.explain(err)

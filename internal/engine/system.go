@@ -61,7 +61,7 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 	if p = c.system.touch(c.system.bySQL[sql]); p != nil {
 		return p, "", nil
 	}
-	p = &prepared{sql: sql, shape: shapeOf(sql[:cutStatement(sql).end])}
+	p = &prepared{sql: sql, text: sql, shape: shapeOf(sql[:cutStatement(sql).end])}
 	if p.class == classSchema {
 		c.spoiled = true
 		c.system.clear()

@@ -36,7 +36,9 @@ func (t token) is(text string) bool {
 }
 
 // name returns t unquoted and folded.
-func (t token) name() string {
+func (t token) name() string { return caps.Fold(t.unquoted()) }
+
+func (t token) unquoted() string {
 	text := t.text
 	if t.kind == tokenName || t.kind == tokenString {
 		quote := text[:1]
@@ -44,7 +46,7 @@ func (t token) name() string {
 			text = strings.ReplaceAll(text, quote+quote, quote)
 		}
 	}
-	return caps.Fold(text)
+	return text
 }
 
 // lexer finds the same quotes, comments and parameters as sqlite3GetToken. Capabilities depend on that:

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/ncruces/go-sqlite3"
@@ -17,7 +18,13 @@ type transaction struct {
 	rows     rowWatch
 	written  []string // the tables that may have changed
 
+	quotedBodies []string // the new views and triggers that have double quotes in them
+
 	schemaChanged    bool
+	hasTemporary     bool // a temporary object has been defined
+	dumped           bool // a dump's virtual tables wait for loadDumpedTables
+	foreignKeysOff   bool
+	keysStayOff      bool // once they are off, as in a SQLite transaction; a script without BEGIN can switch them on again
 	checkForeignKeys bool // at the commit, because they weren't enforced throughout
 	ended            bool // by a failed statement; nothing more may run or commit
 }
@@ -30,6 +37,12 @@ func (c *conn) begin(env Env, readOnly bool, budget Budget) error {
 }
 
 func (c *conn) commit() error {
+	if err := c.loadDumpedTables(); err != nil {
+		return err
+	}
+	if err := c.checkQuotedBodies(); err != nil {
+		return err
+	}
 	if c.checkForeignKeys {
 		if err := c.verifyForeignKeys(); err != nil {
 			return err
@@ -70,12 +83,16 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	if err := screen(p.sql, &p.shape); err != nil {
 		return nil, err
 	}
+	if err := c.interpret(p); err != nil {
+		return nil, err
+	}
 	if err := allow(c, &p.shape); err != nil {
 		return nil, err
 	}
-	if p.kind.SetsForeignKeys() {
-		p.header, p.readOnly = appendColumns(nil, nil), true
-		return p, nil
+	if p.class != classSchema && p.pragma == "" {
+		if err := c.screenPrivateStrings(p.text); err != nil {
+			return nil, err
+		}
 	}
 	tail, err := c.compile(p, &c.members)
 	if err != nil {
@@ -89,10 +106,34 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	return p, nil
 }
 
+// interpret decides what SQLite is given for a member's statement.
+func (c *conn) interpret(p *prepared) error {
+	if err := c.locate(&p.definition); err != nil {
+		return err
+	}
+	c.mayDefineTemporary = p.temporary
+	if p.edit = editOf(p.sql, &p.shape); p.edit != nil {
+		p.class, p.temporary, p.verb, p.text = classSchema, false, "", noStatement
+		return nil
+	}
+	if !c.world.env.Caps.Has(caps.Schema) {
+		if idle, err := c.changesNothing(&p.definition); idle || err != nil {
+			p.class, p.text = classQuery, noStatement
+			return err
+		}
+	}
+	p.text = cmp.Or(p.standIn(), withoutSystemTables(p.sql, &p.shape), p.sql)
+	return nil
+}
+
 // admit is how a statement that is about to run is allowed.
 func (c *conn) admit(s *shape) error {
 	err := c.permit(s)
-	if err == nil && s.class == classSchema {
+	switch {
+	case err != nil || s.class == classQuery:
+	case s.temporary:
+		c.spoiled, c.hasTemporary = true, true
+	case s.class == classSchema || c.foreignKeysOff:
 		c.startSchemaWork()
 	}
 	return err
@@ -123,7 +164,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 
 // forgetSchemaAfter drops what was learned of a schema that p may have changed, or rolled back.
 func (c *conn) forgetSchemaAfter(p *prepared) {
-	if p.class == classSchema || p.kind == Savepoint && c.schemaChanged {
+	if p.class == classSchema || p.kind == Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
 	}
@@ -138,7 +179,7 @@ func (c *conn) performAtomically(p *prepared, args []byte) (effect, error) {
 		return e, err
 	}
 	if err != nil {
-		c.ended = c.exec("ROLLBACK TO strand_statement") != nil
+		c.ended = c.exec("ROLLBACK TO strand_statement") != nil || c.ended
 	}
 	if released := c.exec("RELEASE strand_statement"); released != nil && err == nil {
 		c.ended, err = true, released
@@ -157,12 +198,15 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	}
 	c.world.writing = p.class != classQuery
 	c.noteWrites(p)
-	if p.class == classSchema {
+	switch {
+	case p.class == classSchema:
 		err = c.changeSchema(p, args)
-	} else if p.inspectsIntegrity() {
-		err = c.executeWithoutChecks(p, args)
-	} else if err = c.execute(p, args, &c.out); err == nil && p.kind == ForeignKeysOn {
-		err = c.setForeignKeys(true)
+	case p.inspectsIntegrity(): // a row isn't damaged just because its reader couldn't have written it
+		err = c.withoutChecks(func() error { return c.execute(p, args, &c.out) })
+	default:
+		if err = c.execute(p, args, &c.out); err == nil && p.pragma != "" {
+			err = c.applyPragma(p)
+		}
 	}
 	if c.rows.violation != nil {
 		return e, c.rows.violation

@@ -150,7 +150,9 @@ func TestAnalyzeReachesEveryConnection(t *testing.T) {
 	s.exec(`ANALYZE`)
 	equal(t, index(), any("SEARCH t USING INDEX tb (b=?)"))
 	s.want(`SELECT DISTINCT tbl FROM sqlite_stat1`, "t")
-	wantFailure(t, s.try(admin, `DELETE FROM sqlite_stat1`), failure.SQL, "use ANALYZE")
+	s.exec(`UPDATE sqlite_stat1 SET stat = iif(idx = 'ta', '500 1', '500 500')`) // as a dump restores them
+	equal(t, index(), any("SEARCH t USING INDEX ta (a=?)"))
+	wantFailure(t, s.try(admin, `CREATE TRIGGER g AFTER DELETE ON t BEGIN DELETE FROM sqlite_stat1; END; DELETE FROM t`), failure.SQL, "use ANALYZE")
 }
 
 // Once the largest row id is taken, SQLite picks new ones at random.

@@ -49,6 +49,7 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 		p.release(c)
 		return nil, err
 	}
+	c.keysStayOff = true
 	h := header{now: env.Now, seed: env.Seed, position: env.Position, stale: env.Stale}
 	return &Tx{pool: p, conn: c, writable: writable, header: h}, nil
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"syscall"
 )
 
 // Write replaces a file with one line. Whenever the power fails, the file is either as it was or whole.
@@ -18,12 +20,26 @@ func Write(path, line string) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	return Install(f.Name(), path)
+}
+
+// Install moves a file that has been synced to path, in the same folder, and makes the new name outlast a power cut.
+func Install(synced, path string) error {
+	if err := os.Rename(synced, path); err != nil {
 		return err
 	}
-	if dir, err := os.Open(filepath.Dir(path)); err == nil {
-		_ = dir.Sync() // Windows can't sync a folder
-		_ = dir.Close()
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	// Windows and some file systems can't sync a folder.
+	if err := dir.Sync(); runtime.GOOS != "windows" && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
 	}
 	return nil
 }

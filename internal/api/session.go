@@ -1,0 +1,113 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// This file gives a stream what a SQLite connection has and a strand lacks: settings that outlast a transaction.
+
+var errInVain = failure.New(failure.SQL, "this BEGIN or PRAGMA would have no effect, because the client closes its stream straight after it: "+
+	"send it with the statements that need it, as transaction(), migrate() and executeMultiple() do; for drizzle-kit, use the dialect turso")
+
+// handleAll answers a pipeline. Some clients open a stream for each statement and close it in the same request. If that
+// statement only prepared for others, those would quietly run without it, so it is answered with an error.
+func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, responses []hrana.Response) {
+	prepared := -1 // the request that did
+	for i := range requests {
+		session, tx := s.session, s.tx
+		if requests[i].Op == hrana.Close && prepared >= 0 && !s.ran && (tx != nil || session != engine.Session{}) {
+			responses[prepared] = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
+		}
+		if responses[i] = s.handle(ctx, &requests[i]); requests[i].Op != hrana.Batch && (s.session != session || s.tx != tx) {
+			prepared = i
+		}
+	}
+}
+
+// applySettings starts tx with the stream's settings, and discards it if that fails.
+func (s *stream) applySettings(ctx context.Context, tx *strandline.Tx) error {
+	for _, sql := range s.session.Prelude() {
+		if _, err := tx.Run(ctx, strandline.SQL(sql)); err != nil {
+			tx.Discard()
+			return err
+		}
+	}
+	return nil
+}
+
+// commitAlone commits a one-shot transaction with the stream's settings. Its results and errors leave those out.
+func (s *stream) commitAlone(ctx context.Context, statements []strandline.Statement) (strandline.Reply, error) {
+	var opts []strandline.Option
+	if s.key != "" {
+		opts = append(opts, strandline.Key(s.nextKey()))
+	}
+	prelude := s.session.Prelude()
+	if prelude != nil {
+		statements = append(each(prelude, bare), statements...)
+	}
+	reply, err := s.strand.Batch(ctx, statements, opts...)
+	if f := failure.From(err); f != nil && f.Statement > 0 {
+		renumbered := *f
+		renumbered.Statement = max(f.Statement-len(prelude), 0)
+		return reply, &renumbered
+	}
+	reply.Results = reply.Results[min(len(prelude), len(reply.Results)):]
+	return reply, err
+}
+
+func bare(sql string) strandline.Statement { return strandline.SQL(sql) }
+
+// sequence runs a script until a statement fails.
+func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
+	script, err := s.resolve(q)
+	if err != nil {
+		return err
+	}
+	texts, err := engine.Split(script.SQL)
+	if err != nil {
+		return err
+	}
+	if done, err := s.runWhole(ctx, texts); done {
+		return err
+	}
+	steps := make([]hrana.Step, len(texts))
+	for i, text := range texts {
+		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
+	}
+	outcomes := s.batch(ctx, steps)
+	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
+		return outcomes[i].Err.Failure()
+	}
+	return nil
+}
+
+// runWhole tries a script as one transaction. That is one commit in place of many, and the only way in which a temporary
+// table, or a table that is rebuilt with foreign keys off, can last from one statement to the next.
+// If any other script fails, it is not done: run step by step, it keeps what came before the failure, as in SQLite.
+func (s *stream) runWhole(ctx context.Context, texts []string) (done bool, err error) {
+	if !s.autocommit() || s.unbegun != nil {
+		return false, nil
+	}
+	if s.session.Absorb(texts) {
+		return true, nil
+	}
+	after := s.session
+	flat, whole := after.Flatten(texts)
+	if !whole || len(texts) < 2 || !slices.ContainsFunc(texts, engine.Writes) {
+		return false, nil
+	}
+	if _, err = s.runAlone(ctx, each(flat, bare), true); err == nil {
+		s.session = after
+		return true, nil
+	}
+	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
+	inParts := errors.Is(err, failure.TooLarge) || refused && s.session == engine.Session{} && !slices.ContainsFunc(texts, engine.LeavesState)
+	return !inParts, err
+}

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// ownCatalogs maps the tables that list a database's objects to the column that names each one's table.
+var ownCatalogs = map[string]string{"sqlite_master": "tbl_name", "sqlite_schema": "tbl_name", "pragma_table_list": "name"}
+
+// withoutSystemTables rewrites a query of the schema so that it lists only the members' own objects. Migration tools
+// would otherwise try to drop the system's. A common table expression takes the catalog's name, which leaves the query's
+// own text, and so its column names, as they are. It returns "" if there is nothing to hide.
+func withoutSystemTables(sql string, s *shape) string {
+	if s.pragma == "table_list" && !s.hasValue {
+		sql = "SELECT * FROM pragma_table_list"
+	}
+	l := lexer{text: sql}
+	l.skipSemicolons()
+	start := l
+	if verb := l.next(); s.class != classQuery || !verb.is("select") && !verb.is("with") {
+		return ""
+	}
+	var catalogs []string
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		switch {
+		case t.is("rowid"), t.is("_rowid_"), t.is("oid"):
+			return "" // which only the real table has
+		case t.kind == tokenString || len(t.text) < len("sqlite_master"):
+		case ownCatalogs[t.name()] != "" && !l.accept("("):
+			catalogs = addName(catalogs, t.name())
+		}
+	}
+	if catalogs == nil {
+		return ""
+	}
+	for i, name := range catalogs {
+		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT * FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + systemPrefix + "*')"
+	}
+	joint := " "
+	if start.accept("with") {
+		start.accept("recursive") // a word that SQLite doesn't need
+		joint = ", "
+	}
+	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.end:]
+}
+
+// screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.
+//
+// SQLite takes a string for a name wherever a name belongs. In a definition, which isn't resolved until it is used, the
+// prefix is therefore refused in any form. In other statements, [conn.screenPrivateStrings] tells names from data.
+func screenPrivateNames(l lexer, definition bool) error {
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		if len(t.text) < len(privatePrefix) {
+			continue
+		}
+		if definition && strings.Contains(t.name(), privatePrefix) || t.kind != tokenString && t.isPrivate() {
+			return errPrivate(t.name())
+		}
+	}
+	return nil
+}
+
+func (t token) isPrivate() bool { return IsPrivate(strings.TrimLeft(t.text, "'\"`[")) }
+
+// screenPrivateStrings refuses a statement in which a string names a private table. It compiles the statement with
+// those strings changed: only if one was a table's name does SQLite then miss that table.
+func (c *conn) screenPrivateStrings(sql string) error {
+	const mark = "strand_unknown_"
+	var changed []byte
+	l := lexer{text: sql}
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		if t.kind == tokenString && t.isPrivate() {
+			if changed == nil {
+				changed = slices.Clone([]byte(sql))
+			}
+			copy(changed[l.start+1:], mark) // which is as long as privatePrefix
+		}
+	}
+	if changed == nil {
+		return nil
+	}
+	stmt, _, err := c.db.PrepareFlags(string(changed), sqlite3.PREPARE_DONT_LOG)
+	_ = stmt.Close() // it never ran
+	if err = c.world.explain(err); err != nil {
+		if _, name, missed := strings.Cut(err.Error(), mark); missed {
+			return errPrivate(privatePrefix + name)
+		}
+	}
+	return err
+}
