@@ -121,5 +121,4 @@ func (g *Group) Close() {
 	g.mu.Unlock()
 	g.appender.Close()
 	g.applier.Close()
-	g.reader.Close()
 }

@@ -101,7 +101,7 @@ type Options struct {
 // Group is one member's part in a Raft group. It is safe for concurrent use.
 type Group struct {
 	Options
-	appender, applier, reader *task.Worker
+	appender, applier *task.Worker
 
 	mu      sync.Mutex
 	node    *raft.RawNode
@@ -126,7 +126,6 @@ type Group struct {
 
 	effects
 	pulse
-	reads
 	seating
 }
 
@@ -142,7 +141,6 @@ func (p Position) Before(q Position) bool {
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
 	g.appender, g.applier = task.NewWorker(g.appendQueued), task.NewWorker(g.applyQueued)
-	g.reader = task.NewWorker(func() { g.do(g.askQuorum) })
 	g.emitted.L = &g.mu
 	g.noteSeats()
 	err := guarded(func() (err error) {
@@ -188,7 +186,6 @@ func (g *Group) flush() {
 		for _, m := range ready.Messages {
 			g.route(m)
 		}
-		g.answerReads(ready.ReadStates)
 	}
 }
 
@@ -207,7 +204,6 @@ func (g *Group) endTenure() {
 	g.barrier, g.endorsing = g.last, nil
 	if g.leading {
 		g.leading = false
-		g.failReads()
 		g.later(g.Host.Yield)
 	}
 }
@@ -281,7 +277,7 @@ func acceptable(m *raftpb.Message) bool {
 	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
-		return len(m.GetContext()) == 0 || len(m.GetContext()) == 8
+		return len(m.GetContext()) == 0
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		return true
@@ -372,11 +368,14 @@ type Status struct {
 	Leader  ids.Device // zero if unknown
 	Leading bool
 	Awake   bool
+	// Commit is the commit index, and Seats the configuration that the member has applied.
+	Commit uint64
+	Seats  []*wire.Seat
 }
 
 // Status returns the member's view. An idle member may name a leader that has since died.
 func (g *Group) Status() Status {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return Status{Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake}
+	return Status{Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake, Commit: g.commit, Seats: g.Config.GetSeats()}
 }

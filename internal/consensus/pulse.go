@@ -133,7 +133,7 @@ func (g *Group) tickLeader() {
 	}
 	g.maybeBeginTenure()
 	g.arrangeSeats()
-	if g.leading && time.Since(g.wanted) > restAfter && g.Applied == g.last && len(g.pending) == 0 {
+	if g.leading && time.Since(g.wanted) > restAfter && g.Applied == g.last {
 		g.rest()
 	}
 }

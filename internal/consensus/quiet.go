@@ -27,20 +27,28 @@ const (
 // quiet is the work that a sleeping leader will look back on.
 type quiet struct {
 	looking       bool
-	awaited, seen work // what must be done by the next look, and what there was at the last
-	busy, late    int  // looks in a row
+	awaited, seen uint64 // the entry that must be everywhere by the next look, and the last entry at the look before
+	busy, late    int    // looks in a row
 }
-
-// work is a leader's last entry and last round of reads.
-type work struct{ index, round uint64 }
-
-func (g *Group) work() work { return work{g.last, g.lastRound()} }
 
 // Warm tells the group that work is about to come. Unlike Wake, it gives a follower no reason to doubt its leader.
 func (g *Group) Warm() {
 	g.do(func() {
 		if g.role.Lead == raft.None || g.isLeader() {
 			g.rouse()
+		}
+	})
+}
+
+// WarmForReading is Warm for a read, which costs a sound leader no heartbeat unless a member lacks what is to be read.
+func (g *Group) WarmForReading() {
+	g.do(func() {
+		switch {
+		case g.role.Lead == raft.None || g.isLeader() && g.unfit():
+			g.rouse()
+		case g.isLeader() && !g.awake && !g.looking && !g.everyoneHas(g.last):
+			g.beat()
+			g.stir()
 		}
 	})
 }
@@ -74,16 +82,16 @@ func (g *Group) stir() {
 	if g.awake {
 		g.wanted = time.Now()
 	} else if g.flush(); !g.looking {
-		g.quiet = quiet{looking: true, awaited: g.work(), seen: g.work()}
+		g.quiet = quiet{looking: true, awaited: g.last, seen: g.last}
 		g.after(lookBackAfter)
 	}
 }
 
 func (g *Group) lookBack() {
-	if g.busy++; g.seen == g.work() {
+	if g.busy++; g.seen == g.last {
 		g.busy = 0
 	}
-	g.seen = g.work()
+	g.seen = g.last
 	switch {
 	case g.unfit() || g.nextChange() != nil || g.busy >= busyLooks:
 		g.wake()
@@ -98,9 +106,13 @@ func (g *Group) lookBack() {
 }
 
 func (g *Group) finished() bool {
-	done := g.quorumHeard() && (len(g.pending) == 0 || g.pending[0].round > g.awaited.round)
-	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { done = done && p.Match >= g.awaited.index })
-	return done
+	return g.quorumHeard() && g.everyoneHas(g.awaited)
+}
+
+func (g *Group) everyoneHas(index uint64) bool {
+	has := true
+	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { has = has && p.Match >= index })
+	return has
 }
 
 // chase follows up late work. A heartbeat mends any loss, but is seldom needed while the followers' nodes are heard.

@@ -1,43 +1,25 @@
-// Package courier is a device's side of a commit: it finds the leader, sends transactions until they have verdicts,
-// and knows whether one that has none can still commit.
 package courier
 
 import (
+	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-const (
-	// GiveUpAfter is how long a device looks for a quorum before it says that there is none.
-	GiveUpAfter = 4 * time.Second
-	// A transaction is sent only to a leader heard from within freshFor. Otherwise the voters are probed first, which
-	// costs a round trip but commits nothing, so that the answer can be a final no_quorum.
-	freshFor = time.Second
-	// A majority must have vouched for the leader within trustedFor, or an ex-voter could go on answering.
-	trustedFor = time.Minute
-	// A voter's answer counts towards a majority for answerLife.
-	answerLife = 1500 * time.Millisecond
-	// An answer that takes longer than promptAnswer has aged on the way.
-	promptAnswer = 700 * time.Millisecond
-
-	firstProbeGap, lastProbeGap = 150 * time.Millisecond, time.Second
-	// lookUpAfter is how long a search runs before it also asks the relays where the voters are.
-	lookUpAfter = time.Second
-)
-
-// Options configure a Courier. Its callbacks are called without its lock.
+// Options configure a Courier. Only Paths and JoinedAt are called under its lock.
 type Options struct {
 	Strand ids.Strand
-	Send   wire.Sender
-	// Unsent is that of [link.Network]. It alone may be called under the lock.
-	Unsent func(to ids.Device, lane link.Lane) int
+	// Send never blocks, and may deliver to the local device before it returns.
+	Send   func(Message)
+	Paths  Paths
+	Budget *Budget
 	// Council is the newest set of voters known so far.
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.
@@ -48,116 +30,294 @@ type Options struct {
 	Heard func(from ids.Device, s *wire.Standing)
 	// LookUp asks the relays for the strand's storage members, and passes them to Introduce. It must not block.
 	LookUp func()
-	// Crowded, if set, reports whether a relay has just made this device wait its turn.
+	// Crowded reports whether a relay has just made this device wait its turn.
 	Crowded func() bool
 }
 
 // Courier serves one device in one strand. It is safe for concurrent use, and has no timer while nobody waits on it.
 type Courier struct {
-	Options
-	// A probe carries mark plus the time since born. The mark is random, so an earlier run's answers look ancient.
-	born    time.Time
-	mark    uint64
-	clock   atomic.Pointer[reading]
-	fed     atomic.Pointer[time.Time]
-	changed task.Signal // of the route
+	options Options
 	// chaining is held while a chain is being delivered.
 	chaining task.LongLock
 
-	mu          sync.Mutex
-	answers     map[ids.Device]answer
-	strangers   []ids.Device // found at relays; probed, but believed only for what they prove
-	route       route
-	heard       time.Time // from the leader
-	vouched     time.Time
-	busy        time.Time // when the leader last said that it was
-	searching   time.Time // when the present search began
-	probed      time.Time
-	waiting     time.Time     // since when probes have followed one another without the leader answering a request
-	quickest    []ids.Device  // the voters that made up the last majority for a leader
-	expecting   time.Time     // when new voters were last said to be on their way
-	trip        time.Duration // of a request to the leader, smoothed
-	lag         time.Duration // of the latest answer to a probe
-	lagged      time.Time     // when that came
-	spared      []ids.Device  // the voters that the last probe left out
-	appointment time.Time
-	parcels     map[parcelID]*parcel
-	reads       map[uint64]*indexRequest
+	mu      sync.Mutex
+	machine *machine
+	timer   *time.Timer
+	armed   time.Time // when the timer fires, or zero
 }
-
-// reading is the leader's clock at a moment of the local, monotonic one.
-type reading struct{ leader, local time.Time }
 
 // New returns a courier that knows no leader yet.
 func New(o Options) *Courier {
-	return &Courier{
-		Options: o, born: time.Now(), mark: ids.Nonce(), chaining: task.NewLongLock(), answers: map[ids.Device]answer{},
-		parcels: map[parcelID]*parcel{}, reads: map[uint64]*indexRequest{},
+	m := newMachine(time.Now(), ids.Nonce(), o.Council)
+	m.paths, m.budget, m.joinedAt, m.jitter = o.Paths, o.Budget, o.JoinedAt, rand.N[time.Duration]
+	return &Courier{options: o, chaining: task.NewLongLock(), machine: m}
+}
+
+// step gives the machine an event, and carries out what it asks once the lock is free.
+func (c *Courier) step(event func(m *machine, now time.Time)) {
+	out := func() output {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		m, now := c.machine, time.Now()
+		event(m, now)
+		c.arm(now, m.advance(now))
+		out := m.output
+		m.output = output{}
+		return out
+	}()
+	for _, message := range out.messages {
+		c.options.Send(message)
+	}
+	for _, d := range out.departed {
+		if d.left != nil {
+			close(d.left)
+		}
+	}
+	for _, r := range out.finished {
+		close(r.finished)
+	}
+	if out.lookUp {
+		c.options.LookUp()
 	}
 }
 
-// LeaderTime estimates the leader's clock, if it has been heard lately.
-func (c *Courier) LeaderTime() (time.Time, bool) {
-	r := c.clock.Load()
-	if r == nil {
-		return time.Time{}, false
+// arm leaves a timer alone that fires too early, since that does no harm.
+func (c *Courier) arm(now, wake time.Time) {
+	switch {
+	case wake.IsZero() && !c.armed.IsZero():
+		c.timer.Stop()
+	case wake.IsZero() || !c.armed.IsZero() && !wake.Before(c.armed):
+		return
+	case c.timer == nil:
+		c.timer = time.AfterFunc(wake.Sub(now), c.tick)
+	default:
+		c.timer.Reset(wake.Sub(now))
 	}
-	elapsed := time.Since(r.local)
-	return r.leader.Add(elapsed), elapsed < time.Hour
+	c.armed = wake
 }
 
-// Voters returns the newest council known.
-func (c *Courier) Voters() *wire.Council {
+func (c *Courier) tick() {
+	crowded := c.options.Crowded()
+	c.step(func(m *machine, _ time.Time) { c.armed, m.crowded = time.Time{}, crowded })
+}
+
+// look reads the machine's state.
+func look[T any](c *Courier, read func(m *machine) T) T {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.Council
+	return read(c.machine)
+}
+
+// await returns once a request is done, or giveUp has ended it because ctx has.
+func (c *Courier) await(ctx context.Context, r *request, giveUp func(m *machine, now time.Time, cause error)) error {
+	select {
+	case <-r.finished:
+	case <-ctx.Done():
+		c.step(func(m *machine, now time.Time) { giveUp(m, now, context.Cause(ctx)) })
+	}
+	return r.err
+}
+
+func (c *Courier) query(ctx context.Context, kind queryKind) (*wire.Standing, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	q := &query{kind: kind, request: request{finished: make(chan struct{})}}
+	c.step(func(m *machine, now time.Time) { m.ask(now, q) })
+	err := c.await(ctx, &q.request, func(m *machine, _ time.Time, cause error) { m.dropQuery(q, cause) })
+	return q.claim, err
+}
+
+// ReadIndex returns a leader's answer whose index covers every commit acknowledged, to anyone, before the call.
+func (c *Courier) ReadIndex(ctx context.Context) (*wire.Standing, error) {
+	return c.query(ctx, forIndex)
+}
+
+// Find waits until a majority has vouched for a leader.
+func (c *Courier) Find(ctx context.Context) error {
+	_, err := c.query(ctx, forLeader)
+	return err
+}
+
+// Poll waits until a majority answers, without waking the strand.
+func (c *Courier) Poll(ctx context.Context) error {
+	_, err := c.query(ctx, forMajority)
+	return err
+}
+
+// Deliver sends transactions, in order, until each has a verdict. Otherwise it returns why it gave up.
+// The leader drops them if it can't run them before the deadline of ctx. No two calls may carry the same transaction at once.
+func (c *Courier) Deliver(ctx context.Context, submit *wire.Submit) ([]Answer, error) {
+	d := c.Prepare(submit)
+	err := d.Run(ctx)
+	answers := make([]Answer, len(submit.GetTransactions()))
+	c.step(func(m *machine, now time.Time) {
+		for i := range answers {
+			answers[i] = m.collect(now, d.delivery, i)
+		}
+	})
+	return answers, err
+}
+
+// Delivery is [Courier.Deliver] in steps, for transactions whose callers may stop waiting at different times.
+type Delivery struct {
+	courier  *Courier
+	delivery *delivery
+}
+
+// Prepare returns a delivery. The caller must Collect each of its transactions, once.
+func (c *Courier) Prepare(submit *wire.Submit) *Delivery {
+	d := look(c, func(m *machine) *delivery { return m.prepare(submit) })
+	if d.finished = make(chan struct{}); submit.GetChain() {
+		d.left = make(chan struct{})
+	}
+	return &Delivery{c, d}
+}
+
+// Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
+func (d *Delivery) Run(ctx context.Context) error {
+	c, submit := d.courier, d.delivery.submit
+	if submit.GetChain() {
+		c.chaining.Lock()
+		defer c.chaining.Unlock()
+	} else if slices.ContainsFunc(submit.GetTransactions(), (*wire.Transaction).GetCancel) {
+		// If it overtook a chain and cancelled a link, all the later ones would conflict.
+		c.chaining.Lock()
+		c.chaining.Unlock() //nolint:staticcheck // it only waits
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	deadline, _ := ctx.Deadline()
+	c.step(func(m *machine, now time.Time) { m.begin(now, d.delivery, deadline) })
+	return c.await(ctx, &d.delivery.request, func(m *machine, now time.Time, cause error) { m.giveUp(now, d.delivery, cause) })
+}
+
+// Left returns a channel that is closed once Run has first sent a chain.
+func (d *Delivery) Left() <-chan struct{} { return d.delivery.left }
+
+// Collect returns what has become of transaction i, which is not sent again.
+func (d *Delivery) Collect(i int) (answer Answer) {
+	d.courier.step(func(m *machine, now time.Time) { answer = m.collect(now, d.delivery, i) })
+	return answer
+}
+
+// Verdicts returns the verdicts so far, and the highest log index among them.
+func (d *Delivery) Verdicts() (verdicts []*wire.Verdict, index uint64) {
+	d.courier.mu.Lock()
+	defer d.courier.mu.Unlock()
+	for _, p := range d.delivery.parcels {
+		if p.Verdict != nil {
+			verdicts, index = append(verdicts, p.Verdict), max(index, p.Index)
+		}
+	}
+	return verdicts, index
+}
+
+// Verdicts takes the leader's answers.
+func (c *Courier) Verdicts(from ids.Device, list *wire.Verdicts) {
+	c.step(func(m *machine, now time.Time) { m.verdicts(now, from, list) })
+}
+
+// Standing takes an answer to a probe.
+func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
+	newest := council.Advance(c.options.Strand, c.Voters(), s.GetCouncils(), nil)
+	var learned, voter bool
+	c.step(func(m *machine, now time.Time) {
+		learned = council.History(newest) == council.History(m.council) && m.adopt(newest)
+		if voter = m.standing(now, from, s); learned && !voter {
+			m.introduce(now, from) // it may know of later councils than fitted in its answer
+		}
+		if learned {
+			m.startSearch(now)
+		}
+	})
+	if learned {
+		c.options.Learned(newest)
+	}
+	if voter {
+		c.options.Heard(from, s)
+	}
+}
+
+// Fed says that a commit has just come by the feed, so a member of a busy strand who pays only now and then needs no probe first.
+func (c *Courier) Fed() { c.step((*machine).fed) }
+
+// Warm starts looking for the leader while the application is still working on a transaction.
+// It reports whether one that was sent now would need no probe first.
+func (c *Courier) Warm() (ready bool) {
+	c.step(func(m *machine, now time.Time) { ready = m.warm(now) })
+	return ready
+}
+
+// Probe asks the voters how things stand, unless that was just done.
+func (c *Courier) Probe(need wire.Probe_Need) {
+	c.step(func(m *machine, now time.Time) { m.poll(now, need) })
+}
+
+// Introduce probes a device that may know of newer voters.
+func (c *Courier) Introduce(d ids.Device) {
+	c.step(func(m *machine, now time.Time) { m.introduce(now, d) })
 }
 
 // Adopt takes a council from the device's own replica, if it is news, and reports whether it was.
-func (c *Courier) Adopt(next *wire.Council) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.adopt(next)
-}
-
-func (c *Courier) adopt(next *wire.Council) bool {
-	if next == nil || c.Council != nil && council.Compare(next, c.Council) <= 0 {
-		return false
-	}
-	if council.History(next) != council.History(c.Council) {
-		c.switchTo(next)
-		return true
-	}
-	if !council.Has(next, c.route.leader) {
-		c.setRoute(route{})
-	}
-	c.Council, c.quickest = next, nil
-	for d := range c.answers {
-		if !council.Has(next, d) {
-			delete(c.answers, d)
-		}
-	}
-	return true
+func (c *Courier) Adopt(next *wire.Council) (adopted bool) {
+	c.step(func(m *machine, _ time.Time) { adopted = m.adopt(next) })
+	return adopted
 }
 
 // Switch takes a council of another history, whether that is a later one or not.
 func (c *Courier) Switch(next *wire.Council) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.switchTo(next)
-}
-
-func (c *Courier) switchTo(next *wire.Council) {
-	c.Council, c.quickest, c.probed = next, nil, time.Time{}
-	clear(c.answers)
-	c.setRoute(route{})
+	c.step(func(m *machine, _ time.Time) { m.switchTo(next) })
 }
 
 // Forget drops what is known of the leader, after the device has slept or changed networks.
-func (c *Courier) Forget() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	clear(c.answers)
-	c.clock.Store(nil)
-	c.heard, c.vouched, c.searching, c.probed, c.waiting = time.Time{}, time.Time{}, time.Time{}, time.Time{}, time.Time{}
+func (c *Courier) Forget() { c.step(func(m *machine, _ time.Time) { m.forget() }) }
+
+// ExpectVoters keeps searches from giving up for a while, because a recovery is about to be believed or disproved.
+func (c *Courier) ExpectVoters() { c.step(func(m *machine, now time.Time) { m.expecting = now }) }
+
+// Voters returns the newest council known.
+func (c *Courier) Voters() *wire.Council {
+	return look(c, func(m *machine) *wire.Council { return m.council })
+}
+
+// Leader returns the device last known to lead, or zero.
+func (c *Courier) Leader() ids.Device {
+	return look(c, func(m *machine) ids.Device { return m.route.leader })
+}
+
+// Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
+func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
+	return look(c, func(m *machine) map[ids.Device]*wire.Standing { return m.vouched(time.Now()) })
+}
+
+// MajorityAnswers reports whether most voters have just answered a probe.
+func (c *Courier) MajorityAnswers() bool {
+	return look(c, func(m *machine) bool { return m.answering(time.Now()) >= council.Majority(m.council) })
+}
+
+// Lag is the round trip to the leader and a majority, or 0 if it is not known.
+func (c *Courier) Lag() time.Duration {
+	return look(c, func(m *machine) time.Duration {
+		m.measureDelay()
+		return m.delay
+	})
+}
+
+// Trip is how long the leader takes over a verdict at best, or 0 if it has given none.
+func (c *Courier) Trip() time.Duration {
+	return look(c, func(m *machine) time.Duration { return m.window.base })
+}
+
+// Appointment returns when the leader last said that it would take this device's backlog of queued writes.
+func (c *Courier) Appointment() time.Time {
+	return look(c, func(m *machine) time.Time { return m.appointment })
+}
+
+// LeaderTime estimates the leader's clock, if it has been heard lately.
+func (c *Courier) LeaderTime() (time.Time, bool) {
+	wall := look(c, func(m *machine) reading { return m.clocks.wall })
+	elapsed := time.Since(wall.at)
+	return time.UnixMilli(wall.ms).Add(elapsed), wall.ms != 0 && elapsed < time.Hour
 }

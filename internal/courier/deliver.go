@@ -1,11 +1,11 @@
 package courier
 
 import (
-	"context"
+	"container/list"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -13,32 +13,8 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-const (
-	// maxUrgentBytes is the largest submission that may overtake other traffic.
-	maxUrgentBytes = 32 << 10
-	// slowLinkBytesPerS gives a large transaction time to arrive before it is sent again.
-	slowLinkBytesPerS = 256 << 10
-	// Nobody is waiting for queued writes, and thousands of devices may be sending theirs at once.
-	queuedResend = 8 * time.Second
-	// MaxHold is the longest that a leader may put a backlog off.
-	MaxHold = 35 * time.Second
-)
-
-type parcelID struct{ incarnation, sequence uint64 }
-
-// parcel is one transaction on its way.
-type parcel struct {
-	Answer
-	tx     *wire.Transaction
-	signal chan struct{}
-	// copies counts those that were sent and not refused. While it is 0, the transaction can't commit.
-	copies  int
-	refusal error
-	// collected says that nobody waits for it any more.
-	collected bool
-}
-
-func (p *parcel) pending() bool { return p.Verdict == nil && !p.collected }
+// MaxHold is the longest that a leader may put a backlog off.
+const MaxHold = 35 * time.Second
 
 // Answer is what became of one transaction.
 type Answer struct {
@@ -50,206 +26,334 @@ type Answer struct {
 	InDoubt bool
 }
 
-// Deliver sends transactions, in order, until each has a verdict. Otherwise it returns why it gave up.
-// No two calls may carry the same transaction at once.
-func (c *Courier) Deliver(ctx context.Context, m *wire.Submit) ([]Answer, error) {
-	d := c.Prepare(m)
-	err := d.Run(ctx)
-	answers := make([]Answer, len(d.parcels))
-	for i := range answers {
-		answers[i] = d.Collect(i)
+type parcelID struct{ incarnation, sequence uint64 }
+
+// parcel is one transaction on its way.
+type parcel struct {
+	Answer
+	tx *wire.Transaction
+	// delivery is nil once the answer has been collected.
+	delivery *delivery
+	// copies counts those that were sent and not refused. While it is 0, the transaction can't commit.
+	copies  int
+	refusal *wire.Failure
+	// original is the abandoned transaction that this one would cancel.
+	original    *parcel
+	abandonedAt time.Time
+}
+
+func (p *parcel) pending() bool { return p.Verdict == nil && p.delivery != nil }
+
+// delivery is transactions of one incarnation that travel together.
+type delivery struct {
+	request
+	submit   *wire.Submit
+	parcels  []parcel
+	deadline time.Time
+	// left belongs to the Courier, which closes it when the transactions have first been sent.
+	left chan struct{}
+
+	list  *list.List
+	place *list.Element
+	// inWindow says that it holds a place in the window.
+	inWindow bool
+
+	sends  int
+	sentTo ids.Device
+	sentAt time.Time
+	lane   link.Lane
+	// notBefore is the end of the pause after a refusal, of which there have been refusals since refusedAt.
+	notBefore, refusedAt time.Time
+	refusals             int
+	watch
+}
+
+// deliveries holds each delivery that has begun in one of three lists, oldest first.
+type deliveries struct {
+	// line waits for a leader and for room in the window.
+	line list.List
+	// parked waits for a leader, or for a pause to end. It has been sent before, or needs no room.
+	parked list.List
+	flying list.List
+
+	parcels   map[parcelID]*parcel
+	abandoned []parcelID // oldest first
+	window    window
+	// heldUntil is when the leader said to come back, and standingUntil until when the line counts as a standing one.
+	heldUntil, standingUntil time.Time
+	// appointment is when the leader said that it would take this device's backlog of queued writes.
+	appointment time.Time
+	// busyAt is when the leader last said that long work holds it up.
+	busyAt time.Time
+	// suspected says that the leader has been asked after since its last verdict.
+	suspected bool
+}
+
+func (d *delivery) id(p *parcel) parcelID {
+	return parcelID{d.submit.GetIncarnation(), p.tx.GetSequence()}
+}
+
+// moveTo puts a delivery at the back of a list, or in none.
+func (d *delivery) moveTo(l *list.List) {
+	if d.list != nil {
+		d.list.Remove(d.place)
 	}
-	return answers, err
+	if d.list, d.place = l, nil; l != nil {
+		d.place = l.PushBack(d)
+	}
 }
 
-// Delivery is [Courier.Deliver] in steps, for transactions whose callers may stop waiting at different times.
-type Delivery struct {
-	courier *Courier
-	submit  *wire.Submit
-	parcels []parcel
-	signal  chan struct{}
-	left    chan struct{}
+// firstPending returns nil once the delivery has nothing left to do.
+func (d *delivery) firstPending() *parcel {
+	for i := range d.parcels {
+		if p := &d.parcels[i]; p.pending() {
+			return p
+		}
+	}
+	return nil
 }
 
-// Prepare returns a delivery. The caller must Collect each of its transactions, once.
-func (c *Courier) Prepare(m *wire.Submit) *Delivery {
-	d := &Delivery{c, m, make([]parcel, len(m.GetTransactions())), make(chan struct{}, 1), make(chan struct{})}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, tx := range m.GetTransactions() {
-		d.parcels[i] = parcel{tx: tx, signal: d.signal}
-		c.parcels[parcelID{m.GetIncarnation(), tx.GetSequence()}] = &d.parcels[i]
+// prepare makes a delivery whose transactions can be collected at any time, even before it begins.
+func (m *machine) prepare(submit *wire.Submit) *delivery {
+	d := &delivery{submit: submit, parcels: make([]parcel, len(submit.GetTransactions()))}
+	for i, tx := range submit.GetTransactions() {
+		p := &d.parcels[i]
+		p.tx, p.delivery = tx, d
+		if earlier := m.parcels[d.id(p)]; earlier != nil && tx.GetCancel() && !earlier.abandonedAt.IsZero() {
+			p.original = earlier
+		}
+		m.parcels[d.id(p)] = p
 	}
 	return d
 }
 
-// Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
-func (d *Delivery) Run(ctx context.Context) error {
-	if d.submit.GetChain() {
-		d.courier.chaining.Lock()
-		defer d.courier.chaining.Unlock()
-	} else if slices.ContainsFunc(d.submit.GetTransactions(), (*wire.Transaction).GetCancel) {
-		// If it overtook a chain and cancelled a link, all the later ones would conflict.
-		d.courier.chaining.Lock()
-		d.courier.chaining.Unlock() //nolint:staticcheck // it only waits
+// begin starts a delivery. The deadline is zero if its caller has none.
+func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
+	d.began, d.deadline, d.aliveAt = now, deadline, now
+	first := d.firstPending()
+	switch {
+	case first == nil:
+		m.end(d, nil)
+		return
+	case d.submit.GetOrdered() || d.submit.GetChain() || first.tx.GetCancel() || first.tx.GetOp() != nil:
+		// The outbox and chains send one message at a time anyway, and an admin must be able to act on an overload.
+		d.moveTo(&m.parked)
+	default:
+		d.moveTo(&m.line)
 	}
-	left := sync.OnceFunc(func() { close(d.left) })
-	send := func(to ids.Device) (a attempt) {
-		size := d.courier.sendParcels(to, d.submit, d.parcels)
-		left()
-		if a.allowance = time.Duration(size) * time.Second / slowLinkBytesPerS; size > maxUrgentBytes {
-			a.unsent = d.courier.Unsent(to, link.Steady)
-		}
-		if d.submit.GetOrdered() {
-			a.allowance += queuedResend
-		}
-		return a
+	if m.proven(now, now) {
+		m.warm(now) // so that a busy device has its leader vouched for again before it must
 	}
-	return d.courier.insist(ctx, d.signal, send, func() (bool, error) { return progress(d.parcels) })
+	m.due(now, m.searchEnds(now))
 }
 
-// Left returns a channel that is closed once Run has first sent the transactions.
-func (d *Delivery) Left() <-chan struct{} { return d.left }
-
-// Collect returns what has become of transaction i, which is not sent again.
-func (d *Delivery) Collect(i int) Answer {
-	d.courier.mu.Lock()
-	defer d.courier.mu.Unlock()
-	p := &d.parcels[i]
-	p.collected = true
-	delete(d.courier.parcels, parcelID{d.submit.GetIncarnation(), p.tx.GetSequence()})
-	task.Notify(d.signal)
-	return Answer{p.Verdict, p.Index, p.Verdict == nil && p.copies > 0}
+func (m *machine) end(d *delivery, err error) {
+	if d.inWindow {
+		d.inWindow = false
+		m.window.used--
+	}
+	d.moveTo(nil)
+	m.finish(&d.request, err)
 }
 
-// Verdicts returns the verdicts so far, and the highest log index among them.
-func (d *Delivery) Verdicts() (verdicts []*wire.Verdict, index uint64) {
-	d.courier.mu.Lock()
-	defer d.courier.mu.Unlock()
-	for _, p := range d.parcels {
-		if p.Verdict != nil {
-			verdicts, index = append(verdicts, p.Verdict), max(index, p.Index)
+// dispatch sends what may leave, and refuses what has waited too long for room.
+func (m *machine) dispatch(now time.Time) {
+	each(&m.parked, func(d *delivery) {
+		readyAt := latest(d.notBefore, m.spareCancellations(d))
+		switch {
+		case d.firstPending() == nil:
+			m.end(d, nil)
+		case now.Before(readyAt):
+			m.wakeBy(readyAt)
+		case m.proven(now, d.began):
+			m.send(now, d)
+		}
+	})
+	for m.line.Len() > 0 {
+		d := deliveryAt(m.line.Front())
+		if !m.proven(now, d.began) {
+			return
+		}
+		held := now.Before(m.heldUntil)
+		if !held && m.window.hasRoom() {
+			d.inWindow = true
+			m.window.take()
+			m.send(now, d)
+			continue
+		}
+		if held {
+			m.wakeBy(m.heldUntil)
+		}
+		if !m.shed(now, d) {
+			return
 		}
 	}
-	return verdicts, index
 }
 
-func (c *Courier) sendParcels(to ids.Device, m *wire.Submit, parcels []parcel) (size int) {
-	out := &wire.Submit{Incarnation: m.GetIncarnation(), Floor: m.GetFloor(), Ordered: m.GetOrdered(), Chain: m.GetChain(), JoinedAt: c.JoinedAt()}
-	out.Backlog = m.GetBacklog()
-	c.mu.Lock()
-	for i := range parcels {
-		if p := &parcels[i]; p.pending() {
+// shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
+// A wait counts only while the path is congested: a window that is still opening, or a leader that has paused, is no overload.
+func (m *machine) shed(now time.Time, d *delivery) bool {
+	if !m.window.isCongested(now) {
+		return false
+	}
+	wait := burstWait
+	if now.Before(m.standingUntil) {
+		wait = standingWait
+	}
+	if at := latest(d.began, m.window.congestedSince).Add(wait); now.Before(at) {
+		m.wakeBy(at)
+		return false
+	}
+	m.standingUntil = now.Add(freshFor)
+	m.end(d, m.withRetryAfter(failure.New(failure.Overloaded,
+		"this device is sending transactions faster than the strand can commit them; this one was not sent")))
+	return true
+}
+
+// withRetryAfter spreads out the times at which refused callers come back.
+func (m *machine) withRetryAfter(e *failure.Error) *failure.Error {
+	if e.Code == failure.Overloaded {
+		e.RetryAfter = max(e.RetryAfter, burstWait/2)
+		e.RetryAfter += m.jitter(2 * e.RetryAfter)
+	}
+	return e
+}
+
+func (m *machine) send(now time.Time, d *delivery) {
+	s := d.submit
+	out := &wire.Submit{
+		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
+		JoinedAt: m.joinedAt(), DeadlineMs: m.clocks.deadlineMs(d.deadline),
+	}
+	size := 0
+	for i := range d.parcels {
+		if p := &d.parcels[i]; p.pending() {
 			p.copies, p.refusal = p.copies+1, nil
 			out.Transactions = append(out.Transactions, p.tx)
 			size += len(p.tx.GetProgram())
 		}
 	}
-	c.mu.Unlock()
-	lane := link.Urgent
-	if size > maxUrgentBytes {
-		lane = link.Steady
+	if d.sends++; d.sends == 1 {
+		m.budget.earn()
+		d.aliveAt, m.departed = now, append(m.departed, d)
 	}
-	c.Send(to, lane, &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}})
-	return size
+	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)
+	d.moveTo(&m.flying)
+	m.startWatch(now, d)
+	m.messages = append(m.messages, Message{
+		To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}},
+	})
 }
 
-// progress reports whether the delivery is over, and the refusal that ended it or that calls for another try.
-func progress(parcels []parcel) (done bool, refusal error) {
-	for i := range parcels {
-		if p := &parcels[i]; p.pending() {
-			return p.refusal != nil && p.copies == 0 && failure.From(p.refusal).Code != failure.NoQuorum, p.refusal
-		}
-	}
-	return true, nil
-}
-
-// Verdicts takes the leader's answers.
-func (c *Courier) Verdicts(from ids.Device, m *wire.Verdicts) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if _, voter := c.answers[from]; !voter && from != c.route.leader {
+// verdicts takes the leader's answers.
+func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) {
+	if from != m.route.leader && !council.Has(m.council, from) {
 		return
 	}
-	if hold := time.Duration(m.GetHoldMs()) * time.Millisecond; hold > 0 {
-		c.appointment = time.Now().Add(min(hold, MaxHold))
+	if hold := time.Duration(list.GetHoldMs()) * time.Millisecond; hold > 0 {
+		m.appointment = now.Add(min(hold, MaxHold))
+	}
+	if list.GetBusy() {
+		m.busyAt = now
+	}
+	var touched []*delivery
+	for _, v := range list.GetVerdicts() {
+		p := m.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}]
+		if p != nil && p.tx.GetCancel() && !v.GetCancel() {
+			p = p.original
+		}
+		if p == nil || p.Verdict != nil {
+			continue
+		}
+		m.note(now, from, p, v, list.GetIndex())
+		if d := p.delivery; d != nil && (len(touched) == 0 || touched[len(touched)-1] != d) {
+			touched = append(touched, d)
+		}
 	}
 	// Verdicts that nobody awaits may be very late, and don't show that the leader is still there.
-	awaited := func(v *wire.Verdict) bool { return c.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}] != nil }
-	if from == c.route.leader && m.GetIndex() != 0 && slices.ContainsFunc(m.GetVerdicts(), awaited) {
-		c.hear(time.Now(), m.GetTimeMs())
-	}
-	for _, v := range m.GetVerdicts() {
-		p := c.parcels[parcelID{v.GetIncarnation(), v.GetSequence()}]
-		switch {
-		case p == nil || p.Verdict != nil:
-			continue
-		case v.GetRefused():
-			p.copies, p.refusal = p.copies-1, v.GetFailure().Err()
-			c.noteRefusal(from, v.GetFailure())
-		case v.GetCancel() || !p.tx.GetCancel():
-			p.Verdict, p.Index = v, m.GetIndex()
+	if from == m.route.leader && len(touched) > 0 {
+		m.clocks.read(now, list.GetTimeMs(), list.GetClockMs())
+		if list.GetIndex() != 0 {
+			m.provenAt, m.progressAt, m.doubt, m.insist, m.suspected = now, now, 0, false, false
 		}
-		task.Notify(p.signal)
+	}
+	if list.GetNotLeading() || slices.ContainsFunc(list.GetVerdicts(), refusedForNoQuorum) && len(touched) > 0 {
+		m.deposed(from)
+	}
+	for _, d := range touched {
+		m.proceed(now, d)
 	}
 }
 
-// Appointment returns when the leader last said that it would take this device's backlog of queued writes.
-func (c *Courier) Appointment() time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.appointment
+func refusedForNoQuorum(v *wire.Verdict) bool {
+	return v.GetRefused() && v.GetFailure().Is(failure.NoQuorum)
 }
 
-func (c *Courier) noteRefusal(from ids.Device, reason *wire.Failure) {
-	if from == c.route.leader && reason.Is(failure.NoQuorum) {
-		delete(c.answers, from)
-		c.probed = time.Time{}
-		c.setRoute(route{})
+// note records one answer on a transaction.
+func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdict, index uint64) {
+	d := p.delivery
+	current := d != nil && d.list == &m.flying && from == d.sentTo
+	switch {
+	case v.GetMissing():
+		if current {
+			d.moveTo(&m.parked)
+		}
+	case v.GetRefused():
+		if p.copies--; current || p.copies == 0 {
+			p.refusal = v.GetFailure()
+		}
+		if wait := time.Duration(v.GetFailure().GetRetryAfterMs()) * time.Millisecond; wait > 0 && current {
+			m.heldUntil = latest(m.heldUntil, now.Add(min(wait, freshFor)))
+			m.window.overloaded(now, d.sentAt)
+		}
+	default:
+		p.Verdict, p.Index = v, index
+		// The wait for a copy that was sent again, or for many bytes, says nothing of queues.
+		if current && d.inWindow && d.sends == 1 && d.lane == link.Urgent && wire.LaneFor(len(v.GetResults())) == link.Urgent {
+			m.window.answered(now, d.sentAt)
+		}
 	}
 }
 
-// ReadIndex returns a log index that covers every commit acknowledged, to anyone, before the call.
-func (c *Courier) ReadIndex(ctx context.Context) (uint64, error) {
-	id, signal := ids.Nonce(), make(chan struct{}, 1)
-	read := &indexRequest{signal: signal}
-	c.mu.Lock()
-	c.reads[id] = read
-	c.mu.Unlock()
-	defer func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.reads, id)
-	}()
-	var index uint64
-	err := c.insistWithin(ctx, trustedFor, signal, func(to ids.Device) attempt {
-		c.Send(to, link.Early, &wire.Envelope{Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{Id: id}}})
-		return attempt{}
-	}, func() (bool, error) {
-		reply := read.reply
-		read.reply, index = nil, reply.GetIndex()
-		return reply != nil && !reply.GetFailure().Is(failure.NoQuorum), reply.GetFailure().Err()
-	})
-	return index, err
+// proceed ends a delivery that has all its verdicts or has been refused for good, and parks one that needs another try.
+func (m *machine) proceed(now time.Time, d *delivery) {
+	p := d.firstPending()
+	switch {
+	case d.list == nil:
+	case p == nil:
+		m.end(d, nil)
+	case p.refusal == nil:
+	case p.copies <= 0 && !p.refusal.Is(failure.NoQuorum), d.refusals > 0 && now.Sub(d.refusedAt) > GiveUpAfter:
+		m.end(d, m.withRetryAfter(failure.From(p.refusal.Err())))
+	case d.list == &m.flying:
+		// Another voter may lead, or an earlier copy is in doubt, which only a verdict can settle.
+		if d.refusals++; d.refusals == 1 {
+			d.refusedAt = now
+		}
+		d.notBefore = latest(now.Add(task.Backoff(d.refusals, minRoundGap, freshFor/2)), m.heldUntil)
+		d.moveTo(&m.parked)
+	}
 }
 
-type indexRequest struct {
-	signal chan struct{}
-	reply  *wire.ReadIndexReply
+// giveUp ends a delivery whose caller has gone.
+func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
+	if d.inWindow && d.list == &m.flying && now.Sub(d.sentAt) > 2*(m.window.base+m.window.target()) && now.Sub(m.busyAt) > GiveUpAfter {
+		m.window.overloaded(now, d.sentAt)
+	}
+	m.end(d, cause)
 }
 
-// ReadIndexReply takes the leader's answer.
-func (c *Courier) ReadIndexReply(from ids.Device, m *wire.ReadIndexReply) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	read := c.reads[m.GetId()]
-	if read == nil {
-		return
+// collect returns what has become of a transaction, which is not sent again.
+func (m *machine) collect(now time.Time, d *delivery, i int) Answer {
+	p := &d.parcels[i]
+	p.delivery, p.InDoubt = nil, p.Verdict == nil && p.copies > 0
+	delete(m.parcels, d.id(p))
+	if p.InDoubt && !d.submit.GetOrdered() && !p.tx.GetCancel() {
+		m.abandon(now, d.id(p), p.copies)
+	} else if p.original != nil && p.Verdict == nil {
+		m.abandon(now, d.id(p), 0)
+		*m.parcels[d.id(p)] = *p.original // for the outbox's next try
 	}
-	if m.GetFailure() == nil && from == c.route.leader {
-		c.hear(time.Now(), 0)
-	}
-	c.noteRefusal(from, m.GetFailure())
-	read.reply = m
-	task.Notify(read.signal)
+	m.proceed(now, d)
+	return p.Answer
 }

@@ -2,226 +2,231 @@ package courier
 
 import (
 	"cmp"
-	"context"
+	"container/list"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-type answer struct {
-	standing *wire.Standing
-	at       time.Time
+// Reads that arrive while a round is out share the next, which follows after a part of the delay, or minRoundGap at least.
+const roundsPerTrip, minRoundGap = 8, 5 * time.Millisecond
+
+// round names a round of probes by when it was sent, in nanoseconds since the machine's birth. No two are equal, and none is 0.
+type round int64
+
+// rounds is the state of the search for a confirmed round.
+type rounds struct {
+	born time.Time
+	// A probe carries its round plus mark. That is random, so answers to an earlier run of the node match nothing.
+	mark uint64
+	// issued is the latest round of any kind, and asked the latest that was sent for a request.
+	// Answers to rounds up to forgotten are ignored.
+	issued, asked, forgotten round
+	// queriesNeed is the round that would answer all queries, and doubt the one that would show that a silent leader is there.
+	queriesNeed, doubt round
+
+	// retryAt is when the round that is out becomes overdue. retries counts the rounds sent for that reason, in a row.
+	retryAt time.Time
+	retries int
+	// narrow says that only the quickest voters have been asked.
+	narrow bool
+	// insist says that the leader has fallen silent, so the next round has the other voters start their clocks.
+	insist bool
+	// polledAt is when a round was last sent for no request.
+	polledAt time.Time
+	// warmedAt is when a transaction was last said to be coming.
+	warmedAt time.Time
+
+	// unansweredSince is when the first round was sent that a majority has yet to answer.
+	unansweredSince time.Time
+	// strangers were found at relays. They are probed, but believed only for what they prove.
+	strangers []ids.Device
 }
 
-func (a answer) counts() bool { return time.Since(a.at) < answerLife && a.standing.GetVoting() }
-
-// Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
-func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	recent := map[ids.Device]*wire.Standing{}
-	for device, a := range c.answers {
-		if time.Since(a.at) < trustedFor {
-			recent[device] = a.standing
-		}
-	}
-	if len(recent) < council.Majority(c.Council) {
-		return nil
-	}
-	return recent
-}
-
-// Introduce probes a device that may know of newer voters.
-func (c *Courier) Introduce(d ids.Device) {
-	c.mu.Lock()
-	if len(c.strangers) >= council.MaxVoters {
-		c.strangers = c.strangers[1:]
-	}
-	c.strangers = append(c.strangers, d)
-	c.mu.Unlock()
-	c.ask(d, wire.Probe_INSISTENT)
-}
-
-func (c *Courier) ask(d ids.Device, need wire.Probe_Need) {
-	c.mu.Lock()
-	probe := c.probe(need)
-	c.mu.Unlock()
-	c.Send(d, link.Early, probe)
-}
-
-func (c *Courier) probe(need wire.Probe_Need) *wire.Envelope {
-	return &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{
-		Epoch: c.Council.GetEpoch(), Number: c.Council.GetNumber(), Need: need, Sent: c.mark + uint64(time.Since(c.born)),
-		Reading: len(c.reads) > 0 && len(c.parcels) == 0,
-	}}}
-}
-
-// Probe asks the voters who leads, unless that was just done.
-func (c *Courier) Probe(need wire.Probe_Need) {
-	c.mu.Lock()
-	now := time.Now()
-	began := cmp.Or(c.searching, now)
-	searched := now.Sub(began)
-	if c.waiting.IsZero() || now.Sub(c.probed) > 2*answerLife {
-		c.waiting = now
-	}
-	// Probing slows down with the strand, or waiting devices would deepen the overload that keeps them waiting.
-	if now.Sub(c.probed) < max(min(max(firstProbeGap, c.trip)+now.Sub(c.waiting)/3, lastProbeGap), min(c.recentLag(), answerLife)) ||
-		searched > 0 && c.awaitsQuickest(searched) {
-		c.mu.Unlock()
-		return
-	}
-	if need == wire.Probe_EXPECTANT && c.leaderIsMissing() {
-		need = wire.Probe_INSISTENT
-	}
-	targets, probe := council.Devices(c.Council), c.probe(need)
-	switch c.spared = nil; {
-	case need == wire.Probe_EXPECTANT && c.searching.IsZero() && slices.Contains(c.quickest, c.route.leader):
-		// A bare majority will do if nothing has changed, and for a device that has just woken each voter is a handshake.
-		targets, c.spared = c.quickest, slices.DeleteFunc(targets, func(d ids.Device) bool { return slices.Contains(c.quickest, d) })
-	case searched > 0 && !c.probed.Before(began):
-		// A second probe behind one that has yet to leave would only add to the crowd when the path opens.
-		targets = slices.DeleteFunc(targets, func(d ids.Device) bool { return c.answers[d].at.Before(began) && c.Unsent(d, link.Early) > 0 })
-	}
-	if c.searching = began; need != wire.Probe_CURIOUS {
-		c.probed = now
-	}
-	lost := searched > lookUpAfter && c.answering() < council.Majority(c.Council)
-	if lost {
-		targets, c.strangers = append(targets, c.strangers...), nil
-	}
-	c.mu.Unlock()
-	for _, d := range targets {
-		c.Send(d, link.Early, probe)
-	}
-	if lost {
-		c.LookUp()
-	}
-}
-
-// awaitsQuickest reports whether a search that began with a bare majority is only held up by handshakes. Asking the rest
-// would add to those, and can't help yet: every majority includes one of the first.
-func (c *Courier) awaitsQuickest(searched time.Duration) bool {
-	overtaken := func(d ids.Device) bool {
-		if a := c.answers[d]; !a.at.Before(c.searching) {
-			return time.Since(a.at) > max(firstProbeGap, c.recentLag())/2
-		}
-		return c.Unsent(d, link.Early) == 0
-	}
-	return len(c.spared) > 0 && searched < 2*lookUpAfter && !slices.ContainsFunc(c.quickest, overtaken)
-}
-
-// leaderIsMissing reports whether the last probe drew answers, but found no leader.
-func (c *Courier) leaderIsMissing() bool {
-	return c.answering() > 0 && (c.route.leader.IsZero() || c.heard.Before(c.probed))
-}
-
-// answering counts the voters whose answers are still fresh.
-func (c *Courier) answering() (n int) {
-	for _, a := range c.answers {
-		if a.counts() {
-			n++
-		}
-	}
-	return n
-}
-
-// Standing takes an answer to a probe.
-func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
-	known := c.Voters()
-	newest := council.Advance(c.Strand, known, s.GetCouncils(), nil)
-	c.mu.Lock()
-	learned := council.History(newest) == council.History(c.Council) && c.adopt(newest)
-	voter := council.Has(c.Council, from) && s.GetTerm()>>council.EpochShift == c.Council.GetEpoch()
-	var spared []ids.Device
-	if s.GetTerm() != c.route.term || from == c.route.leader && !s.GetLeading() { // something has changed after all
-		spared, c.spared = c.spared, nil
-	}
-	if voter {
-		if at := c.dateOf(s); !at.Before(c.answers[from].at) {
-			c.answers[from] = answer{s, at}
-			c.noteLag(s)
-			c.elect()
-		}
-	}
-	if learned {
-		c.probed = time.Time{}
-	}
-	c.mu.Unlock()
-	for _, d := range spared {
-		c.ask(d, wire.Probe_EXPECTANT)
-	}
-	if learned {
-		c.Learned(newest)
-		c.Probe(wire.Probe_EXPECTANT)
-		if !voter {
-			c.Introduce(from) // it may know of later councils than fitted in its answer
-		}
-	}
-	if voter {
-		c.Heard(from, s)
-	}
-}
-
-// noteLag lets probes and resends slow down with the path. If they didn't, they would keep a full queue full.
-func (c *Courier) noteLag(s *wire.Standing) {
-	if lag := time.Since(c.born) - time.Duration(s.GetProbeSent()-c.mark); lag >= 0 && lag < GiveUpAfter {
-		c.lag, c.lagged = lag, time.Now()
-	}
-}
-
-// Lag is how long voters have lately taken to answer a probe, or 0 if none has been asked.
-func (c *Courier) Lag() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.recentLag()
-}
-
-// recentLag forgets an old delay, such as that of the last election, which would slow down the next failover.
-func (c *Courier) recentLag() time.Duration {
-	if time.Since(c.lagged) > GiveUpAfter {
-		return 0
-	}
-	return c.lag
-}
-
-// dateOf says when an answer counts as given. One that was long on its way says little of the present,
-// unless it answers the search that is still going on, as every answer on a very slow link does.
-func (c *Courier) dateOf(s *wire.Standing) time.Time {
-	now, elapsed := time.Now(), s.GetProbeSent()-c.mark
-	if elapsed > uint64(now.Sub(c.born)) {
+func (r *rounds) timeOf(n round) time.Time {
+	if n == 0 {
 		return time.Time{}
 	}
-	sent := c.born.Add(time.Duration(elapsed))
-	if now.Sub(sent) < promptAnswer || !c.searching.IsZero() && !sent.Before(c.searching) && now.Sub(sent) < GiveUpAfter {
-		return now
-	}
-	return sent.Add(promptAnswer)
+	return r.born.Add(time.Duration(n - 1))
 }
 
-// MajorityAnswers reports whether most voters have just answered a probe.
-func (c *Courier) MajorityAnswers() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.answering() >= council.Majority(c.Council)
+// roundAt returns the first round that can have been sent at or after a time.
+func (r *rounds) roundAt(t time.Time) round { return round(max(t.Sub(r.born), 0)) + 1 }
+
+func (r *rounds) restartSearch() { r.asked, r.retries, r.narrow = 0, 0, false }
+
+func (m *machine) roundConfirmed(now time.Time) {
+	m.retries, m.insist, m.retryAt = 0, false, now.Add(m.probePatience())
 }
 
-// Poll waits until a majority answers, without waking the strand.
-func (c *Courier) Poll(ctx context.Context) error {
-	for began := time.Now(); time.Since(began) < GiveUpAfter; {
-		c.Probe(wire.Probe_CURIOUS)
-		wait, cancel := context.WithTimeout(ctx, lastProbeGap)
-		err := c.changed.Until(wait, c.MajorityAnswers)
-		if cancel(); err == nil || c.MajorityAnswers() {
-			return nil
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+// probePatience is how long a round may take. With no estimate of the delay, a handshake is likely to come first.
+func (m *machine) probePatience() time.Duration {
+	return min(max(minPatience, 2*cmp.Or(m.delay, minPatience*3/4)), GiveUpAfter/2)
+}
+
+// needed returns the round whose confirmation would let every request go on, or 0.
+func (m *machine) needed(now time.Time) round {
+	need := m.queriesNeed
+	if m.flying.Len() > 0 {
+		need = max(need, m.doubt, 1)
+	}
+	wants := func(d *delivery) {
+		if !m.proven(now, d.began) {
+			need = max(need, m.roundAt(latest(d.began.Add(-freshFor), now.Add(-trustedFor/2))))
 		}
 	}
-	return c.noQuorum()
+	each(&m.parked, wants)
+	if newest := m.line.Back(); newest != nil {
+		wants(deliveryAt(newest))
+	}
+	return need
 }
+
+// probe sends a round if requests need one, and none that is on its way will do.
+func (m *machine) probe(now time.Time) {
+	need := m.needed(now)
+	if need <= m.confirmed {
+		return
+	}
+	if m.asked > m.confirmed && now.Sub(m.retryAt) > freshFor {
+		m.restartSearch() // nobody was waiting for the last one when it failed
+		m.quickest = nil
+	}
+	nextRound := m.timeOf(m.asked).Add(max(m.delay/roundsPerTrip, minRoundGap))
+	switch {
+	case m.asked <= m.confirmed:
+		m.startSearch(now)
+	case !now.Before(m.retryAt):
+		m.retry(now)
+	case need <= m.asked || m.retries > 0:
+	case now.Before(nextRound):
+		m.wakeBy(nextRound)
+	default:
+		m.firstTry(now)
+	}
+	m.wakeBy(m.retryAt)
+}
+
+func (m *machine) startSearch(now time.Time) {
+	m.measureDelay()
+	m.retries, m.retryAt = 0, now.Add(m.probePatience())
+	m.firstTry(now)
+}
+
+// firstTry asks a bare majority. That will do if nothing has changed, and to a device that has just woken each voter is a handshake.
+func (m *machine) firstTry(now time.Time) {
+	targets, need := council.Devices(m.council), wire.Probe_EXPECTANT
+	if m.narrow = !m.insist && m.quickest != nil && len(m.quickest) < len(targets); m.narrow {
+		targets = m.quickest
+	}
+	if m.insist {
+		need = wire.Probe_INSISTENT
+	}
+	m.budget.earn()
+	m.asked = m.sendRound(now, targets, need)
+}
+
+// retry asks every voter again. Widening a narrow round is free, since it is the first try for those that were spared.
+func (m *machine) retry(now time.Time) {
+	m.measureDelay()
+	answered := func(d ids.Device) bool { return m.answers[d].round >= m.asked }
+	unsent := func(d ids.Device) bool { return !answered(d) && m.paths.Unsent(d, link.Early) > 0 }
+	patience := m.probePatience()
+	if m.narrow && now.Sub(m.timeOf(m.asked)) < GiveUpAfter/2 && !slices.ContainsFunc(m.quickest, func(d ids.Device) bool { return !unsent(d) }) {
+		m.retryAt = now.Add(patience) // only handshakes hold it up, and asking the rest would add to those
+		return
+	}
+	if m.narrow || m.budget.spend(now) {
+		need, voters := wire.Probe_EXPECTANT, council.Devices(m.council)
+		leads := func(d ids.Device) bool { return answered(d) && m.answers[d].GetLeading() }
+		if m.insist || m.answering(now) > 0 && (m.retries > 0 || !slices.ContainsFunc(voters, leads)) {
+			need = wire.Probe_INSISTENT
+		}
+		if !m.narrow {
+			voters = slices.DeleteFunc(voters, unsent) // a second probe would only queue behind the first
+		}
+		m.asked = m.sendRound(now, voters, need)
+	}
+	m.retries, m.narrow = m.retries+1, false
+	pause := task.Backoff(m.retries, patience, max(patience, freshFor*3/4))
+	m.retryAt = now.Add(pause + m.jitter(pause/3))
+}
+
+// warm sends a round that nobody waits for, if a transaction that began now or soon would need one.
+// It reports whether one could leave at once.
+func (m *machine) warm(now time.Time) (proven bool) {
+	m.warmedAt, proven = now, m.proven(now, now)
+	switch {
+	case proven && now.Sub(m.timeOf(m.confirmed)) < trustedFor/2:
+	case m.asked <= m.confirmed:
+		m.startSearch(now)
+	case now.Sub(m.timeOf(m.asked)) >= freshFor && m.needed(now) <= m.confirmed:
+		m.quickest = nil // nobody was waiting for the last round when it failed
+		m.startSearch(now)
+	}
+	return proven
+}
+
+// poll asks every voter how things stand, for no request, unless a round has just been sent.
+func (m *machine) poll(now time.Time, need wire.Probe_Need) {
+	last := m.polledAt
+	if m.asked > m.confirmed {
+		last = latest(last, m.timeOf(m.asked))
+	}
+	if now.Sub(last) >= max(minPatience, 2*m.delay) {
+		m.polledAt = now
+		m.sendRound(now, council.Devices(m.council), need)
+	}
+}
+
+// introduce probes a device that may know of newer voters.
+func (m *machine) introduce(now time.Time, d ids.Device) {
+	if len(m.strangers) >= council.MaxVoters {
+		m.strangers = m.strangers[1:]
+	}
+	m.strangers = append(m.strangers, d)
+	m.sendProbes(now, []ids.Device{d}, wire.Probe_INSISTENT)
+}
+
+// sendRound also turns to the relays and to strangers, once most voters have been silent for long.
+func (m *machine) sendRound(now time.Time, targets []ids.Device, need wire.Probe_Need) round {
+	if m.unansweredSince.IsZero() {
+		m.unansweredSince = now
+	} else if now.Sub(m.unansweredSince) > max(freshFor, 2*m.delay) && m.answering(now) < council.Majority(m.council) {
+		targets, m.strangers, m.lookUp = slices.Concat(targets, m.strangers), nil, true
+	}
+	return m.sendProbes(now, targets, need)
+}
+
+func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Probe_Need) round {
+	m.issued = max(m.issued+1, m.roundAt(now))
+	probe := &wire.Probe{
+		Epoch: m.council.GetEpoch(), Number: m.council.GetNumber(), Need: need, Sent: m.mark + uint64(m.issued),
+		Reading: slices.ContainsFunc(m.queries, func(q *query) bool { return q.kind == forIndex }),
+		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.warmedAt) < freshFor,
+	}
+	for _, d := range targets {
+		m.messages = append(m.messages, Message{
+			To: d, Lane: link.Early, Envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}},
+			// A newer probe replaces an older one that asks as much.
+			Deadline: now.Add(GiveUpAfter + crowdPatience), Key: (m.mark + uint64(need)) | 1<<63,
+		})
+	}
+	return m.issued
+}
+
+// each visits the deliveries in a list, any of which the visit may move or end.
+func each(l *list.List, visit func(*delivery)) {
+	for e := l.Front(); e != nil; {
+		d := deliveryAt(e)
+		e = e.Next()
+		visit(d)
+	}
+}
+
+func deliveryAt(e *list.Element) *delivery { return e.Value.(*delivery) } //nolint:forcetypeassert // the lists hold nothing else

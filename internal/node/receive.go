@@ -72,7 +72,7 @@ func (n *Node) handle(a arrival) {
 
 // replayable reports whether a message does no harm if a relay repeats it.
 func replayable(e *wire.Envelope) bool {
-	return e.GetProbe() != nil || e.GetPeer() != nil || e.GetReadIndex() != nil
+	return e.GetProbe() != nil || e.GetPeer() != nil
 }
 
 func (n *Node) send(to ids.Device, lane link.Lane, id ids.Strand, e *wire.Envelope) {

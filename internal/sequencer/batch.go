@@ -9,7 +9,6 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
@@ -21,8 +20,6 @@ const (
 	maxBatchPages    = 512
 	// maxKeptResults bounds the results that a batch carries for the next leader.
 	maxKeptResults = 256 << 10
-	// maxUrgentBytes is the largest answer that may overtake other traffic.
-	maxUrgentBytes = 32 << 10
 
 	// Batches are spaced so that about batchesPerTrip are in flight: more would cost messages, syncs and bytes
 	// on every replica, and fewer would add to each commit's wait.
@@ -215,14 +212,10 @@ func (s *Sequencer) announce(b *batch, index uint64) {
 	if b.landed != nil {
 		close(b.landed)
 	}
-	lane := link.Urgent
-	if b.answerBytes > maxUrgentBytes {
-		lane = link.Steady
-	}
-	for device, list := range b.verdicts {
+	for _, list := range b.verdicts {
 		list.Index, list.TimeMs = index, now.UnixMilli()
-		s.Send(device, lane, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: list}})
 	}
+	s.tell(b.verdicts)
 }
 
 // flights are the batches that have been cut and not yet applied, oldest first.

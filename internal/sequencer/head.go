@@ -92,12 +92,17 @@ func (h *head) runNext() (bool, error) {
 	}
 	h.mu.Lock()
 	j, began := h.queue.next(), time.Now()
-	if j != nil {
+	expired := j != nil && j.chain == nil && j.expired(h.ClockMs())
+	if j != nil && !expired {
 		h.working, h.backlog = began, len(h.queue.queued)
 	}
 	h.mu.Unlock()
 	if j == nil {
 		return false, nil
+	}
+	if expired {
+		h.refuse(errExpired, j)
+		return true, nil
 	}
 	if h.open == nil {
 		earliest, latest := h.Now()
@@ -113,8 +118,7 @@ func (h *head) runNext() (bool, error) {
 	}
 	err := h.judge(j)
 	h.mu.Lock()
-	h.working = time.Time{}
-	h.queue.charge(j, time.Since(began))
+	h.endJob(j)
 	h.mu.Unlock()
 	return true, err
 }
@@ -152,7 +156,7 @@ func (h *head) judge(j *job) error {
 		h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
 	default:
 		if reason := cmp.Or(session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
-			h.refuse(j, reason)
+			h.refuse(reason, j)
 			return nil
 		}
 		verdict, err = h.runOnce(j, engine.Env{Device: j.from, Member: member, Caps: allowed})
@@ -242,7 +246,7 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	if !engine.IsShortage(o.Err) {
 		return h.conclude(o)
 	}
-	h.refuse(j, o.Err)
+	h.refuse(o.Err, j)
 	h.Short(o.Err)
 	return nil, errNoVerdict
 }

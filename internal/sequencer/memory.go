@@ -200,6 +200,8 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 		return m.verdictOf(o)
 	case j.submit.GetOrdered():
 		return &wire.Verdict{ResultsLost: true}, nil // every rejection is kept, so it committed
+	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
+		return rejection(failure.NoQuorum, "the transaction did not commit, and now never will"), nil
 	default:
 		return rejection(failure.UnknownOutcome, "the device has already been told this transaction's outcome"), nil
 	}

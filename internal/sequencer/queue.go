@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -30,6 +29,9 @@ type job struct {
 	line   *line
 	// dropped counts the later copies for which it stands.
 	dropped int
+	// arrived is when it did, on the waiting clock, and swept says that it has been in the queue during a sweep.
+	arrived time.Duration
+	swept   bool
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
 	tried *trial
 	// maxPages is the size to which it may bring the strand.
@@ -63,8 +65,9 @@ type line struct {
 	bytes int
 	// spent is the leader's time that the member has had. The member who has had least goes next.
 	spent time.Duration
-	// paused is set while the first job is on trial.
-	paused bool
+	// paused is set while the first job is on trial, and resumed is when that last ended, on the waiting clock.
+	paused  bool
+	resumed time.Duration
 }
 
 // queue serves members in turn, by cost.
@@ -90,7 +93,7 @@ func (q *queue) add(member string, j *job) error {
 	l := q.lineOf(member)
 	crowded := q.bytes > maxTotalBytes && j.size()+l.bytes > bytesPerMillisecond
 	if len(l.jobs) >= maxQueuedJobs || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
-		return failure.New(failure.Overloaded, "the leader has too many of this member's transactions waiting; send fewer at once")
+		return errOverloaded
 	}
 	q.push(l, j)
 	return nil
@@ -145,11 +148,15 @@ func (q *queue) next() *job {
 		last := len(q.waiting) - 1
 		q.waiting[best], q.waiting = q.waiting[last], q.waiting[:last]
 	}
-	delete(q.queued, j.id())
-	l.bytes -= j.size()
-	q.bytes -= j.size()
+	q.leave(j)
 	q.clock = max(q.clock, l.spent)
 	return j
+}
+
+func (q *queue) leave(j *job) {
+	delete(q.queued, j.id())
+	j.line.bytes -= j.size()
+	q.bytes -= j.size()
 }
 
 func (q *queue) charge(j *job, took time.Duration) {

@@ -35,7 +35,7 @@ func TestARefusalAnswersTheCopiesThatWereDropped(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if s.refuse(s.queue.next(), ErrNotLeading); refusals != 3 {
+	if s.refuse(ErrNotLeading, s.queue.next()); refusals != 3 {
 		t.Errorf("three copies got %d refusals", refusals)
 	}
 }

@@ -32,7 +32,7 @@ func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
 
 // refuseForRoom gives no verdict, so a queued write waits until there is room.
 func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
-	h.refuse(j, failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
-		"Delete something to make room, or have an admin replace them with larger hosts", float64(h.Room.MaxPages())*pages.Size/1e6))
+	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
+		"Delete something to make room, or have an admin replace them with larger hosts", float64(h.Room.MaxPages())*pages.Size/1e6), j)
 	return nil, errNoVerdict
 }

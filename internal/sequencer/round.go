@@ -46,6 +46,9 @@ func (s *Sequencer) holdChain(member string, from ids.Device, m *wire.Submit) bo
 	if size > contention.MaxChainBytes || !s.rounds.Hold(time.Now(), from, c) {
 		return false
 	}
+	for _, j := range c.jobs {
+		s.held[j.id()] = struct{}{}
+	}
 	s.start()
 	return true
 }
@@ -79,16 +82,15 @@ func (h *head) startRound() {
 }
 
 func (h *head) judgeInRound(j *job) (err error) {
-	c, began := j.chain, time.Now()
+	c := j.chain
 	slow := c.took > firstBudget
 	if !slow {
 		err = h.judge(j)
 	}
-	took := time.Since(began)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.queue.charge(j, took)
-	if c.took += took; slow {
+	c.took += h.endJob(j)
+	if slow {
 		h.leaveRound(j)
 		h.queue.push(j.line, j)
 	}

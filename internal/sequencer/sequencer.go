@@ -17,7 +17,6 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
@@ -64,6 +63,7 @@ type Sequencer struct {
 	cancel  context.CancelFunc
 	wake    chan struct{}
 	workers sync.WaitGroup
+	born    time.Time
 	flights flights
 	large   largeResults
 	clock   clock
@@ -78,11 +78,18 @@ type Sequencer struct {
 	rounds  contention.Rounds[*chain]
 	running bool
 	working time.Time // when the present job began
+	// paused is how long, in all, jobs have outrun their first budgets.
+	paused   time.Duration
+	sweeping bool
+	held     map[jobID]struct{}
 }
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
-	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), queue: newQueue(), trials: task.NewTurns[string](maxTrials, 1)}
+	s := &Sequencer{
+		Options: o, wake: make(chan struct{}, 1), born: time.Now(), queue: newQueue(), held: map[jobID]struct{}{},
+		trials: task.NewTurns[string](maxTrials, 1),
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -101,28 +108,32 @@ func (s *Sequencer) Wait() {
 // Submit queues a device's transactions. Each is later refused or given a verdict, unless leadership is lost first.
 func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 	member, err := s.memberOf(from, m)
-	var refused []*wire.Transaction
-	s.mu.Lock()
-	if err == nil && s.ctx.Err() != nil {
-		err = ErrNotLeading
+	if err != nil {
+		Refuse(s.Send, from, m, err)
+		return
 	}
-	if err == nil && s.holdChain(member, from, m) {
+	var refused []*job
+	s.mu.Lock()
+	if s.ctx.Err() != nil {
+		err = ErrNotLeading
+	} else if s.holdChain(member, from, m) {
 		s.mu.Unlock()
 		return
 	}
 	for _, tx := range m.GetTransactions() {
+		j := &job{from: from, submit: m, tx: tx}
 		if err == nil {
-			err = s.queue.add(member, &job{from: from, submit: m, tx: tx})
+			err = s.admit(member, j)
 		}
 		if err != nil {
-			refused = append(refused, tx)
+			refused = append(refused, j)
 		}
 	}
 	if len(refused) < len(m.GetTransactions()) {
 		s.start()
 	}
 	s.mu.Unlock()
-	Refuse(s.Send, from, m, refused, err)
+	s.refuse(err, refused...)
 }
 
 // Busy reports whether long work is holding verdicts up.
@@ -163,24 +174,6 @@ func (s *Sequencer) memberOf(from ids.Device, m *wire.Submit) (string, error) {
 	return outsiders, nil
 }
 
-// Refuse tells a device that these copies of its transactions will never run.
-func Refuse(send wire.Sender, to ids.Device, m *wire.Submit, txs []*wire.Transaction, reason error) {
-	if len(txs) == 0 {
-		return
-	}
-	reply, why := new(wire.Verdicts), wire.FailureOf(reason)
-	for _, tx := range txs {
-		reply.Verdicts = append(reply.Verdicts, &wire.Verdict{
-			Incarnation: m.GetIncarnation(), Sequence: tx.GetSequence(), Refused: true, Failure: why,
-		})
-	}
-	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: reply}})
-}
-
-func (s *Sequencer) refuse(j *job, reason error) {
-	Refuse(s.Send, j.from, j.submit, slices.Repeat([]*wire.Transaction{j.tx}, 1+j.dropped), reason)
-}
-
 // serve runs the sequencer until it is idle or stopped.
 func (s *Sequencer) serve() {
 	err := s.runHead()
@@ -198,9 +191,8 @@ func (s *Sequencer) serve() {
 		waiting = append(waiting, c.jobs...)
 	}
 	s.mu.Unlock()
-	for _, j := range waiting {
-		s.refuse(j, ErrNotLeading)
-	}
+	s.refuse(ErrNotLeading, waiting...)
+	s.dismiss()
 }
 
 func (s *Sequencer) runHead() error {

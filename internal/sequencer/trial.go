@@ -91,7 +91,7 @@ func (s *Sequencer) holdDuring(j *job, work func()) {
 		work()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		j.line.paused = false
+		j.line.paused, j.line.resumed = false, s.waitingClock(time.Now())
 		task.Notify(s.wake)
 	})
 }

@@ -23,7 +23,7 @@ func (s *Strand) history() uint64 { return council.History(s.courier.Voters()) }
 
 // indexNamedBy returns the committed log index that a message vouches for, or 0.
 func indexNamedBy(e *wire.Envelope) uint64 {
-	return max(e.GetVerdicts().GetIndex(), e.GetReadIndexReply().GetIndex(), e.GetFeed().GetApplied())
+	return max(e.GetVerdicts().GetIndex(), e.GetFeed().GetApplied())
 }
 
 // stamp names the history of a message that is being sent.
@@ -50,8 +50,10 @@ func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
 		s.arbiter.Shown(from, body.Standing.GetCouncils())
 	case *wire.Envelope_Submit:
 		if len(body.Submit.GetTransactions()) <= sequencer.MaxWindow {
-			sequencer.Refuse(s.send, from, body.Submit, body.Submit.GetTransactions(), sequencer.ErrNotLeading)
+			sequencer.Refuse(s.send, from, body.Submit, sequencer.ErrNotLeading)
 		}
+	case *wire.Envelope_Check:
+		sequencer.NotLeading(s.send, from)
 	case *wire.Envelope_Feed:
 		s.probeSoon()
 	case *wire.Envelope_Follow:
@@ -75,6 +77,14 @@ func (s *Strand) checkHistory(from ids.Device, e *wire.Envelope) {
 	if !s.replica.Expect(index, pages.Checksum(e.GetChecksum())) && e.GetVerdicts() != nil {
 		// The replica is well past a new verdict's index. Either that was long on its way, or the voters have lost commits.
 		s.once(&s.chores.recheck, func(ctx context.Context) { _, _ = s.readIndex(ctx) })
+	}
+}
+
+// checkReadIndex compares the replica with a confirmed read index, which was asked for when it was in the given state.
+func (s *Strand) checkReadIndex(before *replica.State, claim *wire.Standing) {
+	s.replica.ExpectAtLeast(before, claim.GetIndex())
+	if state := s.replica.State(); claim.Checksum != nil && state.History() == s.history() && state.History() == before.History() {
+		s.replica.Expect(claim.GetIndex(), pages.Checksum(claim.GetChecksum()))
 	}
 }
 

@@ -195,9 +195,10 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 	}
 	s.need(0)
 	before := s.replica.State()
-	index, err := s.courier.ReadIndex(ctx)
+	claim, err := s.courier.ReadIndex(ctx)
+	index := claim.GetIndex()
 	if err == nil {
-		s.replica.ExpectAtLeast(before, index)
+		s.checkReadIndex(before, claim)
 	}
 	if errors.Is(err, failure.Removed) {
 		s.NoteRemoval()

@@ -11,24 +11,11 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
-	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
 
-const (
-	// A device that probed during an election is told its result, if that comes within askerLife.
-	askerLife = 2 * time.Second
-	maxAskers = 1024
-
-	confirmSeatEvery = time.Minute
-)
-
-type asker struct {
-	probe   *wire.Probe
-	history uint64
-	at      time.Time
-}
+const confirmSeatEvery = time.Minute
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
 func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
@@ -53,10 +40,8 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 		s.receiveProbe(from, asker{probe: body.Probe, history: e.GetHistory()})
 	case *wire.Envelope_Standing:
 		s.courier.Standing(from, body.Standing)
-	case *wire.Envelope_ReadIndex:
-		s.receiveReadIndex(from, body.ReadIndex)
-	case *wire.Envelope_ReadIndexReply:
-		s.courier.ReadIndexReply(from, body.ReadIndexReply)
+	case *wire.Envelope_Check:
+		s.receiveCheck(from, body.Check)
 	case *wire.Envelope_Summons:
 		if s.replica.State().Admits(from) {
 			s.courier.Introduce(from)
@@ -105,118 +90,6 @@ func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 		s.need(0) // the feed has the entry that gives this device its seat, or takes it away
 	} else if m.GetNudge() {
 		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.device.Witness.Stamp()}}})
-	}
-}
-
-func (s *Strand) receiveSubmit(from ids.Device, m *wire.Submit) {
-	switch q := s.sequencer.Load(); {
-	case len(m.GetTransactions()) > sequencer.MaxWindow:
-	case q == nil:
-		sequencer.Refuse(s.send, from, m, m.GetTransactions(), sequencer.ErrNotLeading)
-	case s.replica.Full():
-		sequencer.Refuse(s.send, from, m, m.GetTransactions(), failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full"))
-	default:
-		s.scheduleBacklog(from, m)
-		q.Submit(from, m)
-	}
-}
-
-func (s *Strand) receiveProbe(from ids.Device, a asker) {
-	p := a.probe
-	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS {
-		if p.GetNeed() == wire.Probe_EXPECTANT {
-			v.group.Warm()
-		} else {
-			v.group.Wake()
-		}
-		if q := s.sequencer.Load(); q == nil {
-			s.noteAsker(from, a)
-		} else if !p.GetReading() {
-			defer q.Warm()
-		}
-	}
-	s.answerProbe(from, a)
-}
-
-func (s *Strand) noteAsker(from ids.Device, a asker) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.askers) >= maxAskers {
-		clear(s.askers) // they probe again anyway
-	}
-	a.at = time.Now()
-	s.askers[from] = a
-}
-
-func (s *Strand) answerAskers() {
-	s.mu.Lock()
-	askers := s.askers
-	s.askers = map[ids.Device]asker{}
-	s.mu.Unlock()
-	for d, a := range askers {
-		if time.Since(a.at) < askerLife {
-			s.answerProbe(d, a)
-		}
-	}
-}
-
-func (s *Strand) answerProbe(to ids.Device, a asker) {
-	p := a.probe
-	state, known := s.replica.State(), s.courier.Voters()
-	standing := &wire.Standing{
-		ProbeSent: p.GetSent(),
-		Term:      known.GetEpoch() << council.EpochShift,
-	}
-	current := state.History() == council.History(known) && !state.Diverged
-	if current {
-		standing.Term = max(standing.GetTerm(), state.Term)
-		standing.Councils = council.Page(council.Since(state.Config.GetCouncils(), a.history, p.GetNumber()))
-	}
-	if v := s.voter.Load(); v != nil {
-		status := v.group.Status()
-		standing.Term, standing.Leading, standing.Voting = status.Term, status.Leading, seatIn(state, v.seat).GetVoting()
-		// A host that the strand has outgrown takes no commits, so it is no part of a majority.
-		standing.Voting = standing.GetVoting() && !s.device.Quota.Over(s.id)
-		now, _ := s.votersTime()
-		standing.TimeMs = now.UnixMilli()
-	}
-	if q := s.sequencer.Load(); q != nil {
-		standing.Busy, standing.TimeMs = q.Busy(), q.Time().UnixMilli()
-	}
-	if current && state.Removed(to) {
-		standing.RemovedAt = state.Roster.Devices[to].Since
-	} else if current && state.Usable() && state.Admits(to) {
-		standing.Applied, standing.RoomPages = state.Index, s.room()
-	}
-	for _, seat := range state.Config.GetSeats() {
-		if bytes.Equal(seat.GetDevice(), to[:]) {
-			standing.Seats = append(standing.Seats, seat.GetId())
-		}
-	}
-	s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}})
-}
-
-func (s *Strand) receiveReadIndex(from ids.Device, m *wire.ReadIndex) {
-	answer := func(index uint64, err error) {
-		reply := &wire.ReadIndexReply{Id: m.GetId(), Index: index}
-		if state := s.replica.State(); err != nil {
-			reply.Failure = wire.FailureOf(sequencer.ErrNotLeading)
-		} else if !state.Admits(from) {
-			_, _, denial := state.Roster.Authority(from)
-			reply.Index, reply.Failure = 0, wire.FailureOf(denial)
-		}
-		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_ReadIndexReply{ReadIndexReply: reply}})
-	}
-	if v := s.voter.Load(); v != nil {
-		v.group.ReadIndex(func(index uint64, err error) {
-			if err != nil {
-				answer(0, err)
-				return
-			}
-			s.whenNameable(index, func(index uint64) { answer(index, nil) })
-		})
-	} else {
-		answer(0, sequencer.ErrNotLeading)
 	}
 }
 

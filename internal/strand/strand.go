@@ -55,6 +55,7 @@ type Device struct {
 	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
 
 	backlogs backlogs
+	retries  courier.Budget
 
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.
@@ -147,8 +148,8 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	if err == nil {
 		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
 		s.courier = courier.New(courier.Options{
-			Unsent: d.Network.Unsent,
-			Strand: id, Send: s.send, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
+			Paths: d.Network, Budget: &d.retries,
+			Strand: id, Send: s.post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
 			Learned: s.learned, Heard: s.heard, LookUp: s.lookUp, Crowded: s.isCrowded,
 		})
 		s.arbiter = s.newArbiter()
@@ -265,6 +266,12 @@ func (s *Strand) remember(change func(*wire.Membership)) error {
 }
 
 func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
+	s.post(courier.Message{To: to, Lane: lane, Envelope: e})
+}
+
+// post is send for a message that may have a deadline or a key.
+func (s *Strand) post(m courier.Message) {
+	to, e := m.To, m.Envelope
 	s.stamp(e)
 	if to == s.device.Self {
 		s.Receive(to, e)
@@ -272,7 +279,7 @@ func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 	}
 	e.Strand = s.id[:]
 	s.device.Metrics.Sent(e)
-	s.device.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e)})
+	s.device.Network.Send(to, link.Message{Lane: m.Lane, Data: wire.Marshal(e), Deadline: m.Deadline, Key: m.Key})
 }
 
 func (s *Strand) keepLog() (keep bool, pinned uint64) {

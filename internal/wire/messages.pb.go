@@ -87,8 +87,7 @@ type Envelope struct {
 	//	*Envelope_Standing
 	//	*Envelope_Submit
 	//	*Envelope_Verdicts
-	//	*Envelope_ReadIndex
-	//	*Envelope_ReadIndexReply
+	//	*Envelope_Check
 	//	*Envelope_Follow
 	//	*Envelope_Feed
 	//	*Envelope_Peer
@@ -197,19 +196,10 @@ func (x *Envelope) GetVerdicts() *Verdicts {
 	return nil
 }
 
-func (x *Envelope) GetReadIndex() *ReadIndex {
+func (x *Envelope) GetCheck() *Check {
 	if x != nil {
-		if x, ok := x.Body.(*Envelope_ReadIndex); ok {
-			return x.ReadIndex
-		}
-	}
-	return nil
-}
-
-func (x *Envelope) GetReadIndexReply() *ReadIndexReply {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_ReadIndexReply); ok {
-			return x.ReadIndexReply
+		if x, ok := x.Body.(*Envelope_Check); ok {
+			return x.Check
 		}
 	}
 	return nil
@@ -316,12 +306,8 @@ type Envelope_Verdicts struct {
 	Verdicts *Verdicts `protobuf:"bytes,5,opt,name=verdicts,proto3,oneof"`
 }
 
-type Envelope_ReadIndex struct {
-	ReadIndex *ReadIndex `protobuf:"bytes,6,opt,name=read_index,json=readIndex,proto3,oneof"`
-}
-
-type Envelope_ReadIndexReply struct {
-	ReadIndexReply *ReadIndexReply `protobuf:"bytes,7,opt,name=read_index_reply,json=readIndexReply,proto3,oneof"`
+type Envelope_Check struct {
+	Check *Check `protobuf:"bytes,6,opt,name=check,proto3,oneof"`
 }
 
 type Envelope_Follow struct {
@@ -368,9 +354,7 @@ func (*Envelope_Submit) isEnvelope_Body() {}
 
 func (*Envelope_Verdicts) isEnvelope_Body() {}
 
-func (*Envelope_ReadIndex) isEnvelope_Body() {}
-
-func (*Envelope_ReadIndexReply) isEnvelope_Body() {}
+func (*Envelope_Check) isEnvelope_Body() {}
 
 func (*Envelope_Follow) isEnvelope_Body() {}
 
@@ -397,6 +381,7 @@ type Failure struct {
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Sqlite        int32                  `protobuf:"varint,3,opt,name=sqlite,proto3" json:"sqlite,omitempty"`
 	Statement     int32                  `protobuf:"varint,4,opt,name=statement,proto3" json:"statement,omitempty"`
+	RetryAfterMs  uint32                 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +440,13 @@ func (x *Failure) GetSqlite() int32 {
 func (x *Failure) GetStatement() int32 {
 	if x != nil {
 		return x.Statement
+	}
+	return 0
+}
+
+func (x *Failure) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -626,7 +618,7 @@ func (x *Signature) GetSignature() []byte {
 	return nil
 }
 
-// Probe asks a voter who leads. It changes nothing, so it may be replayed.
+// Probe asks a voter who leads, and a leader for a read index. It changes nothing, so it may be replayed.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest council that the sender knows.
@@ -635,8 +627,10 @@ type Probe struct {
 	Need   Probe_Need `protobuf:"varint,3,opt,name=need,proto3,enum=strandline.wire.Probe_Need" json:"need,omitempty"`
 	// The sender's own mark of when it asked, which the answer repeats.
 	Sent uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
-	// The work is only a read, for which the leader needn't open the database.
-	Reading       bool `protobuf:"varint,5,opt,name=reading,proto3" json:"reading,omitempty"`
+	// The sender wants a read index.
+	Reading bool `protobuf:"varint,5,opt,name=reading,proto3" json:"reading,omitempty"`
+	// A transaction is about to follow, for which the leader opens the database.
+	Writing       bool `protobuf:"varint,6,opt,name=writing,proto3" json:"writing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +700,13 @@ func (x *Probe) GetReading() bool {
 	return false
 }
 
+func (x *Probe) GetWriting() bool {
+	if x != nil {
+		return x.Writing
+	}
+	return false
+}
+
 // Standing answers a Probe.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -719,10 +720,18 @@ type Standing struct {
 	RemovedAt uint64 `protobuf:"varint,6,opt,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
 	Applied   uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The asker's Raft ids as of applied.
-	Seats []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
-	// The leader is held up by long work, such as a change of schema, so verdicts are worth waiting for.
-	Busy      bool   `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
-	ProbeSent uint64 `protobuf:"varint,10,opt,name=probe_sent,json=probeSent,proto3" json:"probe_sent,omitempty"`
+	Seats     []uint64 `protobuf:"fixed64,8,rep,packed,name=seats,proto3" json:"seats,omitempty"`
+	ProbeSent uint64   `protobuf:"varint,10,opt,name=probe_sent,json=probeSent,proto3" json:"probe_sent,omitempty"`
+	// The Raft id for which term and voting are given.
+	Seat uint64 `protobuf:"fixed64,11,opt,name=seat,proto3" json:"seat,omitempty"`
+	// From a leader: the Raft ids of the voters that it has applied, and its monotonic clock.
+	Voters  []uint64 `protobuf:"fixed64,12,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	ClockMs int64    `protobuf:"varint,13,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// From a leader, to a probe that is reading: a committed index that was its commit index or later when it had the probe,
+	// and the checksum of the pages there; or else why the asker may not read.
+	Index    uint64   `protobuf:"varint,14,opt,name=index,proto3" json:"index,omitempty"`
+	Checksum *uint64  `protobuf:"fixed64,15,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	Denial   *Failure `protobuf:"bytes,16,opt,name=denial,proto3" json:"denial,omitempty"`
 	// As in Peer.
 	RoomPages     uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -815,18 +824,53 @@ func (x *Standing) GetSeats() []uint64 {
 	return nil
 }
 
-func (x *Standing) GetBusy() bool {
-	if x != nil {
-		return x.Busy
-	}
-	return false
-}
-
 func (x *Standing) GetProbeSent() uint64 {
 	if x != nil {
 		return x.ProbeSent
 	}
 	return 0
+}
+
+func (x *Standing) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Standing) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Standing) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Standing) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Standing) GetChecksum() uint64 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
+func (x *Standing) GetDenial() *Failure {
+	if x != nil {
+		return x.Denial
+	}
+	return nil
 }
 
 func (x *Standing) GetRoomPages() uint32 {
@@ -887,7 +931,9 @@ type Submit struct {
 	// The transactions were run one on top of another, and ask to be judged together in the next round.
 	Chain bool `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	// These queued writes open a backlog, for which the sender asks an appointment.
-	Backlog       bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The reading of the leader's monotonic clock after which the transactions are refused if they have not run. 0 for none.
+	DeadlineMs    int64 `protobuf:"varint,8,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +1015,13 @@ func (x *Submit) GetBacklog() bool {
 		return x.Backlog
 	}
 	return false
+}
+
+func (x *Submit) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
 }
 
 type Transaction struct {
@@ -1074,7 +1127,13 @@ type Verdicts struct {
 	TimeMs   int64      `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// How long to hold the rest of a backlog.
-	HoldMs        uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// The leader's monotonic clock.
+	ClockMs int64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// To a check: long work, or a large answer that has yet to leave, is holding verdicts up, so they are worth waiting for.
+	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The sender doesn't lead, or no longer in the tenure that had the receiver's transactions.
+	NotLeading    bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1196,27 @@ func (x *Verdicts) GetHoldMs() uint32 {
 	return 0
 }
 
+func (x *Verdicts) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Verdicts) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
+func (x *Verdicts) GetNotLeading() bool {
+	if x != nil {
+		return x.NotLeading
+	}
+	return false
+}
+
 type Verdict struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1152,7 +1232,9 @@ type Verdict struct {
 	// It committed earlier, and its results were not kept.
 	ResultsLost bool `protobuf:"varint,8,opt,name=results_lost,json=resultsLost,proto3" json:"results_lost,omitempty"`
 	// The device is near the front of the next round, so a long chain is worth sending.
-	Turn          bool `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
+	Turn bool `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
+	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
+	Missing       bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,27 +1332,35 @@ func (x *Verdict) GetTurn() bool {
 	return false
 }
 
-type ReadIndex struct {
+func (x *Verdict) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
+// Check asks the leader whether it holds transactions whose verdicts are overdue. It travels in their lane.
+type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Transactions  []*TransactionId       `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadIndex) Reset() {
-	*x = ReadIndex{}
+func (x *Check) Reset() {
+	*x = Check{}
 	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadIndex) String() string {
+func (x *Check) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadIndex) ProtoMessage() {}
+func (*Check) ProtoMessage() {}
 
-func (x *ReadIndex) ProtoReflect() protoreflect.Message {
+func (x *Check) ProtoReflect() protoreflect.Message {
 	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1282,41 +1372,41 @@ func (x *ReadIndex) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadIndex.ProtoReflect.Descriptor instead.
-func (*ReadIndex) Descriptor() ([]byte, []int) {
+// Deprecated: Use Check.ProtoReflect.Descriptor instead.
+func (*Check) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ReadIndex) GetId() uint64 {
+func (x *Check) GetTransactions() []*TransactionId {
 	if x != nil {
-		return x.Id
+		return x.Transactions
 	}
-	return 0
+	return nil
 }
 
-type ReadIndexReply struct {
+type TransactionId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Cancel        bool                   `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadIndexReply) Reset() {
-	*x = ReadIndexReply{}
+func (x *TransactionId) Reset() {
+	*x = TransactionId{}
 	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadIndexReply) String() string {
+func (x *TransactionId) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadIndexReply) ProtoMessage() {}
+func (*TransactionId) ProtoMessage() {}
 
-func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
+func (x *TransactionId) ProtoReflect() protoreflect.Message {
 	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1328,30 +1418,30 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
-func (*ReadIndexReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
+func (*TransactionId) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ReadIndexReply) GetId() uint64 {
+func (x *TransactionId) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Id
+		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *ReadIndexReply) GetIndex() uint64 {
+func (x *TransactionId) GetSequence() uint64 {
 	if x != nil {
-		return x.Index
+		return x.Sequence
 	}
 	return 0
 }
 
-func (x *ReadIndexReply) GetFailure() *Failure {
+func (x *TransactionId) GetCancel() bool {
 	if x != nil {
-		return x.Failure
+		return x.Cancel
 	}
-	return nil
+	return false
 }
 
 // Follow subscribes to a voter's feed, or acknowledges it.
@@ -2619,7 +2709,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\x97\a\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xbd\x06\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
@@ -2627,10 +2717,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05probe\x18\x02 \x01(\v2\x16.strandline.wire.ProbeH\x00R\x05probe\x127\n" +
 	"\bstanding\x18\x03 \x01(\v2\x19.strandline.wire.StandingH\x00R\bstanding\x121\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitH\x00R\x06submit\x127\n" +
-	"\bverdicts\x18\x05 \x01(\v2\x19.strandline.wire.VerdictsH\x00R\bverdicts\x12;\n" +
-	"\n" +
-	"read_index\x18\x06 \x01(\v2\x1a.strandline.wire.ReadIndexH\x00R\treadIndex\x12K\n" +
-	"\x10read_index_reply\x18\a \x01(\v2\x1f.strandline.wire.ReadIndexReplyH\x00R\x0ereadIndexReply\x121\n" +
+	"\bverdicts\x18\x05 \x01(\v2\x19.strandline.wire.VerdictsH\x00R\bverdicts\x12.\n" +
+	"\x05check\x18\x06 \x01(\v2\x16.strandline.wire.CheckH\x00R\x05check\x121\n" +
 	"\x06follow\x18\b \x01(\v2\x17.strandline.wire.FollowH\x00R\x06follow\x12+\n" +
 	"\x04feed\x18\t \x01(\v2\x15.strandline.wire.FeedH\x00R\x04feed\x12+\n" +
 	"\x04peer\x18\n" +
@@ -2643,12 +2731,13 @@ const file_messages_proto_rawDesc = "" +
 	"stale_disk\x18\x0f \x01(\v2\x1a.strandline.wire.StaleDiskH\x00R\tstaleDisk\x124\n" +
 	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummonsB\x06\n" +
 	"\x04bodyB\v\n" +
-	"\t_checksum\"m\n" +
+	"\t_checksum\"\x93\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
-	"\tstatement\x18\x04 \x01(\x05R\tstatement\"\x8e\x02\n" +
+	"\tstatement\x18\x04 \x01(\x05R\tstatement\x12$\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\x8e\x02\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2663,17 +2752,18 @@ const file_messages_proto_rawDesc = "" +
 	"\x06parent\x18\t \x01(\x06R\x06parent\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc7\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe1\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
 	"\x04need\x18\x03 \x01(\x0e2\x1b.strandline.wire.Probe.NeedR\x04need\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x18\n" +
-	"\areading\x18\x05 \x01(\bR\areading\"1\n" +
+	"\areading\x18\x05 \x01(\bR\areading\x12\x18\n" +
+	"\awriting\x18\x06 \x01(\bR\awriting\"1\n" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xc0\x02\n" +
+	"\tINSISTENT\x10\x02\"\xe9\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2683,14 +2773,20 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"removed_at\x18\x06 \x01(\x04R\tremovedAt\x12\x18\n" +
 	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05seats\x18\b \x03(\x06R\x05seats\x12\x12\n" +
-	"\x04busy\x18\t \x01(\bR\x04busy\x12\x1d\n" +
+	"\x05seats\x18\b \x03(\x06R\x05seats\x12\x1d\n" +
 	"\n" +
 	"probe_sent\x18\n" +
-	" \x01(\x04R\tprobeSent\x12\x1d\n" +
+	" \x01(\x04R\tprobeSent\x12\x12\n" +
+	"\x04seat\x18\v \x01(\x06R\x04seat\x12\x16\n" +
+	"\x06voters\x18\f \x03(\x06R\x06voters\x12\x19\n" +
+	"\bclock_ms\x18\r \x01(\x03R\aclockMs\x12\x14\n" +
+	"\x05index\x18\x0e \x01(\x04R\x05index\x12\x1f\n" +
+	"\bchecksum\x18\x0f \x01(\x06H\x00R\bchecksum\x88\x01\x01\x120\n" +
+	"\x06denial\x18\x10 \x01(\v2\x18.strandline.wire.FailureR\x06denial\x12\x1d\n" +
 	"\n" +
-	"room_pages\x18\x14 \x01(\rR\troomPages\"\t\n" +
-	"\aSummons\"\xe9\x01\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPagesB\v\n" +
+	"\t_checksum\"\t\n" +
+	"\aSummons\"\x8a\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -2698,7 +2794,9 @@ const file_messages_proto_rawDesc = "" +
 	"\ftransactions\x18\x04 \x03(\v2\x1c.strandline.wire.TransactionR\ftransactions\x12\x1b\n" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12\x14\n" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
-	"\abacklog\x18\a \x01(\bR\abacklog\"\xb4\x01\n" +
+	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
+	"\vdeadline_ms\x18\b \x01(\x03R\n" +
+	"deadlineMs\"\xb4\x01\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2707,12 +2805,16 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x16\n" +
 	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12\x16\n" +
-	"\x06doomed\x18\a \x01(\bR\x06doomed\"\x88\x01\n" +
+	"\x06doomed\x18\a \x01(\bR\x06doomed\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x18.strandline.wire.VerdictR\bverdicts\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\x9a\x02\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12\x19\n" +
+	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
+	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
+	"\vnot_leading\x18\a \x01(\bR\n" +
+	"notLeading\"\xb4\x02\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -2722,13 +2824,15 @@ const file_messages_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x16\n" +
 	"\x06cancel\x18\a \x01(\bR\x06cancel\x12!\n" +
 	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x12\n" +
-	"\x04turn\x18\t \x01(\bR\x04turn\"\x1b\n" +
-	"\tReadIndex\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"j\n" +
-	"\x0eReadIndexReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
-	"\afailure\x18\x03 \x01(\v2\x18.strandline.wire.FailureR\afailure\"\xb0\x01\n" +
+	"\x04turn\x18\t \x01(\bR\x04turn\x12\x18\n" +
+	"\amissing\x18\n" +
+	" \x01(\bR\amissing\"K\n" +
+	"\x05Check\x12B\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1e.strandline.wire.TransactionIdR\ftransactions\"e\n" +
+	"\rTransactionId\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xb0\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
@@ -2842,59 +2946,59 @@ func file_messages_proto_rawDescGZIP() []byte {
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_messages_proto_goTypes = []any{
-	(Probe_Need)(0),        // 0: strandline.wire.Probe.Need
-	(*Envelope)(nil),       // 1: strandline.wire.Envelope
-	(*Failure)(nil),        // 2: strandline.wire.Failure
-	(*Council)(nil),        // 3: strandline.wire.Council
-	(*Signature)(nil),      // 4: strandline.wire.Signature
-	(*Probe)(nil),          // 5: strandline.wire.Probe
-	(*Standing)(nil),       // 6: strandline.wire.Standing
-	(*Summons)(nil),        // 7: strandline.wire.Summons
-	(*Submit)(nil),         // 8: strandline.wire.Submit
-	(*Transaction)(nil),    // 9: strandline.wire.Transaction
-	(*Verdicts)(nil),       // 10: strandline.wire.Verdicts
-	(*Verdict)(nil),        // 11: strandline.wire.Verdict
-	(*ReadIndex)(nil),      // 12: strandline.wire.ReadIndex
-	(*ReadIndexReply)(nil), // 13: strandline.wire.ReadIndexReply
-	(*Follow)(nil),         // 14: strandline.wire.Follow
-	(*Feed)(nil),           // 15: strandline.wire.Feed
-	(*Part)(nil),           // 16: strandline.wire.Part
-	(*Entry)(nil),          // 17: strandline.wire.Entry
-	(*Peer)(nil),           // 18: strandline.wire.Peer
-	(*Stamp)(nil),          // 19: strandline.wire.Stamp
-	(*StaleDisk)(nil),      // 20: strandline.wire.StaleDisk
-	(*Call)(nil),           // 21: strandline.wire.Call
-	(*Appeal)(nil),         // 22: strandline.wire.Appeal
-	(*LogAfter)(nil),       // 23: strandline.wire.LogAfter
-	(*Enlist)(nil),         // 24: strandline.wire.Enlist
-	(*Reply)(nil),          // 25: strandline.wire.Reply
-	(*Unknown)(nil),        // 26: strandline.wire.Unknown
-	(*Ticket)(nil),         // 27: strandline.wire.Ticket
-	(*Whereabouts)(nil),    // 28: strandline.wire.Whereabouts
+	(Probe_Need)(0),       // 0: strandline.wire.Probe.Need
+	(*Envelope)(nil),      // 1: strandline.wire.Envelope
+	(*Failure)(nil),       // 2: strandline.wire.Failure
+	(*Council)(nil),       // 3: strandline.wire.Council
+	(*Signature)(nil),     // 4: strandline.wire.Signature
+	(*Probe)(nil),         // 5: strandline.wire.Probe
+	(*Standing)(nil),      // 6: strandline.wire.Standing
+	(*Summons)(nil),       // 7: strandline.wire.Summons
+	(*Submit)(nil),        // 8: strandline.wire.Submit
+	(*Transaction)(nil),   // 9: strandline.wire.Transaction
+	(*Verdicts)(nil),      // 10: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 11: strandline.wire.Verdict
+	(*Check)(nil),         // 12: strandline.wire.Check
+	(*TransactionId)(nil), // 13: strandline.wire.TransactionId
+	(*Follow)(nil),        // 14: strandline.wire.Follow
+	(*Feed)(nil),          // 15: strandline.wire.Feed
+	(*Part)(nil),          // 16: strandline.wire.Part
+	(*Entry)(nil),         // 17: strandline.wire.Entry
+	(*Peer)(nil),          // 18: strandline.wire.Peer
+	(*Stamp)(nil),         // 19: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 20: strandline.wire.StaleDisk
+	(*Call)(nil),          // 21: strandline.wire.Call
+	(*Appeal)(nil),        // 22: strandline.wire.Appeal
+	(*LogAfter)(nil),      // 23: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 24: strandline.wire.Enlist
+	(*Reply)(nil),         // 25: strandline.wire.Reply
+	(*Unknown)(nil),       // 26: strandline.wire.Unknown
+	(*Ticket)(nil),        // 27: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 28: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
 	6,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
 	8,  // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
 	10, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	12, // 4: strandline.wire.Envelope.read_index:type_name -> strandline.wire.ReadIndex
-	13, // 5: strandline.wire.Envelope.read_index_reply:type_name -> strandline.wire.ReadIndexReply
-	14, // 6: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	15, // 7: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	18, // 8: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	21, // 9: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	25, // 10: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	26, // 11: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	27, // 12: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	20, // 13: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	7,  // 14: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	4,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	0,  // 16: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	3,  // 17: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	12, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	14, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	15, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	18, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	21, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	25, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	26, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	27, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	20, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	7,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	4,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	0,  // 15: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	3,  // 16: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	2,  // 17: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
 	9,  // 18: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
 	11, // 19: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
 	2,  // 20: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	2,  // 21: strandline.wire.ReadIndexReply.failure:type_name -> strandline.wire.Failure
+	13, // 21: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
 	17, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
 	16, // 23: strandline.wire.Feed.part:type_name -> strandline.wire.Part
 	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
@@ -2924,8 +3028,7 @@ func file_messages_proto_init() {
 		(*Envelope_Standing)(nil),
 		(*Envelope_Submit)(nil),
 		(*Envelope_Verdicts)(nil),
-		(*Envelope_ReadIndex)(nil),
-		(*Envelope_ReadIndexReply)(nil),
+		(*Envelope_Check)(nil),
 		(*Envelope_Follow)(nil),
 		(*Envelope_Feed)(nil),
 		(*Envelope_Peer)(nil),
@@ -2936,6 +3039,7 @@ func file_messages_proto_init() {
 		(*Envelope_StaleDisk)(nil),
 		(*Envelope_Summons)(nil),
 	}
+	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[20].OneofWrappers = []any{
 		(*Call_Pages)(nil),

@@ -6,6 +6,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,17 @@ const Version = 1
 
 // Sender queues a message about one strand. It never blocks, and may deliver to the local device before it returns.
 type Sender func(to ids.Device, lane link.Lane, e *Envelope)
+
+// MaxUrgentBytes is the size of the largest transactions or results that may overtake other traffic.
+const MaxUrgentBytes = 32 << 10
+
+// LaneFor returns the lane for transactions or results of a size.
+func LaneFor(bytes int) link.Lane {
+	if bytes > MaxUrgentBytes {
+		return link.Steady
+	}
+	return link.Urgent
+}
 
 // Marshal encodes a message or record.
 func Marshal(m proto.Message) []byte {
@@ -51,7 +63,10 @@ func FailureOf(err error) *Failure {
 	if e == nil {
 		return nil
 	}
-	return &Failure{Code: string(e.Code), Message: Text(e.Message), Sqlite: int32(e.SQLite), Statement: int32(e.Statement)}
+	return &Failure{
+		Code: string(e.Code), Message: Text(e.Message), Sqlite: int32(e.SQLite), Statement: int32(e.Statement),
+		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
+	}
 }
 
 // Err reverses [FailureOf].
@@ -61,6 +76,7 @@ func (f *Failure) Err() error {
 	}
 	return &failure.Error{
 		Code: failure.Code(f.GetCode()), Message: f.GetMessage(), SQLite: int(f.GetSqlite()), Statement: int(f.GetStatement()),
+		RetryAfter: time.Duration(f.GetRetryAfterMs()) * time.Millisecond,
 	}
 }
 

@@ -7,17 +7,18 @@ import (
 
 // plants are bugs that the simulation must catch, as edits relative to the repository.
 var plants = map[string][]edit{
-	"unsynced-log": {{"internal/consensus/storage.go", "return g.Log.Sync()", "return nil"}},
-	"read-without-quorum": {{"internal/consensus/reads.go", "g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, g.asked))",
-		"g.answerReads([]raft.ReadState{{Index: g.commit, RequestCtx: binary.BigEndian.AppendUint64(nil, g.asked)}})"}},
-	"verdict-before-commit": {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
-	"forgotten-verdicts":    {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
-	"doubt-as-refusal":      {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
-	"shown-before-synced":   {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
-	"unsynced-outbox":       {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
-	"feed-to-removed":       {{"internal/feed/source.go", "!state.Admits(device) || ", ""}},
-	"rollback-unwitnessed":  {{"internal/witness/witness.go", "stamp.GetStartedFrom() < p.stamp.GetCounter()", "false"}},
-	"never-rests":           {{"internal/consensus/pulse.go", "time.Since(g.wanted) > restAfter", "false"}},
+	"unsynced-log":             {{"internal/consensus/storage.go", "return g.Log.Sync()", "return nil"}},
+	"read-without-quorum":      {{"internal/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
+	"read-of-an-earlier-round": {{"internal/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "q.needs = max(m.issued, 1)\n\tcase forLeader"}},
+	"read-past-a-later-term":   {{"internal/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
+	"verdict-before-commit":    {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
+	"forgotten-verdicts":       {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
+	"doubt-as-refusal":         {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
+	"shown-before-synced":      {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
+	"unsynced-outbox":          {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
+	"feed-to-removed":          {{"internal/feed/source.go", "!state.Admits(device) || ", ""}},
+	"rollback-unwitnessed":     {{"internal/witness/witness.go", "stamp.GetStartedFrom() < p.stamp.GetCounter()", "false"}},
+	"never-rests":              {{"internal/consensus/pulse.go", "time.Since(g.wanted) > restAfter", "false"}},
 }
 
 // Plants lists the bugs that [Build] can plant.

@@ -1,0 +1,204 @@
+package courier
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// GiveUpAfter is how long a device looks for a quorum before it says that there is none.
+	GiveUpAfter = 4 * time.Second
+	// crowdPatience extends that while a relay makes the device wait its turn. Together they are under the promised 5 s.
+	crowdPatience = 600 * time.Millisecond
+	// freshFor is how long proof of a quorum lets transactions leave without a probe.
+	freshFor = time.Second
+	// trustedFor is how long a confirmed round vouches for the leader. Without a limit an ex-voter could go on answering.
+	trustedFor = time.Minute
+	// minPatience is the shortest silence that makes the device ask what has happened.
+	minPatience = 200 * time.Millisecond
+	// reviewGap is the least time between two passes over all requests.
+	reviewGap = minPatience / 10
+)
+
+// Paths is what the machine may look up about the network. [link.Network] provides it.
+type Paths interface {
+	Unsent(to ids.Device, lane link.Lane) int
+	Delay(peer ids.Device) time.Duration
+	Heard(peer ids.Device) time.Time
+}
+
+// Message is an envelope and how it is to travel. The fields after To are those of [link.Message].
+type Message struct {
+	Envelope *wire.Envelope
+	To       ids.Device
+	Lane     link.Lane
+	Deadline time.Time
+	Key      uint64
+}
+
+// output is what the machine wants done.
+type output struct {
+	messages []Message
+	// departed are the deliveries that those messages carry for the first time.
+	departed []*delivery
+	finished []*request
+	// lookUp asks for the relays to be asked where the voters are.
+	lookUp bool
+}
+
+// request is what one caller waits for.
+type request struct {
+	began time.Time
+	done  bool
+	err   error
+	// finished belongs to the Courier, which closes it.
+	finished chan struct{}
+}
+
+// machine is the protocol. After each event its owner calls advance, and then takes the output.
+type machine struct {
+	paths    Paths
+	budget   *Budget
+	joinedAt func() uint64
+	// jitter returns a random duration below its argument.
+	jitter func(time.Duration) time.Duration
+
+	quorum
+	rounds
+	deliveries
+	queries []*query
+
+	// delay is the round trip to the leader and to a majority, as the network last gave it.
+	delay time.Duration
+	// crowded says that a relay has just made this device wait its turn.
+	crowded bool
+	// expecting is when new voters were last said to be on their way.
+	expecting time.Time
+	reviewAt  time.Time
+
+	output
+	wake time.Time
+}
+
+func newMachine(now time.Time, mark uint64, voters *wire.Council) *machine {
+	return &machine{
+		quorum:     quorum{council: voters, answers: map[ids.Device]answer{}},
+		rounds:     rounds{born: now, mark: mark},
+		deliveries: deliveries{parcels: map[parcelID]*parcel{}, window: window{size: firstWindow}},
+	}
+}
+
+// advance does whatever is due, and returns when it must next be called, or the zero time if nobody waits.
+func (m *machine) advance(now time.Time) time.Time {
+	m.wake = time.Time{}
+	if !m.reviewAt.IsZero() && !now.Before(m.reviewAt) {
+		m.review(now)
+	}
+	m.dispatch(now)
+	m.probe(now)
+	if len(m.queries)+m.line.Len()+m.parked.Len()+m.flying.Len() == 0 {
+		m.reviewAt, m.doubt = time.Time{}, 0
+		return time.Time{}
+	}
+	m.wakeBy(m.reviewAt)
+	return m.wake
+}
+
+// review passes over every request, to end or follow up those that have waited too long.
+func (m *machine) review(now time.Time) {
+	m.reviewAt = time.Time{}
+	m.measureDelay()
+	m.reviewQueries(now)
+	for _, l := range []*list.List{&m.line, &m.parked, &m.flying} {
+		each(l, func(d *delivery) { m.reviewDelivery(now, d) })
+	}
+	m.watchLeader(now)
+	m.checkOverdue(now)
+}
+
+// due reports whether a time has come, and otherwise arranges a review for it.
+func (m *machine) due(now, at time.Time) bool {
+	if !now.Before(at) {
+		return true
+	}
+	m.reviewAt = earliest(m.reviewAt, latest(at, now.Add(reviewGap)))
+	return false
+}
+
+func (m *machine) wakeBy(at time.Time) { m.wake = earliest(m.wake, at) }
+
+// measureDelay goes by the leader and the nearest majority, so one distant voter slows nothing down.
+// It is capped, since a figure from a bad spell mustn't use up a whole search.
+func (m *machine) measureDelay() {
+	var delays []time.Duration
+	for _, d := range council.Devices(m.council) {
+		delays = append(delays, m.paths.Delay(d))
+	}
+	slices.Sort(delays)
+	m.delay = 0
+	if len(delays) > 0 {
+		m.delay = delays[len(delays)/2]
+	}
+	if !m.route.leader.IsZero() {
+		m.delay = max(m.delay, m.paths.Delay(m.route.leader))
+	}
+	m.delay = min(m.delay, GiveUpAfter/2)
+}
+
+// searchEnds returns when a search for a quorum that began at a time is given up.
+func (m *machine) searchEnds(began time.Time) time.Time {
+	end := began.Add(GiveUpAfter)
+	if m.crowded {
+		end = end.Add(crowdPatience)
+	}
+	return latest(end, m.expecting.Add(answerLife))
+}
+
+func (m *machine) noQuorum(now time.Time) error {
+	answering, voters := m.answering(now), len(m.council.GetDevices())
+	switch {
+	case m.crowded:
+		return failure.New(failure.NoQuorum,
+			"a relay is letting in a crowd, and no majority has been reached yet; this device is still in line, so try again")
+	case answering >= council.Majority(m.council):
+		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them can lead", answering, voters)
+	}
+	return failure.New(failure.NoQuorum, "%d of %d storage members answered, which is no majority", answering, voters)
+}
+
+func (m *machine) finish(r *request, err error) {
+	if !r.done {
+		r.done, r.err = true, err
+		m.finished = append(m.finished, r)
+	}
+}
+
+// forget drops what is known of the voters' state, and all answers to probes that were sent before.
+func (m *machine) forget() {
+	clear(m.answers)
+	m.confirmed, m.provenAt, m.clocks = 0, time.Time{}, clocks{}
+	m.forgotten, m.unansweredSince = m.issued, time.Time{}
+	m.restartSearch()
+}
+
+// earliest takes the zero time to mean never.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func latest(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

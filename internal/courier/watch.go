@@ -1,0 +1,121 @@
+package courier
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A verdict can be late for two reasons that need action. The leader may be gone, which a round shows. Or the transaction
+// or its verdict was lost with a session, which a check shows. A check travels behind the transaction, and its answer
+// behind the verdict, so neither can mistake a slow link or a large message for a loss.
+
+// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
+const maxWait = 15 * time.Second
+
+// watch is the state of the wait for a delivery's verdicts.
+type watch struct {
+	checkAt time.Time
+	checks  int
+	// unsent is what had yet to leave the device of a large delivery, and aliveAt when that last changed.
+	unsent  int
+	aliveAt time.Time
+}
+
+// verdictPatience is how long a verdict may take before the leader is asked after: its way there and back, and a quorum's.
+func (m *machine) verdictPatience() time.Duration {
+	return max(minPatience, 3*m.delay, 2*m.window.base)
+}
+
+// checkPatience is longer than any queue that the window and the leader allow.
+func (m *machine) checkPatience() time.Duration { return min(3*m.verdictPatience(), GiveUpAfter) }
+
+func (m *machine) startWatch(now time.Time, d *delivery) {
+	d.checks, d.unsent, d.checkAt = 0, 0, now.Add(m.checkPatience())
+	if d.submit.GetOrdered() {
+		d.checks, d.checkAt = 2, now.Add(GiveUpAfter) // nobody waits for queued writes, and a crowd may be sending theirs
+	}
+	m.due(now, now.Add(min(m.verdictPatience(), freshFor)))
+}
+
+// reviewDelivery ends a delivery that has waited too long.
+func (m *machine) reviewDelivery(now time.Time, d *delivery) {
+	end := m.searchEnds(latest(d.began, m.progressAt))
+	if d.list == &m.flying {
+		end = end.Add(3 * m.delay) // it is in doubt already, so a slow path is worth waiting for
+	}
+	switch {
+	case m.due(now, end):
+		m.end(d, m.noQuorum(now))
+	case m.due(now, latest(d.aliveAt, m.busyAt).Add(maxWait)):
+		m.end(d, failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?"))
+	}
+}
+
+// watchLeader asks for a round when no verdict has come for a while. It does so early only if the leader's node
+// is silent too: one that is heard is slow, not dead.
+func (m *machine) watchLeader(now time.Time) {
+	oldest := m.flying.Front()
+	if oldest == nil {
+		return
+	}
+	patience := m.verdictPatience()
+	if m.doubt > m.confirmed || m.route.leader.IsZero() {
+		m.due(now, now.Add(patience))
+		return
+	}
+	since := latest(deliveryAt(oldest).sentAt, m.progressAt)
+	silent := !m.suspected && m.due(now, latest(since, m.paths.Heard(m.route.leader)).Add(patience)) && m.budget.spend(now)
+	if silent || m.due(now, since.Add(max(freshFor, patience))) {
+		m.doubt, m.insist, m.suspected = m.issued+1, silent, true
+		m.due(now, now.Add(patience))
+	}
+}
+
+// checkOverdue asks the leader whether it has the transactions whose verdicts are overdue.
+func (m *machine) checkOverdue(now time.Time) {
+	if m.route.leader.IsZero() || m.doubt > m.confirmed {
+		return // a round will first show whom to ask
+	}
+	var checks [link.Steady + 1][]*wire.TransactionId // by lane
+	each(&m.flying, func(d *delivery) {
+		if !m.due(now, d.checkAt) {
+			return
+		}
+		if !m.isLeaving(now, d) {
+			d.checks++
+			for i := range d.parcels {
+				if p := &d.parcels[i]; p.pending() {
+					id := &wire.TransactionId{Incarnation: d.submit.GetIncarnation(), Sequence: p.tx.GetSequence(), Cancel: p.tx.GetCancel()}
+					checks[d.lane] = append(checks[d.lane], id)
+				}
+			}
+		}
+		d.checkAt = now.Add(task.Backoff(d.checks, m.checkPatience(), GiveUpAfter))
+		m.due(now, d.checkAt)
+	})
+	for lane, overdue := range checks {
+		if len(overdue) > 0 && m.budget.spend(now) {
+			m.messages = append(m.messages, Message{
+				To: m.route.leader, Lane: link.Lane(lane), Deadline: now.Add(GiveUpAfter),
+				Envelope: &wire.Envelope{Body: &wire.Envelope_Check{Check: &wire.Check{Transactions: overdue}}},
+			})
+		}
+	}
+}
+
+// isLeaving reports whether a large delivery is still on its way out of the device, so that its wait has not begun.
+func (m *machine) isLeaving(now time.Time, d *delivery) bool {
+	if d.lane != link.Steady {
+		return false
+	}
+	unsent := m.paths.Unsent(d.sentTo, link.Steady)
+	leaving := unsent > 0 && (d.unsent == 0 && d.checks == 0 || unsent < d.unsent)
+	if d.unsent = unsent; leaving {
+		d.aliveAt = now
+	}
+	return leaving
+}

@@ -1,0 +1,125 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// The leader admits by waiting time. Members are served in turn, so a line grows only if its member sends more than
+// its share, and only that member is refused. A refusal writes nothing.
+const (
+	// A line whose oldest transaction has waited standingWait takes no more. That is above the wait that devices aim for,
+	// so they seldom hear a refusal unless there are too many of them for their windows to matter.
+	standingWait = 200 * time.Millisecond
+	// A transaction that has waited maxWait is refused, in favour of newer ones.
+	maxWait = 2 * standingWait
+	// sweepEvery is how often lines are searched for those, and for transactions whose deadlines are near.
+	sweepEvery = standingWait / 8
+)
+
+var (
+	errOverloaded = &failure.Error{
+		Code: failure.Overloaded, RetryAfter: standingWait,
+		Message: "the leader has more of this member's transactions than it can commit in time; this one was not run",
+	}
+	errExpired = failure.New(failure.Overloaded, "the leader could not run the transaction before its caller's deadline")
+)
+
+// ClockMs is a monotonic clock, in which devices give their deadlines. It is never 0.
+func (s *Sequencer) ClockMs() int64 { return time.Since(s.born).Milliseconds() + 1 }
+
+// waitingClock measures waits. It stands still during a job that outruns its first budget, as a migration may:
+// that is a pause and no overload, and refusing those who sit it out would help nobody. The caller holds the lock.
+func (s *Sequencer) waitingClock(now time.Time) time.Duration {
+	if !s.working.IsZero() {
+		now = s.working.Add(min(now.Sub(s.working), firstBudget))
+	}
+	return now.Sub(s.born) - s.paused
+}
+
+// endJob follows each job. The caller holds the lock.
+func (s *Sequencer) endJob(j *job) (took time.Duration) {
+	took = time.Since(s.working)
+	s.working, s.paused = time.Time{}, s.paused+max(took-firstBudget, 0)
+	s.queue.charge(j, took)
+	return took
+}
+
+// sheddable reports whether a job may be refused for its wait. Queued writes and chains limit themselves to one message,
+// and must not be cut in the middle. The rest are rare, and may be what an admin does about the overload.
+func (j *job) sheddable() bool {
+	return !j.submit.GetOrdered() && !j.submit.GetChain() && !j.tx.GetCancel() && j.tx.GetOp() == nil && j.tried == nil
+}
+
+// expired is never true of a write whose bytes are being staged, which only its own run clears away.
+func (j *job) expired(clockMs int64) bool {
+	deadline := j.submit.GetDeadlineMs()
+	return deadline != 0 && clockMs > deadline && (j.tried == nil || j.tried.stage == nil)
+}
+
+// waited doesn't count the time that a line has spent behind its own job on trial.
+func (l *line) waited(j *job, clock time.Duration) time.Duration {
+	if l.paused {
+		return 0
+	}
+	return clock - max(j.arrived, l.resumed)
+}
+
+// admit queues a job, or says why not. The caller holds the lock.
+func (s *Sequencer) admit(member string, j *job) error {
+	if j.expired(s.ClockMs()) {
+		return errExpired
+	}
+	j.arrived = s.waitingClock(time.Now())
+	if l := s.queue.lines[member]; l != nil && len(l.jobs) > 0 && j.sheddable() && s.queue.queued[j.id()] == nil &&
+		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= standingWait {
+		return errOverloaded
+	}
+	if err := s.queue.add(member, j); err != nil {
+		return err
+	}
+	s.held[j.id()] = struct{}{}
+	if !s.sweeping {
+		s.sweeping = true
+		time.AfterFunc(sweepEvery, s.sweep)
+	}
+	return nil
+}
+
+// sweep runs beside the SQL goroutine, so that callers hear in time even while that is held up.
+func (s *Sequencer) sweep() {
+	s.mu.Lock()
+	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
+	late := s.queue.remove(func(l *line, j *job) bool { return j.sheddable() && l.waited(j, clock) >= maxWait })
+	expired := s.queue.remove(func(l *line, j *job) bool {
+		onTrial := l.paused && j == l.jobs[0]
+		return j.swept && !onTrial && j.chain == nil && j.expired(soonMs)
+	})
+	for _, j := range s.queue.queued {
+		j.swept = true
+	}
+	if s.sweeping = !s.queue.empty() && s.ctx.Err() == nil; s.sweeping {
+		time.AfterFunc(sweepEvery, s.sweep)
+	}
+	s.mu.Unlock()
+	s.refuse(errOverloaded, late...)
+	s.refuse(errExpired, expired...)
+}
+
+// remove takes out the jobs that match.
+func (q *queue) remove(matches func(*line, *job) bool) (removed []*job) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(l *line) bool {
+		l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool {
+			if !matches(l, j) {
+				return false
+			}
+			q.leave(j)
+			removed = append(removed, j)
+			return true
+		})
+		return len(l.jobs) == 0
+	})
+	return removed
+}

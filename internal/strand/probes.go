@@ -1,0 +1,129 @@
+package strand
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// A device that probed during an election is told its result, if that comes within askerLife.
+	askerLife = 2 * time.Second
+	maxAskers = 1024
+)
+
+type asker struct {
+	probe   *wire.Probe
+	history uint64
+	at      time.Time
+}
+
+func (s *Strand) receiveProbe(from ids.Device, a asker) {
+	p := a.probe
+	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS {
+		switch {
+		case p.GetNeed() == wire.Probe_INSISTENT:
+			v.group.Wake()
+		case p.GetReading() && !p.GetWriting():
+			v.group.WarmForReading()
+		default:
+			v.group.Warm()
+		}
+		if q := s.sequencer.Load(); q == nil {
+			s.noteAsker(from, a)
+		} else if p.GetWriting() {
+			defer q.Warm()
+		}
+	}
+	s.answerProbe(from, a)
+}
+
+func (s *Strand) noteAsker(from ids.Device, a asker) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.askers) >= maxAskers {
+		clear(s.askers) // they probe again anyway
+	}
+	a.at = time.Now()
+	s.askers[from] = a
+}
+
+func (s *Strand) answerAskers() {
+	s.mu.Lock()
+	askers := s.askers
+	s.askers = map[ids.Device]asker{}
+	s.mu.Unlock()
+	for d, a := range askers {
+		if time.Since(a.at) < askerLife {
+			s.answerProbe(d, a)
+		}
+	}
+}
+
+// answerProbe says how this device stands. Fresh reads rest on the term, seat, voters and commit index being
+// those of one moment after the probe came: see package courier.
+func (s *Strand) answerProbe(to ids.Device, a asker) {
+	standing, commit := s.standingFor(to, a), uint64(0)
+	if v := s.voter.Load(); v != nil {
+		status := v.group.Status()
+		standing.Term, standing.Leading, standing.Seat, commit = status.Term, status.Leading, v.seat, status.Commit
+		for _, seat := range status.Seats {
+			if seat.GetVoting() && status.Leading {
+				standing.Voters = append(standing.Voters, seat.GetId())
+			}
+			// A host that the strand has outgrown takes no commits, so it is no part of a majority.
+			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.device.Quota.Over(s.id)
+		}
+	}
+	if q := s.sequencer.Load(); q != nil {
+		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
+	}
+	send := func() { s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}}) }
+	if !standing.GetLeading() || !a.probe.GetReading() {
+		send()
+		return
+	}
+	s.whenNameable(commit, func(index uint64) {
+		s.giveReadIndex(to, standing, index)
+		send()
+	})
+}
+
+// standingFor returns what any device can say, voter or not.
+func (s *Strand) standingFor(to ids.Device, a asker) *wire.Standing {
+	state, known := s.replica.State(), s.courier.Voters()
+	standing := &wire.Standing{ProbeSent: a.probe.GetSent(), Term: known.GetEpoch() << council.EpochShift}
+	current := state.History() == council.History(known) && !state.Diverged
+	if current {
+		standing.Term = max(standing.GetTerm(), state.Term)
+		standing.Councils = council.Page(council.Since(state.Config.GetCouncils(), a.history, a.probe.GetNumber()))
+	}
+	if current && state.Removed(to) {
+		standing.RemovedAt = state.Roster.Devices[to].Since
+	} else if current && state.Usable() && state.Admits(to) {
+		standing.Applied, standing.RoomPages = state.Index, s.room()
+	}
+	for _, seat := range state.Config.GetSeats() {
+		if bytes.Equal(seat.GetDevice(), to[:]) {
+			standing.Seats = append(standing.Seats, seat.GetId())
+		}
+	}
+	return standing
+}
+
+// giveReadIndex adds an index that the replica has applied, unless the asker is no member there.
+func (s *Strand) giveReadIndex(to ids.Device, standing *wire.Standing, index uint64) {
+	if state := s.replica.State(); !state.Admits(to) {
+		_, _, denial := state.Roster.Authority(to)
+		standing.Denial = wire.FailureOf(denial)
+		return
+	}
+	standing.Index = index
+	if sum, known := s.replica.ChecksumAt(index); known {
+		standing.Checksum = new(uint64(sum))
+	}
+}
