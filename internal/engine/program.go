@@ -82,7 +82,16 @@ type step struct {
 	// In a recorded program, seen is the digest of the statement's rows or, if it failed, of its error.
 	seen   []byte
 	failed bool
+	// open says that the application has seen nothing of the statement yet, as with all those of a one-shot program.
+	open bool
 }
+
+// What became of a recorded program's step on the device.
+const (
+	stepAnswered byte = iota
+	stepFailed
+	stepOpen
+)
 
 // digestSize is far beyond what another member could collide with while a transaction is open.
 const digestSize = 16
@@ -217,8 +226,10 @@ func (r *programReader) next() (s step, ok bool) {
 			r.texts = append(r.texts, s.sql)
 		}
 	}
-	if s.args = r.bytes(); r.mode != modeOneShot {
-		s.failed, s.seen = r.byte() != 0, r.bytes()
+	s.args, s.open = r.bytes(), true
+	if r.mode != modeOneShot {
+		state := r.byte()
+		s.failed, s.open, s.seen = state == stepFailed, state == stepOpen, r.bytes()
 	}
 	return s, !r.bad
 }

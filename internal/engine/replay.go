@@ -37,7 +37,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 	if err != nil {
 		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages}
 	}
-	if r.mode == modeOneShot {
+	if r.mode == modeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)
 	}
 	c.out.reset(0)
@@ -98,9 +98,14 @@ func checkClock(h *header, now time.Time) error {
 		h.now.UTC().Format(time.DateTime), now.UTC().Format(time.DateTime), MaxClockBehind)
 }
 
-func (c *conn) runSteps(r *programReader) error {
+func (c *conn) startResults() {
 	c.out.reset(cmp.Or(c.budget.MaxResult, MaxResult))
 	c.out.buf = append(c.out.buf, formatVersion)
+}
+
+// runSteps leaves in c.out the results of the open steps that end the program.
+func (c *conn) runSteps(r *programReader) error {
+	c.startResults()
 	for s, ok := r.next(); ok; s, ok = r.next() {
 		var err error
 		switch {
@@ -108,10 +113,11 @@ func (c *conn) runSteps(r *programReader) error {
 			return errAbandoned()
 		case c.watchdog.Err() != nil:
 			return c.watchdog.Err()
-		case r.mode == modeOneShot:
+		case s.open:
 			err = c.runOneShot(s)
 		default:
 			err = c.replay(r, s)
+			c.startResults()
 		}
 		if err != nil {
 			return err

@@ -83,8 +83,19 @@ func (o *output) addRow(stmt *sqlite3.Stmt, columns int) error {
 func (o *output) endRows() { o.buf = append(o.buf, 0) }
 
 func (o *output) addEffect(e effect) error {
-	o.buf = appendBool(binary.AppendVarint(binary.AppendVarint(o.buf, e.rowsAffected), e.lastInsertID), e.inserted)
+	o.buf = appendEffect(o.buf, e)
 	return o.check()
+}
+
+func appendEffect(b []byte, e effect) []byte {
+	return appendBool(binary.AppendVarint(binary.AppendVarint(b, e.rowsAffected), e.lastInsertID), e.inserted)
+}
+
+func (d *decoder) result(statement int) Result {
+	r := Result{Statement: statement, Columns: d.columns()}
+	r.Rows = d.rows(len(r.Columns))
+	r.RowsAffected, r.LastInsertID, r.HasLastInsertID = d.varint(), d.varint(), d.byte() != 0
+	return r
 }
 
 func (d *decoder) columns() []Column {
@@ -130,10 +141,7 @@ func DecodeResults(b []byte) ([]Result, error) {
 	}
 	var results []Result
 	for len(d.rest) > 0 {
-		r := Result{Statement: len(results) + 1, Columns: d.columns()}
-		r.Rows = d.rows(len(r.Columns))
-		r.RowsAffected, r.LastInsertID, r.HasLastInsertID = d.varint(), d.varint(), d.byte() != 0
-		results = append(results, r)
+		results = append(results, d.result(len(results)+1))
 	}
 	if d.bad {
 		return nil, errors.New("decode results: malformed")

@@ -12,18 +12,11 @@ import (
 // Tx is a transaction on a snapshot. Its writes go to a private overlay, and are only ever committed by sending its
 // [Tx.Program] to the leader. One goroutine at a time uses it.
 type Tx struct {
-	pool     *Pool
-	conn     *pooled // nil once closed
-	writable bool
-	err      error
-
-	header  header
-	record  stepWriter
-	takings []taking
-	args    []byte
-	wrote   bool
-	guards  uint64      // a bit for each of the first statements that answered yes or no
-	ran     []*prepared // to name the tables read
+	Record
+	pool *Pool
+	conn *pooled // nil once closed
+	args []byte
+	ran  []*prepared // to name the tables read
 }
 
 // maxRan bounds the statements that a Tx remembers for [Tx.Tables].
@@ -51,7 +44,7 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 	}
 	c.keysStayOff = true
 	h := header{now: env.Now, seed: env.Seed, position: env.Position, stale: env.Stale}
-	return &Tx{pool: p, conn: c, writable: writable, header: h}, nil
+	return &Tx{pool: p, conn: c, Record: Record{writable: writable, header: h}}, nil
 }
 
 // Run runs one statement, and records its rows or its error as seen. After a failed statement the transaction
@@ -87,9 +80,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	}
 	d := decoder{rest: c.out.buf[len(p.header):]}
 	rows := d.rows(len(p.result))
-	if len(rows) == 1 && len(rows[0]) == 1 && (rows[0][0] == int64(0) || rows[0][0] == int64(1)) {
-		t.guards |= 1 << c.world.statement
-	}
+	t.noteRows(c.world.statement, len(p.result), rows)
 	return &Result{
 		Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows,
 		RowsAffected: e.rowsAffected, LastInsertID: e.lastInsertID, HasLastInsertID: e.inserted && e.declaredID,
@@ -128,27 +119,6 @@ func (t *Tx) remember(p *prepared) {
 		t.ran = append(t.ran, p)
 	}
 }
-
-// TookRowsAffected notes that the application saw r.RowsAffected, so that it is validated.
-func (t *Tx) TookRowsAffected(r *Result) { t.take(taking{r.Statement, false, r.RowsAffected}) }
-
-// TookLastInsertID notes that the application saw r.LastInsertID, so that it is validated.
-func (t *Tx) TookLastInsertID(r *Result) { t.take(taking{r.Statement, true, r.LastInsertID}) }
-
-func (t *Tx) take(taken taking) {
-	if t.writable && !slices.Contains(t.takings[max(0, len(t.takings)-2):], taken) {
-		t.takings = append(t.takings, taken)
-	}
-}
-
-// Wrote reports whether any statement that can write has been run, so that there is something to commit.
-func (t *Tx) Wrote() bool { return t.wrote }
-
-// IsGuard reports whether a statement, counted from 1, gave only a 0 or a 1. It works after Close.
-func (t *Tx) IsGuard(statement int) bool { return t.guards>>uint(statement)&1 != 0 }
-
-// Err is the failure that ended the transaction early, if one did: a ROLLBACK conflict clause, a limit, or cancellation.
-func (t *Tx) Err() error { return t.err }
 
 // Describe compiles a statement without running it.
 func (t *Tx) Describe(sql string) (d Description, err error) {
@@ -203,21 +173,6 @@ func (t *Tx) Tables() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// Program returns the record, also after Close. If commit is false, the leader validates what was seen and changes
-// nothing. A transaction that ended early is rejected rather than committed, as is one that kept no record.
-func (t *Tx) Program(commit bool) []byte {
-	h := t.header
-	switch h.taken = encodeTakings(t.takings); {
-	case !t.writable || commit && t.err != nil:
-		h.mode = modeAbandoned
-	case commit:
-		h.mode = modeCommit
-	default:
-		h.mode = modeValidate
-	}
-	return append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
 }
 
 // Close throws the overlay away and frees the connection. It may be called again.

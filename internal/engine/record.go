@@ -1,0 +1,64 @@
+package engine
+
+import "slices"
+
+// Record is what a transaction has run and shown so far. It only grows, so a copy stands for the transaction
+// as it was, and [Pool.Resume] can go on from there.
+type Record struct {
+	writable bool
+	err      error
+
+	header    header
+	record    stepWriter
+	takings   []taking
+	wrote     bool
+	guards    uint64 // a bit for each of the first statements that answered yes or no
+	sawValues bool   // a query answered with more than that
+}
+
+func (t *Record) noteRows(statement, columns int, rows [][]any) {
+	if len(rows) == 1 && columns == 1 && (rows[0][0] == int64(0) || rows[0][0] == int64(1)) {
+		t.guards |= 1 << statement
+	} else if columns > 0 {
+		t.sawValues = true
+	}
+}
+
+// SawValues reports whether any query answered with more than a yes or a no.
+func (t *Record) SawValues() bool { return t.sawValues }
+
+// TookRowsAffected notes that the application saw r.RowsAffected, so that it is validated.
+func (t *Record) TookRowsAffected(r *Result) { t.take(taking{r.Statement, false, r.RowsAffected}) }
+
+// TookLastInsertID notes that the application saw r.LastInsertID, so that it is validated.
+func (t *Record) TookLastInsertID(r *Result) { t.take(taking{r.Statement, true, r.LastInsertID}) }
+
+func (t *Record) take(taken taking) {
+	if t.writable && !slices.Contains(t.takings[max(0, len(t.takings)-2):], taken) {
+		t.takings = append(t.takings, taken)
+	}
+}
+
+// Wrote reports whether any statement that can write has been run, so that there is something to commit.
+func (t *Record) Wrote() bool { return t.wrote }
+
+// IsGuard reports whether a statement, counted from 1, gave only a 0 or a 1. It works after Close.
+func (t *Record) IsGuard(statement int) bool { return t.guards>>uint(statement)&1 != 0 }
+
+// Err is the failure that ended the transaction early, if one did: a ROLLBACK conflict clause, a limit, or cancellation.
+func (t *Record) Err() error { return t.err }
+
+// Program returns the record, also after Close. If commit is false, the leader validates what was seen and changes
+// nothing. A transaction that ended early is rejected rather than committed, as is one that kept no record.
+func (t *Record) Program(commit bool) []byte {
+	h := t.header
+	switch h.taken = encodeTakings(t.takings); {
+	case !t.writable || commit && t.err != nil:
+		h.mode = modeAbandoned
+	case commit:
+		h.mode = modeCommit
+	default:
+		h.mode = modeValidate
+	}
+	return append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
+}
