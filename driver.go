@@ -106,7 +106,7 @@ func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (_ driver.Tx, er
 	if c.tx, err = c.strand.Begin(ctx, opts...); err != nil {
 		return nil, err
 	}
-	if given := gather(opts); !given.readOnly && !given.remote {
+	if given := gather(opts); !given.ReadOnly {
 		if _, err := c.runInside(ctx, bare(c.session.Prelude())); err != nil {
 			c.tx.Discard()
 			c.tx = nil

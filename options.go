@@ -3,20 +3,22 @@ package strandline
 import (
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // An Option adjusts a read, a write or a transaction. Options that don't concern a call are ignored.
 type Option func(*options)
 
 type options struct {
-	fresh, stale, remote     bool
-	optimism                 strand.Level // or Fresh for none
-	readOnly, foreignKeysOff bool
-	first                    engine.Statement
-	key                      string
-	expires                  time.Time
+	// The level is worked out from the four fields that follow.
+	txn.Options
+	fresh, stale, remote bool
+	optimism             txn.Level // or Fresh for none
+
+	mayOnlyRead    bool
+	foreignKeysOff bool
+	expires        time.Time
 }
 
 // Fresh makes every attempt of [Strand.Update] read fresh, committed data, as [Strand.Begin] does by default.
@@ -31,12 +33,12 @@ func Remote() Option { return func(o *options) { o.remote = true } }
 
 // Optimistic makes [Strand.Begin] start at once on the local replica. The transaction's reads are labelled stale,
 // and Commit validates them even if nothing was written.
-func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism, strand.Optimistic) } }
+func Optimistic() Option { return func(o *options) { o.optimism = max(o.optimism, txn.Optimistic) } }
 
 // Chained is [Optimistic], and keeps transactions fast under contention by letting each see this device's pending ones.
 // Those may yet fail, so [Tx.Rollback] validates its reads too, and the caller must check that error as it does that of Commit.
 // It is what BEGIN IMMEDIATE means under /optimistic/ over HTTP, and what Update does.
-func Chained() Option { return func(o *options) { o.optimism = strand.Chained } }
+func Chained() Option { return func(o *options) { o.optimism = txn.Chained } }
 
 // StartsWith names the first query of a [Chained] or [Optimistic] transaction, or of [Strand.Update]. Under contention, transactions that
 // start alike then take turns rather than conflict. If it is a guard that this device's writes in flight would flip, Begin waits for them.
@@ -44,13 +46,17 @@ func StartsWith(first Statement) Option {
 	bound, err := first.bind()
 	return func(o *options) {
 		if err == nil { // otherwise the query will fail, and say why
-			o.first = bound
+			o.First = bound
 		}
 	}
 }
 
 // ReadOnly makes [Strand.Begin] and [Strand.Run] refuse writes.
-func ReadOnly() Option { return func(o *options) { o.readOnly = true } }
+func ReadOnly() Option { return func(o *options) { o.ReadOnly = true } }
+
+// Deferred says that a transaction from [Strand.Begin] may well only read, as a plain BEGIN does in SQL.
+// It then waits for a replica that is catching up, where it would otherwise run on a storage device.
+func Deferred() Option { return func(o *options) { o.mayOnlyRead = true } }
 
 // ForeignKeysOff defers foreign keys and their actions for one transaction, as migrations need.
 // It takes the schema capability, and the keys are checked at the commit.
@@ -58,7 +64,7 @@ func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true
 
 // Key makes a write safe to repeat: for 30 days, the same key from the same member gives the first outcome again.
 // A repeat that runs other statements, or that is shown other answers, commits nothing and fails with [ErrInvalid].
-func Key(key string) Option { return func(o *options) { o.key = key } }
+func Key(key string) Option { return func(o *options) { o.Key = key } }
 
 // Expires rejects a queued write that has not committed by t.
 func Expires(t time.Time) Option {
@@ -75,17 +81,19 @@ func gather(opts []Option) (o options) {
 	for _, set := range opts {
 		set(&o)
 	}
+	o.ReadOnly, o.Declared = o.ReadOnly || o.remote, !o.mayOnlyRead
+	switch {
+	case o.remote:
+		o.Level = txn.Remote
+	case o.optimism != txn.Fresh && !o.fresh && !o.ReadOnly: // only a transaction that will be validated may be optimistic
+		o.Level = o.optimism
+	case o.stale:
+		o.Level = txn.Stale
+	}
 	return o
 }
 
-// level is that of a transaction's snapshot. Only one that will be validated may be optimistic.
-func (o options) level() strand.Level {
-	if o.optimism != strand.Fresh && !o.fresh && !o.readOnly && !o.remote {
-		return o.optimism
-	}
-	return o.readLevel()
-}
-
+// readLevel is for a read of the local replica.
 func (o options) readLevel() strand.Level {
 	if o.stale {
 		return strand.Stale

@@ -45,7 +45,7 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return "", err
 	}
-	return s.strand().Outbox().Add(program, o.key, o.expires)
+	return s.strand().Outbox().Add(program, o.Key, o.expires)
 }
 
 // Outbox lists the writes that have not been dismissed, oldest first.

@@ -23,10 +23,8 @@ type Stamp struct {
 	// Provisional is set if a [Chained] transaction also sees this device's pending ones, which may yet fail.
 	// Its Commit or Rollback then reports a conflict, unless it would have seen the same without them.
 	Provisional bool `json:"provisional,omitempty"`
-}
-
-func stampOf(r *strand.Reading) Stamp {
-	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites, Provisional: r.Base.Provisional}
+	// Remote is set if the snapshot is a storage device's. The local replica may be behind it.
+	Remote bool `json:"remote,omitempty"`
 }
 
 // Column describes one column of a [Result].
@@ -43,12 +41,12 @@ type Result struct {
 	// Rows holds values of the types nil, int64, float64, string and []byte.
 	Rows [][]any `json:"rows"`
 
-	raw engine.Result
-	// tx is told what the application takes, if the result is provisional.
+	raw *engine.Result
+	// tx is told what the application takes, if the result is from inside a transaction.
 	tx *Tx
 }
 
-func newResult(raw engine.Result, stamp Stamp) *Result {
+func newResult(raw *engine.Result, stamp Stamp) *Result {
 	r := &Result{Stamp: stamp, Columns: columns(raw.Columns), Rows: raw.Rows, raw: raw}
 	if r.Rows == nil {
 		r.Rows = [][]any{}
@@ -63,22 +61,25 @@ func columns(raw []engine.Column) []Column {
 // RowsAffected is the number of rows that the statement inserted, updated or deleted.
 // Inside a [Tx], asking for it makes the commit depend on it.
 func (r *Result) RowsAffected() int64 {
-	if r.tx.recording() {
-		r.tx.local.TookRowsAffected(&r.raw)
+	switch {
+	case r.tx != nil:
+		return r.tx.inner.RowsAffected(r.tx.ctx, r.raw)
+	case r.raw != nil:
+		return r.raw.RowsAffected
 	}
-	return r.raw.RowsAffected
+	return 0
 }
 
 // LastInsertID is the row id of the last row that the statement inserted, if it inserted any.
 // Inside a [Tx], only a declared INTEGER PRIMARY KEY is given, and asking for it makes the commit depend on it.
 func (r *Result) LastInsertID() (id int64, ok bool) {
-	if !r.raw.HasLastInsertID {
-		return 0, false
+	switch {
+	case r.tx != nil:
+		return r.tx.inner.LastInsertID(r.tx.ctx, r.raw)
+	case r.raw != nil && r.raw.HasLastInsertID:
+		return r.raw.LastInsertID, true
 	}
-	if r.tx.recording() {
-		r.tx.local.TookLastInsertID(&r.raw)
-	}
-	return r.raw.LastInsertID, true
+	return 0, false
 }
 
 // Scan copies the first row into dest, converting as database/sql does. With no row it returns sql.ErrNoRows.
@@ -122,12 +123,18 @@ type Reply struct {
 }
 
 func newReply(receipt strand.Receipt, err error) (Reply, error) {
+	return replyAt(Stamp{}, receipt, err)
+}
+
+// replyAt completes a stamp from a receipt.
+func replyAt(stamp Stamp, receipt strand.Receipt, err error) (Reply, error) {
 	if err != nil {
-		return Reply{Stamp: Stamp{Position: receipt.FailedAt}}, err
+		stamp.Position = receipt.FailedAt
+		return Reply{Stamp: stamp}, err
 	}
-	stamp := Stamp{Position: receipt.Position}
+	stamp.Position = receipt.Position
 	raw, err := engine.DecodeResults(receipt.Results)
-	return Reply{stamp, convert(raw, func(r engine.Result) *Result { return newResult(r, stamp) })}, err
+	return Reply{stamp, convert(raw, func(r engine.Result) *Result { return newResult(&r, stamp) })}, err
 }
 
 func lastResult(reply Reply, err error) (*Result, error) {
@@ -135,7 +142,7 @@ func lastResult(reply Reply, err error) (*Result, error) {
 		return nil, err
 	}
 	if len(reply.Results) == 0 {
-		return newResult(engine.Result{}, reply.Stamp), nil
+		return newResult(new(engine.Result), reply.Stamp), nil
 	}
 	return reply.Results[len(reply.Results)-1], nil
 }

@@ -75,11 +75,9 @@ func sqlValue(arg any) (any, error) {
 
 // oneShot encodes statements for the leader to run.
 func oneShot(statements []Statement, o options) (program []byte, err error) {
-	bound := make([]engine.Statement, len(statements))
-	for i, s := range statements {
-		if bound[i], err = s.bind(); err != nil {
-			return nil, err
-		}
+	bound, err := bindAll(statements)
+	if err != nil {
+		return nil, err
 	}
 	return engine.OneShot(bound, engine.OneShotOptions{ForeignKeysOff: o.foreignKeysOff})
 }

@@ -1,7 +1,6 @@
 package strandline
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // Strand is one shared database, as this device sees it.
@@ -72,7 +72,7 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 	if err != nil {
 		return Reply{}, err
 	}
-	return newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.key}))
+	return newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key}))
 }
 
 // Query runs one read-only statement. It is fresh unless given [Stale] or [Remote].
@@ -84,17 +84,17 @@ func (s *Strand) Query(ctx context.Context, query Statement, opts ...Option) (*R
 // writes, and as a Batch otherwise. It takes the options of both, and [ReadOnly].
 func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option) (Reply, error) {
 	o := gather(opts)
-	if !o.readOnly && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+	if !o.ReadOnly && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
 		return s.Batch(ctx, statements, opts...)
 	}
 	return s.read(ctx, statements, o)
 }
 
 func (s *Strand) read(ctx context.Context, statements []Statement, o options) (Reply, error) {
-	if o.remote {
+	if o.remote || !o.stale && s.strand().KeepsNoCopy() {
 		return s.readRemotely(ctx, statements)
 	}
-	tx, err := s.begin(ctx, options{stale: o.stale, readOnly: true})
+	tx, err := s.begin(ctx, gather([]Option{ReadOnly(), func(read *options) { read.stale = o.stale }}))
 	if err != nil {
 		return Reply{}, err
 	}
@@ -113,12 +113,13 @@ func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Repl
 	if err != nil {
 		return Reply{}, err
 	}
-	return newReply(s.strand().Remote(ctx, program))
+	receipt, err := s.strand().Remote(ctx, program)
+	return replyAt(Stamp{Remote: true}, receipt, err)
 }
 
 // Describe prepares a statement against the local replica's schema.
 func (s *Strand) Describe(ctx context.Context, text string) (Description, error) {
-	tx, err := s.begin(ctx, options{stale: true})
+	tx, err := s.Begin(ctx, Stale())
 	if err != nil {
 		return Description{}, err
 	}
@@ -127,46 +128,31 @@ func (s *Strand) Describe(ctx context.Context, text string) (Description, error)
 }
 
 // View calls fn with a read-only snapshot, and returns its stamp. It is fresh unless given [Stale] or [Remote].
-// With Remote, fn may be called again if what it read changes between its statements.
-func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (Stamp, error) {
-	o := gather(opts)
-	o.readOnly = true
-	for {
-		tx, err := s.begin(ctx, o)
-		if err != nil {
-			return Stamp{}, err
-		}
-		if err := tx.view(ctx, fn); !errors.Is(tx.err, ErrConflict) {
-			return tx.Stamp(), err
-		}
+// With Remote, fn is called again if the storage device fails, and what fn has read has changed on the next.
+func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (stamp Stamp, _ error) {
+	tx, _, err := s.manage(ctx, gather(append(slices.Clip(opts), ReadOnly())), fn)
+	if tx != nil {
+		stamp = tx.Stamp()
 	}
+	return stamp, err
 }
 
-// Update calls fn in a serializable transaction and commits it. After a conflict it calls fn again, until ctx ends,
-// so fn must have no effect outside the transaction.
+// Update calls fn in a serializable transaction and commits it. After a conflict it calls fn again, until ctx ends
+// or, if ctx has no deadline, for 30 seconds. So fn must have no effect outside the transaction.
 //
 // If fn returns an error nothing is written, and the error is returned once what fn saw is confirmed to be current.
 // So "insufficient funds" never rests on an old snapshot. It takes [Fresh], [Key], [StartsWith] and [ForeignKeysOff].
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
-	given := gather(opts)
-	o := options{optimism: strand.Retried, foreignKeysOff: given.foreignKeysOff, first: given.first, fresh: given.fresh, key: given.key}
-	var fresh uint64
-	for {
-		tx, err := s.begin(ctx, o)
-		if err != nil {
-			return 0, err
-		}
-		tx.reading.Fresh = fresh
-		receipt, refusal, err := tx.update(ctx, fn)
-		if !errors.Is(err, ErrConflict) {
-			return receipt.Position, cmp.Or(err, refusal)
-		}
-		fresh = cmp.Or(fresh, receipt.Index)
+	writable := func(o *options) {
+		o.optimism, o.stale, o.remote, o.ReadOnly, o.mayOnlyRead = txn.Chained, false, false, false, false
 	}
+	_, position, err := s.manage(ctx, gather(append(slices.Clip(opts), writable)), fn)
+	return position, err
 }
 
 // Begin starts a transaction that the caller must end with Commit or Rollback. ctx bounds only the call.
 // The snapshot is fresh unless given [Stale], [Optimistic] or [Chained]; [Remote] implies [ReadOnly].
+// Unless it is [ReadOnly], [Stale] or [Deferred], it runs on a storage device if the replica is far behind.
 func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 	return s.begin(ctx, gather(opts))
 }
@@ -178,5 +164,5 @@ func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp
 		return Stamp{}, err
 	}
 	defer reading.Release()
-	return stampOf(reading), engine.Export(ctx, reading.Base.Pages, path)
+	return Stamp(reading.Stamp()), engine.Export(ctx, reading.Base.Pages, path)
 }

@@ -3,11 +3,10 @@ package strandline
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // Tx is a transaction on a private snapshot. Many can be open at once, and none blocks another.
@@ -15,26 +14,12 @@ import (
 // It commits only if everything that it handed to the application would be the same at its place in the
 // strand's order: rows, errors, and any row count or row id that was asked for.
 type Tx struct {
-	strand *Strand
+	inner *txn.Tx
 	// ctx is for the methods that take none.
-	ctx   context.Context
-	stamp Stamp
-	// managed says that Update or View ends it.
-	managed bool
-	ended   bool
-	key     string
-
-	// A transaction is either local, on a snapshot,
-	part       *part
-	local      *engine.Tx
-	reading    *strand.Reading
-	optimistic bool
-	chained    bool // even its rollback is validated
-	ran        bool
-	// or remote, with the statements and answers so far.
-	asked   []Statement
-	answers []*Result
-	err     error
+	ctx context.Context
+	// managed says that Update or View ends it, and chained that even its rollback is validated.
+	managed, chained bool
+	ended            bool
 }
 
 var (
@@ -43,36 +28,54 @@ var (
 )
 
 func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
-	t := &Tx{strand: s, ctx: context.WithoutCancel(ctx), key: o.key, optimistic: o.level() >= strand.Optimistic}
-	if o.remote {
-		return t, nil
-	}
-	t.part, t.chained = s.strand(), o.level() >= strand.Chained
-	reading, err := t.part.ReadFor(ctx, o.level(), o.first)
+	inner, err := s.strand().Transactions().Begin(ctx, o.Options)
 	if err != nil {
 		return nil, err
 	}
-	t.stamp, t.reading = stampOf(reading), reading
-	if t.local, err = t.part.node.Pool().Begin(reading.Base, reading.Env, !o.readOnly); err != nil {
-		reading.Release()
+	t := &Tx{inner: inner, ctx: context.WithoutCancel(ctx), chained: o.Level == txn.Chained}
+	if err := t.configure(ctx, o); err != nil {
+		t.end()
 		return nil, err
-	}
-	if o.foreignKeysOff && !o.readOnly {
-		if _, err := t.Run(ctx, SQL("PRAGMA foreign_keys = OFF")); err != nil {
-			t.end()
-			return nil, err
-		}
 	}
 	return t, nil
 }
 
-// Stamp names the snapshot. That of a [Remote] transaction is known once it has run a statement.
-func (t *Tx) Stamp() Stamp {
-	return t.stamp
+func (t *Tx) configure(ctx context.Context, o options) (err error) {
+	if o.foreignKeysOff && !o.ReadOnly {
+		_, err = t.Run(ctx, SQL("PRAGMA foreign_keys = OFF"))
+	}
+	return err
 }
 
+// manage calls fn in one transaction after another, until one has no conflict. It returns the last, which has ended.
+// If fn fails, its work is not committed, and its error stands once what it saw is known to be current.
+func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *Tx, _ Position, _ error) {
+	var refusal error
+	receipt, err := s.strand().Transactions().Retry(ctx, o.Options, func(inner *txn.Tx) (txn.Receipt, error) {
+		t = &Tx{inner: inner, ctx: ctx, managed: true}
+		defer t.end()
+		if refusal = t.configure(ctx, o); refusal == nil {
+			refusal = fn(t)
+		}
+		if !o.ReadOnly {
+			refusal = cmp.Or(refusal, inner.Err())
+		}
+		if refusal != nil && !inner.Ran() {
+			return txn.Receipt{}, nil
+		}
+		return inner.Finish(ctx, refusal == nil)
+	})
+	if err = cmp.Or(err, refusal); err != nil {
+		return t, 0, err
+	}
+	return t, receipt.Position, nil
+}
+
+// Stamp names the snapshot. If that is on a storage device, its position is known once a statement has run.
+func (t *Tx) Stamp() Stamp { return Stamp(t.inner.Stamp()) }
+
 // SetKey has the effect of [Key], for a caller that learns the key only after the transaction has begun.
-func (t *Tx) SetKey(key string) { t.key = key }
+func (t *Tx) SetKey(key string) { t.inner.SetKey(key) }
 
 // Exec runs a statement. A statement that fails is undone, and the transaction goes on.
 func (t *Tx) Exec(text string, args ...any) (*Result, error) {
@@ -92,96 +95,98 @@ func (t *Tx) QueryRow(text string, args ...any) Row {
 
 // Run is Exec with its own context.
 func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
-	if t.ended {
-		return nil, errEnded
-	}
-	if t.local == nil {
-		return t.runRemotely(ctx, statement)
-	}
-	if err := t.rolledBack(); err != nil {
+	if err := t.usable(); err != nil {
 		return nil, err
 	}
 	bound, err := statement.bind()
 	if err != nil {
 		return nil, err
 	}
-	t.ran = true
-	raw, err := t.local.Run(ctx, bound)
+	raw, err := t.inner.Run(ctx, bound)
 	if err != nil {
 		return nil, err
 	}
-	result := newResult(*raw, t.stamp)
+	return t.result(raw), nil
+}
+
+// RunAll runs statements until one fails, and returns the results of those before it.
+// In a transaction that runs on a storage device, they share one round trip.
+func (t *Tx) RunAll(ctx context.Context, statements []Statement) ([]*Result, error) {
+	if err := t.usable(); err != nil {
+		return nil, err
+	}
+	bound, unbound := bindAll(statements)
+	raw, err := t.inner.RunAll(ctx, bound)
+	return convert(raw, t.result), cmp.Or(err, unbound)
+}
+
+// bindAll stops at the first statement whose arguments are unfit.
+func bindAll(statements []Statement) (all []engine.Statement, _ error) {
+	for _, s := range statements {
+		bound, err := s.bind()
+		if err != nil {
+			return all, err
+		}
+		all = append(all, bound)
+	}
+	return all, nil
+}
+
+func (t *Tx) result(raw *engine.Result) *Result {
+	result := newResult(raw, t.Stamp())
 	result.tx = t
-	return result, nil
+	return result
 }
 
-// runRemotely asks all the statements so far again. Storage devices keep no snapshot for others, but if the
-// earlier answers still stand, the whole transaction might as well have run at the new position.
-func (t *Tx) runRemotely(ctx context.Context, statement Statement) (*Result, error) {
-	if t.err != nil {
-		return nil, t.err
+func (t *Tx) usable() error {
+	if t.ended {
+		return errEnded
 	}
-	asked := append(slices.Clip(t.asked), statement)
-	reply, err := t.strand.readRemotely(ctx, asked)
-	if err != nil {
-		return nil, err
-	}
-	if len(reply.Results) != len(asked) || !slices.EqualFunc(t.answers, reply.Results[:len(t.answers)], sameAnswer) {
-		t.err = failure.New(ErrConflict, "an earlier result of this remote transaction has changed: run it again, or send its reads as one batch")
-		return nil, t.err
-	}
-	t.asked, t.answers, t.stamp = asked, reply.Results, reply.Stamp
-	return lastResult(reply, nil)
+	return t.inner.RolledBack()
 }
-
-// recording reports whether what the application takes from a result still has to be validated. t may be nil.
-func (t *Tx) recording() bool { return t != nil && !t.ended }
 
 // Describe prepares a statement against the transaction's schema.
 func (t *Tx) Describe(text string) (Description, error) {
 	if t.ended {
 		return Description{}, errEnded
 	}
-	if t.local == nil {
-		return t.strand.Describe(t.ctx, text)
-	}
-	d, err := t.local.Describe(text)
+	d, err := t.inner.Describe(t.ctx, text)
 	return Description{Columns: columns(d.Columns), Params: d.Params, ReadOnly: d.ReadOnly, Explain: d.Explain}, err
 }
 
 // Err is the failure that ended the transaction early, if one did: OR ROLLBACK, a limit, or a cancelled statement.
-func (t *Tx) Err() error {
-	if t.local == nil {
-		return t.err
-	}
-	return t.local.Err()
-}
+func (t *Tx) Err() error { return t.inner.Err() }
 
-func (t *Tx) rolledBack() error {
-	cause := failure.From(t.Err())
-	if cause == nil {
-		return nil
-	}
-	e := *cause
-	e.Message = "an earlier error rolled the transaction back: " + e.Message
-	return &e
-}
-
-// Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once:
-// Commit has already waited for the state that the next attempt needs.
+// Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once.
 // A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic].
 func (t *Tx) Commit(ctx context.Context) (Position, error) {
+	reply, err := t.CommitWith(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	return reply.Position, nil
+}
+
+// CommitWith runs the transaction's last statements and commits it. If one of them fails, nothing is committed.
+// In a transaction that runs on a storage device, they travel with the commit. An error's Statement counts only among them.
+func (t *Tx) CommitWith(ctx context.Context, last []Statement) (Reply, error) {
 	switch {
 	case t.managed:
-		return 0, errManaged
+		return Reply{}, errManaged
 	case t.ended:
-		return 0, errEnded
+		return Reply{}, errEnded
 	}
 	defer t.end()
-	if failed := t.rolledBack(); failed != nil {
-		return 0, cmp.Or(t.Rollback(), failed)
+	bound, unbound := bindAll(last)
+	if failed := cmp.Or(t.inner.RolledBack(), unbound); failed != nil {
+		return Reply{}, cmp.Or(t.Rollback(), failed)
 	}
-	return positionOf(t.finish(ctx, t.local != nil && t.local.Wrote()))
+	raw, receipt, err := t.inner.FinishWith(ctx, bound)
+	if err != nil {
+		return Reply{Stamp: Stamp{Position: receipt.FailedAt}}, err
+	}
+	stamp := Stamp{Position: receipt.Position}
+	return Reply{stamp, convert(raw, func(r *engine.Result) *Result { return newResult(r, stamp) })}, nil
 }
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.
@@ -193,10 +198,10 @@ func (t *Tx) Rollback() error {
 		return nil
 	}
 	defer t.end()
-	if !t.chained || !t.ran {
+	if !t.chained || !t.inner.Ran() {
 		return nil
 	}
-	_, err := t.finish(t.ctx, false)
+	_, err := t.inner.Finish(t.ctx, false)
 	return err
 }
 
@@ -208,39 +213,6 @@ func (t *Tx) Discard() {
 }
 
 func (t *Tx) end() {
-	if !t.ended && t.local != nil {
-		t.local.Close()
-		t.reading.Release()
-	}
+	t.inner.Close()
 	t.ended = true
-}
-
-// finish validates what the transaction saw, unless that is known to be current, and commits it if write is set.
-func (t *Tx) finish(ctx context.Context, write bool) (strand.Receipt, error) {
-	if !write && !t.optimistic {
-		return strand.Receipt{Position: t.stamp.Position}, nil
-	}
-	t.ended, t.reading.Key = true, t.key
-	return t.part.Commit(ctx, t.reading, t.local, write)
-}
-
-func (t *Tx) view(ctx context.Context, fn func(*Tx) error) error {
-	t.ctx, t.managed = ctx, true
-	defer t.end()
-	return fn(t)
-}
-
-// update is one attempt of [Strand.Update]. refusal is why fn's work was not to be committed; it stands only if err is nil.
-func (t *Tx) update(ctx context.Context, fn func(*Tx) error) (receipt strand.Receipt, refusal, err error) {
-	t.ctx, t.managed = ctx, true
-	defer t.end()
-	refusal = cmp.Or(fn(t), t.Err())
-	switch {
-	case refusal == nil:
-		receipt, err = t.finish(ctx, t.local.Wrote())
-	case t.ran:
-		receipt, err = t.finish(ctx, false)
-		receipt.Position = 0
-	}
-	return receipt, refusal, err
 }

@@ -64,7 +64,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func
 func (s *Strand) readWithTables(ctx context.Context, query Statement) (r *Result, tables []string, err error) {
 	_, err = s.View(ctx, func(tx *Tx) (err error) {
 		r, err = tx.Run(ctx, query)
-		tables = tx.local.Tables()
+		tables = tx.inner.Tables()
 		return err
 	}, Stale())
 	return r, tables, err

@@ -23,6 +23,8 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		if c, ok := s.chainAt(steps, i); ok {
 			s.runChain(ctx, c, steps, outcomes)
 			i = c.commit
+		} else if c, ok := s.remoteRunAt(steps, i); ok {
+			i = s.runRemotely(ctx, c, steps, outcomes)
 		} else if result, err := s.execute(ctx, &steps[i].Stmt); err != nil {
 			outcomes[i].Err = hrana.ErrorFrom(err)
 		} else {
@@ -76,6 +78,10 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 // missing result for a skipped step and never look at the error, so those steps get results with no columns.
 func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
 	reply, err := s.runAlone(ctx, c.statements, c.writes)
+	s.concludeChain(c, reply, err, steps, outcomes)
+}
+
+func (s *stream) concludeChain(c chain, reply strandline.Reply, err error, steps []hrana.Step, outcomes []hrana.Outcome) {
 	last := c.commit
 	if f := failure.From(err); f != nil && f.Statement > 0 && f.Statement <= len(c.steps) {
 		last, s.aborted = c.steps[f.Statement-1], true

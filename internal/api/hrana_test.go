@@ -170,7 +170,7 @@ func TestReadLevels(t *testing.T) {
 			must(db.Exec(ctx, balance)), must(db.Batch(ctx, "", client.SQL("SELECT 1"), client.SQL(balance))), must(tx.Exec(ctx, balance)),
 		} {
 			equal(t, read.Rows(), [][]any{{int64(90)}})
-			equal(t, read.Stamp, strandline.Stamp{Position: write.Position, Stale: level == client.Stale})
+			equal(t, read.Stamp, strandline.Stamp{Position: write.Position, Stale: level == client.Stale, Remote: level == client.Remote})
 		}
 		check(tx.Rollback(ctx))
 	}

@@ -57,6 +57,9 @@ func setStamp(h http.Header, stamp strandline.Stamp) {
 	if stamp.Provisional {
 		h[hrana.ProvisionalHeader] = boolTexts[true]
 	}
+	if stamp.Remote {
+		h[hrana.RemoteHeader] = boolTexts[true]
+	}
 	if stamp.LacksOwnWrites {
 		h[hrana.LacksOwnWritesHeader] = boolTexts[true]
 	}

@@ -65,12 +65,13 @@ func (s *stream) close() {
 
 // note records where an answer came from. A reply has the position of its last answer, and is stale if any was.
 func (s *stream) note(stamp strandline.Stamp) {
-	if s.level == jsonapi.Remote && stamp == (strandline.Stamp{}) {
+	if stamp.Remote && stamp.Position == 0 {
 		return // a remote transaction has no snapshot before its first statement
 	}
 	stamp.Stale = stamp.Stale || s.last.Stale
 	stamp.LacksOwnWrites = stamp.LacksOwnWrites || s.last.LacksOwnWrites
 	stamp.Provisional = stamp.Provisional || s.last.Provisional
+	stamp.Remote = stamp.Remote || s.last.Remote
 	s.last, s.stamped = stamp, true
 }
 

@@ -52,7 +52,7 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	case kind == engine.BeginReadOnly:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:
-		opts = withLevel(nil, s.level)
+		opts = append(withLevel(nil, s.level), strandline.Deferred())
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
 	if mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote; err == nil && mayWrite {
@@ -83,14 +83,20 @@ func (s *stream) commit(ctx context.Context) error {
 	case s.tx == nil:
 		return failure.New(failure.SQL, "cannot commit - no transaction is active")
 	}
+	_, err := s.commitWith(ctx, nil)
+	return err
+}
+
+// commitWith ends the open transaction after its last statements.
+func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (strandline.Reply, error) {
+	reply, err := s.tx.CommitWith(ctx, last)
 	stamp := s.tx.Stamp()
-	position, err := s.tx.Commit(ctx)
-	if err == nil && (s.optimistic || position != stamp.Position) { // the leader has validated what it read
-		stamp = strandline.Stamp{Position: position}
+	if err == nil && (s.optimistic || reply.Position != stamp.Position) { // the leader has validated what it read
+		stamp = reply.Stamp
 	}
 	s.note(stamp)
 	s.tx = nil
-	return err
+	return reply, err
 }
 
 // rollback fails if what an optimistic transaction saw is not current, since the client may be declining something because of it.

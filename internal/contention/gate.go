@@ -61,6 +61,7 @@ type Claim struct {
 
 type waiter[T any] struct {
 	granted chan T
+	refusal *error // set before granted is closed
 	Claim
 	since    time.Time
 	deadline time.Time // or zero
@@ -90,25 +91,27 @@ func (g *Gate[T]) Closed() bool {
 // It calls wake once it is in line.
 func (g *Gate[T]) Wait(ctx context.Context, claim Claim, wake func()) (place T, err error) {
 	granted := make(chan T, 1)
+	var refusal error
 	g.mu.Lock()
 	if len(g.waiting) >= maxWaiting {
 		g.mu.Unlock()
 		return place, failure.New(failure.Overloaded, "%d transactions are waiting for data that others keep changing", maxWaiting)
 	}
 	deadline, _ := ctx.Deadline()
-	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, claim, time.Now(), deadline}), g.retries-1
+	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, &refusal, claim, time.Now(), deadline}), g.retries-1
 	g.mu.Unlock()
 	g.arrival.Broadcast()
 	wake()
 	select {
 	case place = <-granted:
-		return place, nil
+		return place, refusal
 	case <-ctx.Done():
 	}
 	if g.leave(granted) {
 		return place, context.Cause(ctx)
 	}
-	return <-granted, nil
+	place = <-granted
+	return place, refusal
 }
 
 func (g *Gate[T]) leave(granted chan T) bool {
@@ -256,6 +259,16 @@ func (g *Gate[T]) Answered(conflicts int, turn bool) {
 func (g *Gate[T]) Open() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.open()
+}
+
+// Refuse is Open, except that the transactions now in line fail with err.
+func (g *Gate[T]) Refuse(err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, w := range g.waiting {
+		*w.refusal = err
+	}
 	g.open()
 }
 

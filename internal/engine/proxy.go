@@ -15,7 +15,6 @@ import (
 // [Tx.Answer], and the answer back to [Proxy.Absorb].
 type Proxy struct {
 	Record
-	answered int
 	// open holds the statements that have been added and not yet answered.
 	open      []openStep
 	openBytes int
@@ -34,7 +33,7 @@ func NewProxy(env Env) *Proxy {
 
 // Add puts a statement in the next request. Its result is filled in when it has been answered.
 func (p *Proxy) Add(s Statement) (*Result, error) {
-	number := p.answered + len(p.open) + 1
+	number := p.statements + len(p.open) + 1
 	args, err := appendArgs(nil, s.Args, s.Named)
 	if err == nil {
 		err = p.record.checkRoom(s.SQL, args, len(p.takings)*maxTakingSize+p.openBytes)
@@ -46,9 +45,6 @@ func (p *Proxy) Add(s Statement) (*Result, error) {
 	p.open, p.openBytes = append(p.open, openStep{s.SQL, args, result}), p.openBytes+len(s.SQL)+len(args)+maxStepOverhead
 	return result, nil
 }
-
-// Answered counts the statements that have run.
-func (p *Proxy) Answered() int { return p.answered }
 
 // Waiting reports whether any statement has yet to be answered.
 func (p *Proxy) Waiting() bool { return len(p.open) > 0 }
@@ -114,7 +110,7 @@ func (p *Proxy) Absorb(answer []byte, position uint64) error {
 
 func (p *Proxy) absorbStep(d *decoder) error {
 	s := p.open[0]
-	p.open, p.openBytes, p.answered = p.open[1:], p.openBytes-len(s.sql)-len(s.args)-maxStepOverhead, p.answered+1
+	p.open, p.openBytes, p.statements = p.open[1:], p.openBytes-len(s.sql)-len(s.args)-maxStepOverhead, p.statements+1
 	canWrite, seen, failed := d.byte() != 0, d.bytes(), d.byte() != 0
 	p.wrote = p.wrote || canWrite
 	if len(seen) > 0 {
@@ -123,13 +119,13 @@ func (p *Proxy) absorbStep(d *decoder) error {
 	}
 	var err error
 	if failed {
-		err = &failure.Error{Code: failure.Code(d.bytes()), Message: string(d.bytes()), SQLite: int(d.uvarint()), Statement: p.answered}
+		err = &failure.Error{Code: failure.Code(d.bytes()), Message: string(d.bytes()), SQLite: int(d.uvarint()), Statement: p.statements}
 		if ended := d.byte() != 0; ended {
 			p.err = err
 		}
 	} else {
-		*s.result = d.result(p.answered)
-		p.noteRows(p.answered, len(s.result.Columns), s.result.Rows)
+		*s.result = d.result(p.statements)
+		p.noteRows(p.statements, len(s.result.Columns), s.result.Rows)
 	}
 	if d.bad {
 		return p.End(errMalformedAnswer)

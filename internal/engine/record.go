@@ -8,12 +8,13 @@ type Record struct {
 	writable bool
 	err      error
 
-	header    header
-	record    stepWriter
-	takings   []taking
-	wrote     bool
-	guards    uint64 // a bit for each of the first statements that answered yes or no
-	sawValues bool   // a query answered with more than that
+	header     header
+	record     stepWriter
+	takings    []taking
+	statements int
+	wrote      bool
+	guards     uint64 // a bit for each of the first statements that answered yes or no
+	sawValues  bool   // a query answered with more than that
 }
 
 func (t *Record) noteRows(statement, columns int, rows [][]any) {
@@ -23,6 +24,9 @@ func (t *Record) noteRows(statement, columns int, rows [][]any) {
 		t.sawValues = true
 	}
 }
+
+// Statements counts those that have run, failed ones included.
+func (t *Record) Statements() int { return t.statements }
 
 // SawValues reports whether any query answered with more than a yes or a no.
 func (t *Record) SawValues() bool { return t.sawValues }

@@ -69,7 +69,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 		p, e, err = c.run(c.scratch, t.args, true)
 		return err
 	})
-	t.header.flags = c.world.used
+	t.header.flags, t.statements = c.world.used, c.world.statement
 	if err != nil {
 		return nil, t.failed(s.SQL, p, err)
 	}

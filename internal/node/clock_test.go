@@ -8,19 +8,17 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // commitWithTime commits an interactive transaction that uses the time, and returns how far that was from the real one.
 func (d *device) commitWithTime() (off time.Duration, err error) {
-	reading, err := d.strand().Read(d.Context(), strand.Fresh)
+	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{})
 	d.must(err)
-	off = time.Until(reading.Env.Now).Abs()
-	tx, err := d.node.Pool().Begin(reading.Base, reading.Env, true)
+	r, err := tx.Run(d.Context(), engine.Statement{SQL: "UPDATE t SET pad = uuid7() RETURNING unixepoch('subsec')"})
 	d.must(err)
-	_, err = tx.Run(d.Context(), engine.Statement{SQL: "UPDATE t SET pad = uuid7()"})
-	d.must(err)
-	_, err = d.strand().Commit(d.Context(), reading, tx, true)
+	off = time.Until(time.UnixMilli(int64(1000 * r.Rows[0][0].(float64)))).Abs()
+	_, err = tx.Finish(d.Context(), true)
 	return off, err
 }
 

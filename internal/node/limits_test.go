@@ -8,10 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -51,7 +53,7 @@ func TestAnswersHeldUpOnTheWayDontHideALostMajority(t *testing.T) {
 		c.net.SetFate(func(_, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
 			return map[bool]time.Duration{true: 5 * time.Second, false: oneWay}[to == phone.id], false
 		})
-		_, _ = phone.count(strand.Optimistic) // probes the voters
+		phone.beginOptimistically().Close() // probes the voters
 		time.Sleep(time.Second)
 		for _, d := range c.devices[:3] {
 			d.crash()
@@ -85,6 +87,12 @@ func TestStatusTellsOfSalvagedRecords(t *testing.T) {
 	})
 }
 
+func (d *device) beginOptimistically() *txn.Tx {
+	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{Level: txn.Optimistic})
+	d.must(err)
+	return tx
+}
+
 func TestATransactionSeesItsDevicesLastCommit(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		phone := c.devices[3]
@@ -92,7 +100,11 @@ func TestATransactionSeesItsDevicesLastCommit(t *testing.T) {
 			return map[bool]time.Duration{true: 5 * oneWay, false: oneWay}[to == phone.id && lane == link.Steady], false
 		})
 		phone.mustExec(increment)
-		phone.wantCount(strand.Optimistic, 1)
+		tx := phone.beginOptimistically()
+		defer tx.Close()
+		if r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT n FROM t"}); err != nil || r.Rows[0][0] != int64(1) {
+			c.Errorf("it saw %v, %v", r, err)
+		}
 	})
 }
 

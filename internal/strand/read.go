@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -23,88 +24,66 @@ const (
 	Fresh Level = iota
 	// Stale reads the local replica, after a moment's wait for this device's own commits.
 	Stale
-	// Optimistic is Stale, for a transaction that [Strand.Commit] will validate.
-	Optimistic
-	// Chained is Optimistic, unless the device is contended. Then it waits for a place in a chain, and sees the
-	// transactions before it there, which may yet fail. So it must be validated however it ends.
-	Chained
-	// Retried is Chained, for a transaction that runs again by itself after a conflict.
-	// It doesn't wait for the device's own commits until a conflict has shown that they may matter.
-	Retried
-	// foreseen is Chained, for a transaction that starts with a guard which the device's own commits leave alone.
-	// It doesn't wait for them.
-	foreseen
 )
-
-// ownWritesWait is how long a read that isn't fresh waits for the device's own commits.
-// For one that is Retried, a longer wait than retriedWait would cost more than the conflict that it might spare.
-const ownWritesWait, retriedWait = 500 * time.Millisecond, 100 * time.Millisecond
 
 // longestCatchUp is how long a request waits for the replica.
 const longestCatchUp = 3 * courier.GiveUpAfter
 
-// Reading is a snapshot that may be shown to an application. Release it.
-type Reading struct {
-	Base engine.Base
-	Env  engine.Env
-	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet, or after a crash may not have.
-	LacksOwnWrites bool
-	// Fresh may be set to a log index that covers every commit acknowledged before the application's call began.
-	// Reads of a snapshot that has reached it need no validation.
-	Fresh uint64
-	// Key may be set to an idempotency key for the commit.
-	Key string
-
-	snapshot replica.Snapshot
-	level    Level
-	// asked is set if a read index was asked for when the transaction began.
-	asked *question
-	// place is set if the transaction is to be a link of a chain.
-	place *place
-}
-
-// Release lets go of the snapshot.
-func (r *Reading) Release() {
-	r.snapshot.Release()
-	r.asked.drop()
-	if r.place != nil {
-		r.place.leave(nil)
-	}
-}
-
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
-func (s *Strand) Read(ctx context.Context, level Level) (*Reading, error) {
-	return s.ReadFor(ctx, level, engine.Statement{})
+func (s *Strand) Read(ctx context.Context, level Level) (*txn.Reading, error) {
+	if level == Stale {
+		return s.readStale(ctx, txn.OwnWritesWait)
+	}
+	return s.readFresh(ctx, s.device.Self, time.Now(), 0)
 }
 
-// ReadFor is Read for a transaction whose first query is known, unless that is empty.
-func (s *Strand) ReadFor(ctx context.Context, level Level, first engine.Statement) (*Reading, error) {
-	if level >= Chained && s.gate.Closed() {
-		if r, err := s.awaitPlace(ctx, topicOf(first)); r != nil || err != nil {
-			return r, err
-		}
-	}
-	// Update has no need to wait: it knows its retry for what it is, so a flip costs it no second round trip.
-	if (level == Optimistic || level == Chained) && first.SQL != "" {
-		return s.readForGuard(ctx, level, first)
-	}
-	return s.read(ctx, level)
-}
-
-func (s *Strand) read(ctx context.Context, level Level) (*Reading, error) {
-	if err := s.prepareRead(ctx, level); err != nil {
+// readFresh shows a device the replica once that has reached a read index. It asks for one if index is 0.
+func (s *Strand) readFresh(ctx context.Context, reader ids.Device, began time.Time, index uint64) (*txn.Reading, error) {
+	ctx, done, err := s.bind(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer done()
+	if index != 0 && s.verified() {
+		err = s.finishWaiting(ctx, began, index)
+	} else {
+		_, err = s.catchUp(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.reading(ctx, reader, Fresh)
+}
+
+// readStale waits at most a while for the device's own commits.
+func (s *Strand) readStale(ctx context.Context, wait time.Duration) (*txn.Reading, error) {
+	if s.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if !s.verified() && s.replica.State().Roster != nil {
+		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+	}
+	s.need(0)
+	if !s.Removed() {
+		s.recallOwnCommits()
+		if own := s.acknowledged.Load(); wait > 0 && s.replica.State().Index < own {
+			s.waitBriefly(ctx, wait, own)
+		}
+	}
+	return s.reading(ctx, s.device.Self, Stale)
+}
+
+func (s *Strand) reading(ctx context.Context, reader ids.Device, level Level) (*txn.Reading, error) {
 	snapshot, err := s.show(ctx, level)
 	if err != nil {
 		return nil, err
 	}
-	r := &Reading{Base: snapshot.Base(), snapshot: snapshot, level: level, LacksOwnWrites: level != Fresh && s.mayLackOwnCommits(snapshot.Index)}
-	if r.Env, err = s.env(snapshot, s.device.Self); err != nil {
+	r := &txn.Reading{Snapshot: snapshot, Base: snapshot.Base(), LacksOwnWrites: level == Stale && s.mayLackOwnCommits(snapshot.Index)}
+	if r.Env, err = s.env(snapshot, reader); err != nil {
 		snapshot.Release()
 		return nil, err
 	}
-	r.Env.Stale = level != Fresh
+	r.Env.Stale = level == Stale
 	return r, nil
 }
 
@@ -112,7 +91,7 @@ func (s *Strand) read(ctx context.Context, level Level) (*Reading, error) {
 func (s *Strand) show(ctx context.Context, level Level) (replica.Snapshot, error) {
 	index, wait := s.replica.State().Index, courier.GiveUpAfter
 	if level != Fresh {
-		wait = max(ownWritesWait-s.device.Disk.Stalled(), 0)
+		wait = max(txn.OwnWritesWait-s.device.Disk.Stalled(), 0)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -122,48 +101,6 @@ func (s *Strand) show(ctx context.Context, level Level) (replica.Snapshot, error
 		return replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
 	}
 	return snapshot, err
-}
-
-func (s *Strand) prepareRead(ctx context.Context, level Level) error {
-	if s.ctx.Err() != nil {
-		return ErrClosed
-	}
-	if level == Fresh {
-		ctx, done, err := s.bind(ctx)
-		if err != nil {
-			return err
-		}
-		defer done()
-		_, err = s.catchUp(ctx)
-		return err
-	}
-	if !s.verified() && s.replica.State().Roster != nil {
-		return failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
-	}
-	s.need(0)
-	if s.Removed() {
-		return nil
-	}
-	s.recallOwnCommits()
-	if level >= Optimistic {
-		s.courier.Warm()
-	}
-	s.awaitOwnCommits(ctx, level)
-	return nil
-}
-
-func (s *Strand) awaitOwnCommits(ctx context.Context, level Level) {
-	own, wait := s.acknowledged.Load(), ownWritesWait
-	if s.replica.State().Index >= own || level == foreseen || level == Retried && !s.conflicted.Load() {
-		return
-	}
-	if level >= Optimistic {
-		s.keepClose()
-	}
-	if level == Retried {
-		wait = retriedWait
-	}
-	s.waitBriefly(ctx, wait, own)
 }
 
 func (s *Strand) waitBriefly(ctx context.Context, d time.Duration, index uint64) bool {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -14,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -33,17 +36,56 @@ type Promise func(within time.Duration)
 
 // Remote runs a read-only program, fresh, on a storage member.
 func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
+	call := func(ids.Device) *wire.Call { return &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}} }
+	reply, _, err := remoteCaller{s, call}.askAny(ctx)
+	return receiptOf(reply.GetPosition(), reply.GetIndex(), reply.GetBody(), err)
+}
+
+func (h txnHost) AskAny(ctx context.Context, step *wire.Step) (*wire.Reply, ids.Device, error) {
+	return h.stepCaller(step).askAny(ctx)
+}
+
+func (h txnHost) AskVoter(ctx context.Context, voter ids.Device, step *wire.Step) (*wire.Reply, error) {
+	ctx, done, err := h.s.bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	reply, _, err := h.stepCaller(step).ask(ctx, []ids.Device{voter}, 0)
+	return reply, err
+}
+
+// stepCaller gives a read index only to the leader. An index alone doesn't prove that any other voter is current.
+func (h txnHost) stepCaller(step *wire.Step) remoteCaller {
+	return remoteCaller{h.s, func(to ids.Device) *wire.Call {
+		own := proto.CloneOf(step)
+		if own.History = h.s.history(); to != h.s.courier.Leader() {
+			own.Needs = 0
+		}
+		return &wire.Call{Request: &wire.Call_Step{Step: own}}
+	}}
+}
+
+// remoteCaller has SQL run on a voter.
+type remoteCaller struct {
+	strand *Strand
+	call   func(to ids.Device) *wire.Call
+}
+
+// askAny calls the leader, and the other voters in turn if it fails or falls silent, until one gives a real answer.
+func (c remoteCaller) askAny(ctx context.Context) (_ *wire.Reply, voter ids.Device, _ error) {
+	s := c.strand
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
-		return Receipt{}, err
+		return nil, voter, err
 	}
 	defer done()
 	if s.Removed() {
-		return Receipt{}, errRemoved
+		return nil, voter, errRemoved
 	}
 	began := time.Now()
 	if err := s.courier.Find(ctx); err != nil {
-		return Receipt{}, err
+		return nil, voter, err
 	}
 	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -54,22 +96,23 @@ func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
 		}
 	})
 	defer watch.Stop()
-	reply, err := s.askStorage(ctx, &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}})
-	return receiptOf(reply.GetPosition(), reply.GetIndex(), reply.GetBody(), err)
+	// The leader is asked again last, in case only a message was lost.
+	leader := s.courier.Leader()
+	others := slices.DeleteFunc(s.sources(false), func(d ids.Device) bool { return d == leader })
+	return c.ask(ctx, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
 }
 
-// askStorage calls the leader, and the other voters in turn if it fails or falls silent, until one gives a real answer.
-func (s *Strand) askStorage(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+// ask calls each target when the one before has failed or fallen silent. It gives up at the first silence after patience.
+func (c remoteCaller) ask(ctx context.Context, targets []ids.Device, patience time.Duration) (*wire.Reply, ids.Device, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
 		reply *wire.Reply
+		from  ids.Device
 		err   error
 	}
-	// The leader is asked again last, in case only a message was lost.
-	leader := s.courier.Leader()
-	targets := slices.Concat([]ids.Device{leader}, slices.DeleteFunc(s.sources(false), func(d ids.Device) bool { return d == leader }), []ids.Device{leader})
-	results, giveUp := make(chan result, len(targets)), time.Now().Add(remoteTimeout)
+	s := c.strand
+	results, giveUp := make(chan result, len(targets)), time.Now().Add(patience)
 	silence := time.NewTimer(hedgeAfter)
 	defer silence.Stop()
 	promised := func(within time.Duration) { silence.Reset(max(within, hedgeAfter)) }
@@ -78,31 +121,25 @@ func (s *Strand) askStorage(ctx context.Context, call *wire.Call) (*wire.Reply, 
 		if len(targets) > 0 {
 			silence.Reset(hedgeAfter)
 			go func(to ids.Device) {
-				reply, err := s.device.Call(ctx, to, link.Steady, s.id, &wire.Call{Request: call.GetRequest()}, promised)
-				results <- result{reply, err}
+				reply, err := s.device.Call(ctx, to, link.Steady, s.id, c.call(to), promised)
+				results <- result{reply, to, err}
 			}(targets[0])
 			targets, waiting = targets[1:], waiting+1
 		}
 		select {
 		case last = <-results:
 			waiting--
-			if !passing(last.err) || ctx.Err() != nil {
-				return last.reply, last.err
+			if !txn.Passing(last.err) || ctx.Err() != nil {
+				return last.reply, last.from, last.err
 			}
 		case <-silence.C:
 			if time.Now().After(giveUp) {
-				return nil, failure.New(failure.NoQuorum, "no storage member answered the read")
+				return nil, last.from, failure.New(failure.NoQuorum, "no storage member answered the read")
 			}
 			silence.Reset(hedgeAfter)
 		}
 	}
-	return last.reply, last.err
-}
-
-// passing reports whether another storage member might do better.
-func passing(err error) bool {
-	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
-		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal)
+	return last.reply, last.from, last.err
 }
 
 // NewRemoteReads bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
@@ -111,17 +148,64 @@ func NewRemoteReads() *task.Turns[ids.Device] {
 	return task.NewTurns[ids.Device](inAll, perDevice)
 }
 
-func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte, promise Promise) (reply *wire.Reply, err error) {
+func (s *Strand) serveRemote(ctx context.Context, from ids.Device, program []byte, promise Promise) (*wire.Reply, error) {
+	r, err := s.readFor(ctx, from, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Release()
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+		outcome := s.device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
+		return &wire.Reply{Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index}, outcome.Err
+	})
+}
+
+func (s *Strand) serveStep(ctx context.Context, from ids.Device, step *wire.Step, promise Promise) (_ *wire.Reply, err error) {
+	caller := txn.Caller{Strand: s.id, Device: from}
+	if step.GetProgram() == nil {
+		s.device.sessions.End(caller, step.GetSession())
+		return new(wire.Reply), nil
+	}
+	var r *txn.Reading
+	switch {
+	case !step.GetOpen():
+		err = s.checkMember(from)
+	case step.GetHistory() != s.history():
+		err = replica.ErrCopying
+	default:
+		if r, err = s.readFor(ctx, from, step.GetNeeds()); err == nil {
+			defer r.Release()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) { return s.device.sessions.Serve(ctx, s.device.Pool, caller, step, r) })
+}
+
+// readFor returns a fresh snapshot for another device, which may have supplied the read index.
+func (s *Strand) readFor(ctx context.Context, reader ids.Device, index uint64) (*txn.Reading, error) {
 	if s.voter.Load() == nil {
 		return nil, replica.ErrCopying
 	}
-	if _, err := s.catchUp(ctx); err != nil {
-		return nil, failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
+	// The index is only waited for, so that a false one can't reach the feed.
+	if index != 0 && !s.waitBriefly(ctx, hedgeAfter/4, index) {
+		index = 0
 	}
+	r, err := s.readFresh(ctx, reader, time.Now(), index)
+	if errors.Is(err, failure.Removed) && s.Removed() || txn.Passing(err) {
+		err = failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
+	}
+	return r, err
+}
+
+// inTurn runs SQL for another device when the node has room, and keeps that device patient.
+func (s *Strand) inTurn(ctx context.Context, from ids.Device, promise Promise, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
 	waiting, cancel := context.WithTimeoutCause(ctx, turnTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
 	defer cancel()
 	err = s.device.RemoteReads.Do(waiting, from, func() (err error) {
-		reply, err = s.runRemote(ctx, from, program, promise)
+		defer keepPromising(promise)()
+		reply, err = run()
 		return err
 	})
 	if transfer := time.Duration(len(reply.GetBody())) * time.Second / slowLinkBytesPerS; transfer > hedgeAfter/2 {
@@ -145,19 +229,4 @@ func keepPromising(promise Promise) (stop func()) {
 		}
 	})
 	return func() { close(stopped); running.Wait() }
-}
-
-func (s *Strand) runRemote(ctx context.Context, from ids.Device, program []byte, promise Promise) (*wire.Reply, error) {
-	snapshot, err := s.show(ctx, Fresh)
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Release()
-	env, err := s.env(snapshot, from)
-	if err != nil {
-		return nil, err
-	}
-	defer keepPromising(promise)()
-	outcome := s.device.Pool.Trial(ctx, snapshot.Base(), env, program, true, sequencer.Budget)
-	return &wire.Reply{Body: outcome.Results, Position: snapshot.Position, Index: snapshot.Index}, outcome.Err
 }

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup"
-	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
@@ -31,6 +30,7 @@ import (
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -56,6 +56,7 @@ type Device struct {
 
 	backlogs backlogs
 	retries  courier.Budget
+	sessions txn.Sessions
 
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.
@@ -64,17 +65,16 @@ type Device struct {
 
 // Strand is safe for concurrent use.
 type Strand struct {
-	device   *Device
-	id       ids.Strand
-	log      *slog.Logger
-	replica  *replica.Replica
-	courier  *courier.Courier
-	source   *feed.Source
-	outbox   *outbox.Outbox
-	direct   numbering
-	pending  pending
-	gate     contention.Gate[*Reading]
-	chaining *task.Worker
+	device  *Device
+	id      ids.Strand
+	log     *slog.Logger
+	replica *replica.Replica
+	courier *courier.Courier
+	source  *feed.Source
+	outbox  *outbox.Outbox
+	direct  numbering
+
+	transactions *txn.Manager
 
 	ctx    context.Context //nolint:containedctx // the strand's lifetime
 	cancel context.CancelCauseFunc
@@ -98,18 +98,12 @@ type Strand struct {
 	exclusive task.LongLock
 	// noting is held while the roster is passed on.
 	noting task.LongLock
-	// outage is the latest error of a chain that found no quorum.
-	outage atomic.Pointer[failure.Error]
 	// acknowledged is the log index of this device's latest commit.
 	acknowledged atomic.Uint64
 	// forgetful says that a crash may have erased the memory of later ones. The next read index covers them.
 	forgetful atomic.Bool
 	// saved says that Close has put those two on disk.
 	saved atomic.Bool
-	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
-	conflicted atomic.Bool
-	// misread says that one of them conflicted on something other than a guard.
-	misread atomic.Bool
 
 	saving     sync.Mutex
 	membership atomic.Pointer[wire.Membership]
@@ -140,12 +134,13 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.acknowledged.Store(m.GetAcknowledged())
 	s.forgetful.Store(m.GetForgetful())
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	s.steward, s.chaining = task.NewWorker(s.adjust), task.NewWorker(s.sendChains)
+	s.steward = task.NewWorker(s.adjust)
 	var err error
 	s.replica, err = replica.Open(replica.Options{
 		Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
 	})
 	if err == nil {
+		s.transactions = txn.New(s.ctx, txnHost{s}, s.replica, d.Pool)
 		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
 		s.courier = courier.New(courier.Options{
 			Paths: d.Network, Budget: &d.retries,
@@ -197,12 +192,13 @@ func (s *Strand) Close() error {
 	s.cancel(ErrClosed)
 	s.mu.Unlock()
 	s.steward.Close()
-	s.chaining.Close()
+	s.transactions.Close()
 	s.outbox.Close()
 	s.exclusive.Lock()
 	s.dropRole()
 	s.exclusive.Unlock()
 	s.busy.Wait()
+	s.device.sessions.Close(s.id)
 	s.source.Close()
 	s.saveOwnCommits()
 	return s.replica.Close()

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -22,13 +23,7 @@ type Request struct {
 }
 
 // Receipt says where a verdict stands in the order.
-type Receipt struct {
-	// Position is that of a commit, and FailedAt that of the state on which a program failed.
-	Position, FailedAt uint64
-	// Index is set for a rejection or a conflict too. A retry should wait for it with [Strand.WaitApplied].
-	Index   uint64
-	Results []byte
-}
+type Receipt = txn.Receipt
 
 // Submit sends a transaction to the leader and waits for its verdict.
 // Any error but unknown_outcome means that it has not committed and never will.
@@ -77,13 +72,13 @@ func (s *Strand) deliver(ctx context.Context, tx *wire.Transaction, settle bool)
 	if err != nil {
 		return Receipt{}, err
 	}
-	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
+	settlePending, committedAt := s.transactions.Sending(tx.GetProgram()), uint64(0)
 	answers, err := s.courier.Deliver(ctx, m)
 	receipt, err := s.conclude(idIn(m, 0), answers[0], err, settle)
 	if err == nil {
 		committedAt = receipt.Index
 	}
-	s.pending.settle(write, committedAt, s.replica.State().Index)
+	settlePending(committedAt)
 	return receipt, err
 }
 

@@ -2034,6 +2034,7 @@ type Call struct {
 	//	*Call_Pages
 	//	*Call_RemoteRead
 	//	*Call_Enlist
+	//	*Call_Step
 	//	*Call_Progress
 	//	*Call_LogEnd
 	//	*Call_LogEntries
@@ -2117,6 +2118,15 @@ func (x *Call) GetEnlist() *Enlist {
 	return nil
 }
 
+func (x *Call) GetStep() *Step {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Step); ok {
+			return x.Step
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetProgress() bool {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Progress); ok {
@@ -2185,6 +2195,10 @@ type Call_Enlist struct {
 	Enlist *Enlist `protobuf:"bytes,4,opt,name=enlist,proto3,oneof"`
 }
 
+type Call_Step struct {
+	Step *Step `protobuf:"bytes,20,opt,name=step,proto3,oneof"`
+}
+
 type Call_Progress struct {
 	Progress bool `protobuf:"varint,5,opt,name=progress,proto3,oneof"` // how far has your replica got?
 }
@@ -2210,6 +2224,8 @@ func (*Call_Pages) isCall_Request() {}
 func (*Call_RemoteRead) isCall_Request() {}
 
 func (*Call_Enlist) isCall_Request() {}
+
+func (*Call_Step) isCall_Request() {}
 
 func (*Call_Progress) isCall_Request() {}
 
@@ -2284,6 +2300,103 @@ func (x *Appeal) GetFounder() []byte {
 	return nil
 }
 
+// Step is part of a transaction that runs in a session on a voter. One with no program ends the session.
+type Step struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	// From engine.Proxy.
+	Program []byte `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	// A statement to describe afterwards. The reply is then its description.
+	Describe string `protobuf:"bytes,3,opt,name=describe,proto3" json:"describe,omitempty"`
+	// The step starts the session, on a fresh snapshot.
+	Open     bool `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	ReadOnly bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// A read index, and the history that it belongs to. Without one the voter gets its own.
+	Needs         uint64 `protobuf:"varint,6,opt,name=needs,proto3" json:"needs,omitempty"`
+	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_messages_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Step) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Step) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *Step) GetDescribe() string {
+	if x != nil {
+		return x.Describe
+	}
+	return ""
+}
+
+func (x *Step) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *Step) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *Step) GetNeeds() uint64 {
+	if x != nil {
+		return x.Needs
+	}
+	return 0
+}
+
+func (x *Step) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // LogAfter names an entry, and so all those before it.
 type LogAfter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2295,7 +2408,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2420,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2433,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2350,7 +2463,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2475,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2488,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2423,7 +2536,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2548,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2561,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2544,7 +2657,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2669,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2682,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2590,7 +2703,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2715,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2728,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ticket) GetName() string {
@@ -2670,7 +2783,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2795,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2808,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -2881,13 +2994,14 @@ const file_messages_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x1d\n" +
 	"\tStaleDisk\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\"\x8d\x03\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\"\xba\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
 	"\vremote_read\x18\x03 \x01(\fH\x00R\n" +
 	"remoteRead\x121\n" +
-	"\x06enlist\x18\x04 \x01(\v2\x17.strandline.wire.EnlistH\x00R\x06enlist\x12\x1c\n" +
+	"\x06enlist\x18\x04 \x01(\v2\x17.strandline.wire.EnlistH\x00R\x06enlist\x12+\n" +
+	"\x04step\x18\x14 \x01(\v2\x15.strandline.wire.StepH\x00R\x04step\x12\x1c\n" +
 	"\bprogress\x18\x05 \x01(\bH\x00R\bprogress\x124\n" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
@@ -2899,7 +3013,15 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Appeal\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\afounder\x18\x03 \x01(\fR\afounder\"4\n" +
+	"\afounder\x18\x03 \x01(\fR\afounder\"\xb7\x01\n" +
+	"\x04Step\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
+	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x1a\n" +
+	"\bdescribe\x18\x03 \x01(\tR\bdescribe\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\x12\x1b\n" +
+	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x14\n" +
+	"\x05needs\x18\x06 \x01(\x04R\x05needs\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"4\n" +
 	"\bLogAfter\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"H\n" +
@@ -2944,7 +3066,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),       // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),      // 1: strandline.wire.Envelope
@@ -2969,12 +3091,13 @@ var file_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),     // 20: strandline.wire.StaleDisk
 	(*Call)(nil),          // 21: strandline.wire.Call
 	(*Appeal)(nil),        // 22: strandline.wire.Appeal
-	(*LogAfter)(nil),      // 23: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 24: strandline.wire.Enlist
-	(*Reply)(nil),         // 25: strandline.wire.Reply
-	(*Unknown)(nil),       // 26: strandline.wire.Unknown
-	(*Ticket)(nil),        // 27: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 28: strandline.wire.Whereabouts
+	(*Step)(nil),          // 23: strandline.wire.Step
+	(*LogAfter)(nil),      // 24: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 25: strandline.wire.Enlist
+	(*Reply)(nil),         // 26: strandline.wire.Reply
+	(*Unknown)(nil),       // 27: strandline.wire.Unknown
+	(*Ticket)(nil),        // 28: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 29: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -2986,9 +3109,9 @@ var file_messages_proto_depIdxs = []int32{
 	15, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	18, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	21, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	25, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	26, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	27, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	26, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	27, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	28, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	20, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
@@ -3004,18 +3127,19 @@ var file_messages_proto_depIdxs = []int32{
 	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
 	19, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
 	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	24, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	23, // 28: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	23, // 29: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	22, // 30: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	2,  // 31: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 32: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 33: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	25, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	23, // 28: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	24, // 29: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	24, // 30: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	22, // 31: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	2,  // 32: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 33: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 34: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3045,6 +3169,7 @@ func file_messages_proto_init() {
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
+		(*Call_Step)(nil),
 		(*Call_Progress)(nil),
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
@@ -3057,7 +3182,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ const (
 	StaleHeader          = "Strandline-Stale"
 	ProvisionalHeader    = "Strandline-Provisional"
 	LacksOwnWritesHeader = "Strandline-Lacks-Own-Writes"
+	RemoteHeader         = "Strandline-Remote"
 	KeyHeader            = "Idempotency-Key"
 )
 

@@ -23,7 +23,7 @@ func (c *checker) checkLooks() {
 		if op.Kind != Look || !op.succeeded() {
 			continue
 		}
-		labelled := op.LabelledStale == (op.Level != Fresh) && (!op.Provisional || op.Level == Optimistic)
+		labelled := op.LabelledStale == (op.Level != Fresh && op.Level != Remote) && (!op.Provisional || op.Level == Optimistic)
 		c.expect(labelled, Stamp, "a transaction's label is not its level's", op)
 		whole := op.State != State{}
 		switch {

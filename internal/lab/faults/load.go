@@ -227,6 +227,9 @@ func noteState(op *check.Op, reply client.Result) (err error) {
 
 func noteStamp(op *check.Op, s strandline.Stamp) {
 	op.Position, op.LabelledStale, op.LacksOwnWrites, op.Provisional = s.Position, s.Stale, s.LacksOwnWrites, s.Provisional
+	if s.Remote && op.Kind == check.Look { // it is then held to the promises of a remote read
+		op.Level = check.Remote
+	}
 }
 
 // stateOf converts the result of check.SelectState.

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // client makes one application's requests of one life of a node.
@@ -125,7 +126,7 @@ func (c client) queue() {
 }
 
 // inTransaction runs fn on a snapshot.
-func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*strand.Reading, *engine.Tx) error) error {
+func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*txn.Reading, *engine.Tx) error) error {
 	reading, err := c.strand.Read(ctx, level)
 	if err != nil {
 		return err
@@ -139,7 +140,12 @@ func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*
 	return fn(reading, tx)
 }
 
-func query(ctx context.Context, tx *engine.Tx, sql string, args ...any) ([][]any, error) {
+// runner is a transaction of either package.
+type runner interface {
+	Run(context.Context, engine.Statement) (*engine.Result, error)
+}
+
+func query(ctx context.Context, tx runner, sql string, args ...any) ([][]any, error) {
 	result, err := tx.Run(ctx, engine.Statement{SQL: sql, Args: args})
 	if err != nil {
 		return nil, err
@@ -164,33 +170,30 @@ func (c client) contend() {
 	}
 }
 
-// attempt decides in the application, from balances that may be old or provisional. Its request begins with the commit.
+// attempt decides in the application, from balances that may be old or provisional.
+// A payment's request begins with its commit. A decline may rest on any state since its transaction began.
 func (c client) attempt(t check.Transfer) failure.Code {
-	reading, err := c.strand.Read(c.ctx, strand.Chained)
+	began := c.world.now()
+	tx, err := c.strand.Transactions().Begin(c.ctx, txn.Options{Level: txn.Chained})
 	if err != nil {
 		return check.NotSent
 	}
-	tx, err := c.node.Pool().Begin(reading.Base, reading.Env, true)
-	if err != nil {
-		reading.Release()
-		return check.NotSent
-	}
-	op, ended := check.Op{Kind: check.Pay, Transfer: t}, false
+	defer tx.Close()
+	op := check.Op{Kind: check.Pay, Transfer: t}
 	if decide(c.ctx, tx, &op) == nil {
 		op = c.ask(op, func(ctx context.Context, op *check.Op) error {
-			receipt, err := c.strand.Commit(ctx, reading, tx, op.Kind == check.Pay)
-			op.Position, ended = receipt.Position, true
+			if op.Kind == check.Decline {
+				op.Start = began
+			}
+			receipt, err := tx.Finish(ctx, op.Kind == check.Pay)
+			op.Position = receipt.Position
 			return err
 		})
-	}
-	if !ended {
-		tx.Close()
-		reading.Release()
 	}
 	return op.Code
 }
 
-func decide(ctx context.Context, tx *engine.Tx, op *check.Op) error {
+func decide(ctx context.Context, tx runner, op *check.Op) error {
 	t := op.Transfer
 	for _, account := range []int{t.Payer, t.Payee} {
 		rows, err := query(ctx, tx, check.SelectBalance, int64(account))
@@ -225,7 +228,7 @@ func (c client) read(level check.Level) check.Op {
 		if level == check.Stale {
 			local = strand.Stale
 		}
-		return c.inTransaction(ctx, local, func(reading *strand.Reading, tx *engine.Tx) error {
+		return c.inTransaction(ctx, local, func(reading *txn.Reading, tx *engine.Tx) error {
 			rows, err := query(ctx, tx, check.SelectState)
 			if err == nil {
 				op.State, op.Position = stateOf(rows[0]), reading.Env.Position
@@ -279,7 +282,7 @@ func (c client) addBallast() {
 }
 
 func (c client) ledger() (ledger []check.Row, err error) {
-	err = c.inTransaction(c.ctx, strand.Fresh, func(_ *strand.Reading, tx *engine.Tx) error {
+	err = c.inTransaction(c.ctx, strand.Fresh, func(_ *txn.Reading, tx *engine.Tx) error {
 		rows, err := query(c.ctx, tx, check.SelectRows, int64(0), int64(math.MaxInt32))
 		for _, values := range rows {
 			row, malformed := check.NewRow(values)

@@ -1,4 +1,4 @@
-package strand
+package txn
 
 import (
 	"context"
@@ -28,16 +28,17 @@ type chain struct {
 	left  chan *place
 	bytes int
 
-	// submit and delivery are set before sent is closed, unless it couldn't be; err is set before answered is.
+	// delivery is set before sent is closed, unless it couldn't be; err is set before answered is.
 	sent, answered chan struct{}
-	submit         *wire.Submit
-	delivery       *courier.Delivery
+	delivery       Delivery
 	err            error
 }
 
 // place is a transaction's right to be a link of a chain.
 type place struct {
 	chain *chain
+	// reading shows the chain as it was when the place opened. Whoever is given the place must release it.
+	reading *Reading
 	// saw is how many links there were when it began, and index is its own number once the chain is sent.
 	saw, index int
 	topic      uint64
@@ -58,7 +59,8 @@ func (p *place) leave(tx *wire.Transaction) bool {
 	return true
 }
 
-func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, error) {
+// collect waits for the verdict on the transaction that was left in the place.
+func (p *place) collect(ctx context.Context, writes bool) (Receipt, error) {
 	c := p.chain
 	if <-c.sent; c.delivery == nil {
 		return Receipt{}, c.err
@@ -75,7 +77,7 @@ func (s *Strand) collect(ctx context.Context, p *place, settle bool) (Receipt, e
 		case <-time.After(contention.PlaceTime):
 		}
 	}
-	return s.conclude(idIn(c.submit, p.index), c.delivery.Collect(p.index), undelivered, settle)
+	return c.delivery.Collect(p.index, undelivered, writes)
 }
 
 // topicOf names a first query. See [contention.Claim].
@@ -88,59 +90,55 @@ func topicOf(first engine.Statement) uint64 {
 
 var topics = maphash.MakeSeed()
 
-// awaitPlace returns a reading at the end of a chain, or nil if the transaction should run alone after all.
-func (s *Strand) awaitPlace(ctx context.Context, topic uint64) (*Reading, error) {
-	ctx, done, err := s.bind(ctx)
+// awaitPlace returns a place at the end of a chain, or nil if the transaction should run alone after all.
+func (m *Manager) awaitPlace(ctx context.Context, topic uint64) (*place, error) {
+	ctx, done, err := m.host.Bind(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	before := s.outage.Load()
 	// A chain that is already being built may be older than what this device has since shown or acknowledged.
-	claim := contention.Claim{Needs: max(s.replica.SafeIndex(), s.acknowledged.Load()), Topic: topic}
-	r, err := s.gate.Wait(ctx, claim, s.chaining.Kick)
-	if outage := s.outage.Load(); r == nil && err == nil && outage != before {
-		return nil, outage // it has waited out one search for a quorum already
-	}
-	return r, err
+	claim := contention.Claim{Needs: max(m.replica.SafeIndex(), m.host.Acknowledged()), Topic: topic}
+	return m.gate.Wait(ctx, claim, m.chaining.Kick)
 }
 
-// sendChains sends one chain at a time for as long as transactions wait. After trouble they go on alone.
-func (s *Strand) sendChains() {
-	for s.gate.Busy() {
-		c, err := s.buildChain()
+// sendChains sends one chain at a time for as long as transactions wait. It repeats nothing.
+func (m *Manager) sendChains() {
+	for m.gate.Busy() {
+		c, err := m.buildChain()
 		if err == nil && len(c.links) > 0 {
-			err = s.sendChain(c)
+			err = m.sendChain(c)
 		}
-		if errors.Is(err, failure.NoQuorum) {
-			s.outage.Store(failure.From(err))
-		}
-		if err != nil {
-			s.gate.Open()
+		switch {
+		case errors.Is(err, failure.NoQuorum), errors.Is(err, failure.Overloaded):
+			m.gate.Refuse(err) // alone, each would only search or be refused again
+		case err != nil:
+			m.gate.Open()
 		}
 	}
 }
 
-func (s *Strand) buildChain() (*chain, error) {
-	own := s.acknowledged.Load()
-	base, err := s.read(s.ctx, Chained)
+func (m *Manager) buildChain() (*chain, error) {
+	own := m.host.Acknowledged()
+	m.host.Warm()
+	base, err := m.readStale(m.ctx, OwnWritesWait)
 	if err != nil {
 		return nil, err
 	}
 	defer base.Release()
-	if base.snapshot.Index < own {
+	if base.Snapshot.Index < own {
 		return nil, failure.New(failure.CatchingUp, "the replica lacks this device's own commits")
 	}
 	c := &chain{base: base, left: make(chan *place, contention.MaxChain), sent: make(chan struct{}), answered: make(chan struct{})}
-	admit := s.gate.Admit(base.snapshot.Index)
+	admit := m.gate.Admit(base.Snapshot.Index)
 	for {
-		arrival := s.gate.Arrival()
+		arrival := m.gate.Arrival()
 		for c.hasRoom() {
 			granted, topic := admit(c.topics())
 			if granted == nil {
 				break
 			}
-			granted <- s.openPlace(c, topic)
+			granted <- m.openPlace(c, topic)
 		}
 		if len(c.open) == 0 {
 			return c, nil
@@ -150,8 +148,8 @@ func (s *Strand) buildChain() (*chain, error) {
 			continue
 		}
 		c.open = slices.DeleteFunc(c.open, func(other *place) bool { return other == p })
-		if s.gate.Left(inTime); inTime && p.tx != nil {
-			s.link(c, p)
+		if m.gate.Left(inTime); inTime && p.tx != nil {
+			m.link(c, p)
 		}
 	}
 }
@@ -167,14 +165,14 @@ func (c *chain) hasRoom() bool {
 	return c.bytes <= contention.MaxChainBytes/2 && len(changesAfter(c.links).Pages) <= contention.MaxChainPages
 }
 
-func (s *Strand) openPlace(c *chain, topic uint64) *Reading {
+func (m *Manager) openPlace(c *chain, topic uint64) *place {
 	r := *c.base
-	r.snapshot.Retain()
-	s.freshen(&r.Env)
-	r.Base, r.LacksOwnWrites = c.after(c.links), s.mayLackOwnCommits(r.snapshot.Index)
-	r.place = &place{chain: c, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
-	c.open = append(c.open, r.place)
-	return &r
+	r.Snapshot.Retain()
+	m.host.Freshen(&r.Env)
+	r.Base, r.LacksOwnWrites = c.after(c.links), m.host.MayLackOwnCommits(r.Snapshot.Index)
+	p := &place{chain: c, reading: &r, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
+	c.open = append(c.open, p)
+	return p
 }
 
 // await returns the next place to close, and whether its transaction ended in time, or nil after an arrival.
@@ -194,49 +192,46 @@ func (c *chain) await(arrival <-chan struct{}) (_ *place, inTime bool) {
 }
 
 // sendChain returns once the replica holds the end of the chain's round.
-func (s *Strand) sendChain(c *chain) error {
+func (m *Manager) sendChain(c *chain) error {
 	txs := make([]*wire.Transaction, len(c.links))
 	for i, l := range c.links {
 		txs[i], l.index = l.tx, i
 	}
-	if c.submit, c.err = s.direct.number(txs...); c.err != nil {
-		close(c.sent)
+	c.delivery, c.err = m.host.PrepareChain(txs)
+	if close(c.sent); c.delivery == nil {
 		return c.err
 	}
-	c.submit.Chain = true
-	c.delivery = s.courier.Prepare(c.submit)
-	close(c.sent)
-	c.err = c.delivery.Run(s.ctx)
-	verdicts, index := c.delivery.Verdicts()
+	verdicts, index, err := c.delivery.Run(m.ctx)
+	c.err = err
 	conflicts, turn := 0, false
 	for _, v := range verdicts {
 		if turn = turn || v.GetTurn(); v.GetFailure().Is(failure.Conflict) {
 			conflicts++
 		}
 	}
-	s.gate.Answered(conflicts, turn)
+	m.gate.Answered(conflicts, turn)
 	close(c.answered)
 	if c.err != nil {
 		return c.err
 	}
-	return s.awaitRound(index)
+	return m.awaitRound(index)
 }
 
 // awaitRound waits for the replica to reach a committed index. Whoever is in line is owed a prompt no_quorum if the
 // majority has gone meanwhile, and would otherwise begin to look for it only after this wait.
-func (s *Strand) awaitRound(index uint64) error {
+func (m *Manager) awaitRound(index uint64) error {
 	const late = 250 * time.Millisecond
-	ctx, stop := context.WithCancelCause(s.ctx)
+	ctx, stop := context.WithCancelCause(m.ctx)
 	defer stop(nil)
-	s.spawn(func() {
+	m.host.Spawn(func() {
 		for began := time.Now(); task.Sleep(ctx, late); {
-			if _, err := s.readIndex(ctx); err != nil {
+			if _, err := m.host.ReadIndex(ctx); err != nil {
 				stop(err)
 			} else if time.Since(began) > courier.GiveUpAfter {
 				stop(replica.ErrCopying)
 			}
 		}
 	})
-	s.need(index)
-	return s.replica.Wait(ctx, index)
+	m.host.Need(index)
+	return m.replica.Wait(ctx, index)
 }

@@ -1,4 +1,4 @@
-package strand
+package txn
 
 import (
 	"context"
@@ -24,24 +24,16 @@ const (
 	foresightTime    = 20 * time.Millisecond
 )
 
-// readForGuard is read, once the device's pending writes would no longer flip the first query, if that is a guard.
-func (s *Strand) readForGuard(ctx context.Context, level Level, first engine.Statement) (*Reading, error) {
+// foresee waits until the device's pending writes would no longer flip the first query, if that is a guard.
+// It reports whether the transaction can do without the device's own commits.
+func (t *Tx) foresee(ctx context.Context) bool {
+	m := t.manager
 	// An application whose transactions overlap must be ready for conflicts. Any other relies on seeing its last commit.
-	eager := level == Chained && s.pending.overlapping() && !s.misread.Load()
-	if !s.conflicted.Load() && (!eager || s.replica.State().Index >= s.acknowledged.Load()) {
-		return s.read(ctx, level)
+	eager := t.options.Level == Chained && m.pending.overlapping() && !m.misread.Load()
+	if !m.conflicted.Load() && (!eager || m.replica.State().Index >= m.host.Acknowledged()) {
+		return false
 	}
-	asked, outlook := s.awaitFlip(ctx, first)
-	if eager && outlook == steady {
-		level = foreseen
-	}
-	r, err := s.read(ctx, level)
-	if err != nil {
-		asked.drop()
-		return nil, err
-	}
-	r.asked = asked
-	return r, nil
+	return t.awaitFlip(ctx) == steady && eager
 }
 
 // outlook is what the device's pending writes will do to a guard.
@@ -53,17 +45,18 @@ const (
 	flips
 )
 
-// awaitFlip returns the question that it asked, if it had to wait. If the wait runs out, the transaction takes its chance.
-func (s *Strand) awaitFlip(ctx context.Context, guard engine.Statement) (asked *question, _ outlook) {
-	ctx, cancel := context.WithTimeout(ctx, ownWritesWait)
+// awaitFlip asks for a read index if it has to wait. If the wait runs out, the transaction takes its chance.
+func (t *Tx) awaitFlip(ctx context.Context) outlook {
+	m := t.manager
+	ctx, cancel := context.WithTimeout(ctx, OwnWritesWait)
 	defer cancel()
 	for ctx.Err() == nil {
-		advanced, answered := s.replica.Advanced().Next(), s.pending.answered.Next()
-		if o := s.foresee(ctx, guard); o != flips {
-			return asked, o
+		advanced, answered := m.replica.Advanced().Next(), m.pending.answered.Next()
+		if o := m.outlook(ctx, t.options.First); o != flips {
+			return o
 		}
-		if asked == nil {
-			asked = s.ask()
+		if t.asked == nil {
+			t.asked = m.ask()
 		}
 		select {
 		case <-advanced:
@@ -71,34 +64,34 @@ func (s *Strand) awaitFlip(ctx context.Context, guard engine.Statement) (asked *
 		case <-ctx.Done():
 		}
 	}
-	return asked, flips
+	return flips
 }
 
-// foresee compares a query's yes or no on the replica's head with its answer after the pending writes.
-func (s *Strand) foresee(ctx context.Context, guard engine.Statement) outlook {
-	own := s.acknowledged.Load()
-	head, err := s.replica.Head()
+// outlook compares a query's yes or no on the replica's head with its answer after the pending writes.
+func (m *Manager) outlook(ctx context.Context, guard engine.Statement) outlook {
+	own := m.host.Acknowledged()
+	head, err := m.replica.Head()
 	if err != nil {
 		return unknown
 	}
 	defer head.Release()
-	programs, latest := s.pending.after(head.Index)
-	env, err := s.env(head, s.device.Self)
+	programs, latest := m.pending.after(head.Index)
+	env, err := m.host.Env(head)
 	if err != nil || len(programs) == 0 || len(programs) > maxForeseen || latest < own {
 		return unknown
 	}
 	ctx, cancel := context.WithTimeout(ctx, foresightTime)
 	defer cancel()
-	record := s.recordGuard(ctx, head.Base(), env, guard)
+	record := m.recordGuard(ctx, head.Base(), env, guard)
 	if record == nil {
 		return unknown
 	}
 	var changes pages.Changes
 	for _, program := range programs {
-		written, _ := s.device.Pool.Rehearse(ctx, overlaid(head.Base(), changes), env, program, engine.Budget{}) // one that fails writes nothing
+		written, _ := m.pool.Rehearse(ctx, overlaid(head.Base(), changes), env, program, engine.Budget{}) // one that fails writes nothing
 		changes = merge(changes, written)
 	}
-	switch err := s.device.Pool.Trial(ctx, overlaid(head.Base(), changes), env, record, false, engine.Budget{}).Err; {
+	switch err := m.pool.Trial(ctx, overlaid(head.Base(), changes), env, record, false, engine.Budget{}).Err; {
 	case err == nil:
 		return steady
 	case errors.Is(err, failure.Conflict):
@@ -109,8 +102,8 @@ func (s *Strand) foresee(ctx context.Context, guard engine.Statement) outlook {
 }
 
 // recordGuard returns a program that checks a query's answer, or nil unless that is a yes or a no.
-func (s *Strand) recordGuard(ctx context.Context, base engine.Base, env engine.Env, query engine.Statement) []byte {
-	tx, err := s.device.Pool.Begin(base, env, true)
+func (m *Manager) recordGuard(ctx context.Context, base engine.Base, env engine.Env, query engine.Statement) []byte {
+	tx, err := m.pool.Begin(base, env, true)
 	if err != nil {
 		return nil
 	}

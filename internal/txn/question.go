@@ -1,4 +1,4 @@
-package strand
+package txn
 
 import (
 	"context"
@@ -16,12 +16,12 @@ type question struct {
 }
 
 // ask starts a question, which the caller must drop.
-func (s *Strand) ask() *question {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (m *Manager) ask() *question {
+	ctx, cancel := context.WithCancel(m.ctx)
 	q := &question{asked: time.Now(), cancel: cancel, answered: make(chan struct{})}
-	s.spawn(func() {
+	m.host.Spawn(func() {
 		defer close(q.answered)
-		q.index, q.err = s.readIndex(ctx)
+		q.index, q.err = m.host.ReadIndex(ctx)
 	})
 	return q
 }

@@ -1,4 +1,4 @@
-package strand
+package txn
 
 import (
 	"context"
@@ -21,31 +21,31 @@ type chainLink struct {
 
 // link adds a transaction to its chain. If those that joined while it ran have changed what it saw, it tries to go
 // before them. Failing that it is doomed: nothing builds on it, but only the leader can say that it conflicts.
-func (s *Strand) link(c *chain, p *place) {
+func (m *Manager) link(c *chain, p *place) {
 	l, overlapped := chainLink{place: p}, len(c.links) > p.saw
-	links, fits := s.extend(c, c.links, l)
+	links, fits := m.extend(c, c.links, l)
 	for at := len(c.links) - 1; !fits && at >= p.saw; at-- {
-		if links, fits = s.extend(c, slices.Clip(c.links[:at]), l); fits {
-			links, fits = s.extend(c, links, c.links[at:]...)
+		if links, fits = m.extend(c, slices.Clip(c.links[:at]), l); fits {
+			links, fits = m.extend(c, links, c.links[at:]...)
 			break
 		}
 	}
 	if !fits {
 		l.tx.Doomed = true
-		links, _ = s.extend(c, c.links, l)
+		links, _ = m.extend(c, c.links, l)
 	}
 	c.links, c.bytes = links, c.bytes+len(p.tx.GetProgram())
-	s.gate.Linked(overlapped, !fits)
+	m.gate.Linked(overlapped, !fits)
 }
 
 // extend rehearses more links on top of others, and reports false if one conflicts.
-func (s *Strand) extend(c *chain, links []chainLink, more ...chainLink) ([]chainLink, bool) {
+func (m *Manager) extend(c *chain, links []chainLink, more ...chainLink) ([]chainLink, bool) {
 	env := c.base.Env
-	s.freshen(&env)
+	m.host.Freshen(&env)
 	for _, l := range more {
 		l.changes = changesAfter(links)
 		if !l.tx.GetDoomed() {
-			written, err := s.device.Pool.Rehearse(context.Background(), c.after(links), env, l.tx.GetProgram(), engine.Budget{Elapsed: contention.PlaceTime})
+			written, err := m.pool.Rehearse(context.Background(), c.after(links), env, l.tx.GetProgram(), engine.Budget{Elapsed: contention.PlaceTime})
 			if errors.Is(err, failure.Conflict) {
 				return nil, false
 			}

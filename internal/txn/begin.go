@@ -1,0 +1,94 @@
+package txn
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// OwnWritesWait is how long a read that isn't fresh waits for the device's own commits.
+	OwnWritesWait = 500 * time.Millisecond
+	// For a transaction that is retried, a longer wait than retriedWait would cost more than the conflict that it might spare.
+	retriedWait = 100 * time.Millisecond
+)
+
+// Begin starts a transaction, which the caller must Close.
+func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
+	t := &Tx{manager: m, options: o}
+	var err error
+	switch {
+	case o.Level == Remote:
+		t.options.ReadOnly = true
+		t.goRemote(o.fresh)
+	case o.Level == Stale:
+		t.reading, err = m.host.ReadStale(ctx, OwnWritesWait)
+	case o.Level == Fresh || m.behind():
+		err = t.beginFresh(ctx)
+	default:
+		err = t.beginOptimistic(ctx)
+	}
+	if err == nil && t.remote == nil {
+		t.local, err = m.pool.Begin(t.reading.Base, t.reading.Env, !o.ReadOnly)
+	}
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *Tx) beginFresh(ctx context.Context) (err error) {
+	m, o, began := t.manager, &t.options, time.Now()
+	if o.fresh == 0 {
+		if o.fresh, err = m.host.ReadIndex(ctx); err != nil {
+			return err
+		}
+	}
+	if m.host.KeepsNoCopy() || t.declared() && !m.reaches(ctx, o.fresh) {
+		t.goRemote(o.fresh)
+		return nil
+	}
+	if t.reading, err = m.host.ReadAt(ctx, began, o.fresh); err == nil {
+		t.reading.Env.Stale = o.Level != Fresh // a level has one label on the local replica
+	}
+	return err
+}
+
+// declared reports whether the transaction means to write.
+func (t *Tx) declared() bool {
+	return !t.options.ReadOnly && (t.options.Declared || t.options.Level >= Optimistic)
+}
+
+func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
+	m, o := t.manager, t.options
+	if o.Level == Chained && m.gate.Closed() {
+		if t.place, err = m.awaitPlace(ctx, topicOf(o.First)); err != nil {
+			return err
+		}
+		if t.place != nil {
+			t.reading = t.place.reading
+			return nil
+		}
+	}
+	if !m.host.Warm() {
+		t.asked = m.ask() // the leader must be found anyway, and its answer tells how far behind the replica is
+	}
+	wait := OwnWritesWait
+	switch {
+	case o.retried && m.conflicted.Load():
+		wait = retriedWait
+	case o.retried: // until a conflict has shown that the device's own commits may matter
+		wait = 0
+	case o.First.SQL != "" && t.foresee(ctx):
+		wait = 0
+	}
+	t.reading, err = m.readStale(ctx, wait)
+	return err
+}
+
+func (m *Manager) readStale(ctx context.Context, wait time.Duration) (*Reading, error) {
+	if wait > 0 && m.replica.State().Index < m.host.Acknowledged() {
+		m.host.KeepClose()
+	}
+	return m.host.ReadStale(ctx, wait)
+}

@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"context"
+	"time"
+)
+
+// A payment never waits for a catch-up. These are the rules by which it goes to a voter instead.
+
+const (
+	// A replica that lacks more than longGap entries needs several round trips, unless they are arriving already.
+	longGap = 256
+	// leastPatience keeps a busy moment on a quick network from moving work to the voters.
+	leastPatience = 100 * time.Millisecond
+	// contendedPatience is longer, because only the local replica can put a transaction in a chain.
+	contendedPatience = 2 * time.Second
+	// After missLasts, the replica gets another chance even if it is still behind the index that it missed.
+	missLasts = 10 * time.Second
+)
+
+// miss is a committed index that the replica failed to reach in time.
+type miss struct {
+	index uint64
+	at    time.Time
+}
+
+// behind reports whether the replica is known not to be worth waiting for.
+func (m *Manager) behind() bool {
+	missed := m.missed.Load()
+	return m.host.Copying() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < missLasts
+}
+
+// reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.
+func (m *Manager) reaches(ctx context.Context, index uint64) bool {
+	holds := func() bool { state := m.replica.State(); return state.Usable() && state.Index >= index }
+	if holds() {
+		return true
+	}
+	if m.behind() {
+		return false
+	}
+	m.host.Need(index)
+	wait, cancel := context.WithTimeout(ctx, m.patience(index))
+	defer cancel()
+	_ = m.replica.Advanced().Until(wait, func() bool { return holds() || m.host.Copying() }) // holds tells how it ended
+	if holds() {
+		return true
+	}
+	if ctx.Err() == nil {
+		m.missed.Store(&miss{index, time.Now()})
+	}
+	return false
+}
+
+func (m *Manager) patience(index uint64) time.Duration {
+	switch trip := m.host.Trip(); {
+	case m.gate.Closed():
+		return contendedPatience
+	case m.farFrom(index):
+		return max(trip, leastPatience) / 8
+	default: // a device that has just woken subscribes to a feed only once it has found the voters
+		return max(trip*3/2, leastPatience)
+	}
+}
+
+func (m *Manager) farFrom(index uint64) bool { return index > m.replica.State().Index+longGap }

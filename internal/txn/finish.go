@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Finish closes the transaction. If commit is set, its writes are committed. Either way, what it saw is validated
+// unless its level makes that needless. After a conflict, the next attempt can begin at once.
+// The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
+func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
+	defer t.Close()
+	if t.remote != nil {
+		return t.finishRemote(ctx, commit)
+	}
+	write := commit && t.local.Wrote()
+	if !write && t.options.Level < Optimistic {
+		return Receipt{Position: t.reading.Env.Position}, nil
+	}
+	if index, far := t.startedFarBehind(ctx); far {
+		t.manager.reaches(ctx, index) // if not, the next attempt runs on a voter
+		return Receipt{Index: index}, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
+	}
+	m, began, tx := t.manager, time.Now(), t.transaction(t.local.Program(write), write)
+	receipt, err := m.host.Track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
+	conflict := errors.Is(err, failure.Conflict)
+	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
+	misread := conflict && !t.local.IsGuard(failure.From(err).Statement)
+	if t.options.Level == Chained {
+		m.gate.Note(misread)
+	}
+	if misread {
+		m.misread.Store(true)
+	}
+	if conflict {
+		m.conflicted.Store(true)
+		m.host.KeepClose()
+		t.awaitVerdictsState(ctx, began, receipt.Index)
+	}
+	return receipt, err
+}
+
+// FinishWith runs a transaction's last statements and commits it. If one of them fails, nothing is committed.
+// On a voter they travel with the commit. If there are any, an error's Statement counts only among them.
+func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results []*engine.Result, _ Receipt, err error) {
+	defer t.Close()
+	if before := t.record().Statements(); len(last) > 0 {
+		defer func() { err = renumber(err, before) }()
+	}
+	if t.remote != nil && !t.options.ReadOnly {
+		results, err = t.remote.add(last)
+	} else {
+		results, err = t.RunAll(ctx, last)
+		for _, r := range results {
+			t.RowsAffected(ctx, r)
+			t.LastInsertID(ctx, r)
+		}
+	}
+	if err != nil {
+		if _, unconfirmed := t.Finish(ctx, false); unconfirmed != nil {
+			err = unconfirmed
+		}
+		return nil, Receipt{}, err
+	}
+	receipt, err := t.Finish(ctx, true)
+	return results, receipt, err
+}
+
+func renumber(err error, before int) error {
+	f, ok := errors.AsType[*failure.Error](err)
+	if !ok {
+		return err
+	}
+	renumbered := *f
+	renumbered.Statement = max(f.Statement-before, 0)
+	return &renumbered
+}
+
+func (t *Tx) transaction(program []byte, write bool) *wire.Transaction {
+	tx := &wire.Transaction{Program: program}
+	if write {
+		tx.Key = wire.Text(t.options.Key)
+	}
+	return tx
+}
+
+func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Receipt, error) {
+	m, r, fresh := t.manager, t.reading, t.options.fresh
+	chained := t.place != nil && ctx.Err() == nil && t.place.leave(tx)
+	t.release()
+	switch {
+	case chained:
+		return t.place.collect(ctx, write)
+	case write:
+		return m.host.Submit(ctx, tx, true)
+	case fresh != 0 && r.Snapshot.Index >= fresh && !r.Base.Provisional:
+		return Receipt{Position: r.Env.Position, Index: fresh}, nil
+	}
+	return m.confirm(ctx, r, tx, t.asked)
+}
+
+// startedFarBehind spares a transaction that will be retried from sending values that are probably long out of date.
+// It waits only for the answer that the commit would have waited for.
+func (t *Tx) startedFarBehind(ctx context.Context) (readIndex uint64, far bool) {
+	q := t.asked
+	if q == nil || !t.options.retried || t.options.fresh != 0 || !t.local.SawValues() {
+		return 0, false
+	}
+	select {
+	case <-q.answered:
+		return q.index, q.err == nil && q.index > t.reading.Snapshot.Index+longGap
+	case <-ctx.Done():
+		return 0, false
+	}
+}
+
+// awaitVerdictsState lets the next attempt start on a state that has what this one conflicted with.
+func (t *Tx) awaitVerdictsState(ctx context.Context, began time.Time, index uint64) {
+	switch t.options.Level {
+	case Fresh: // it waits when it begins
+	case Stale:
+		if r, err := t.manager.host.ReadAt(ctx, began, index); err == nil {
+			r.Release()
+		}
+	default:
+		t.manager.reaches(ctx, index) // if not, it runs on a voter
+	}
+}
+
+// finishRemote needs the leader only for writes, since a voter shows fresh, committed data.
+func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
+	r, host := t.remote, t.manager.host
+	if !commit && r.deferred > r.Statements() {
+		_ = r.flush(ctx) // the decision rested on their success
+	}
+	if err := r.Err(); errors.Is(err, failure.Conflict) {
+		return Receipt{Index: r.needs}, err
+	}
+	if !commit || r.readOnly || !r.Wrote() && !r.Waiting() {
+		return Receipt{Position: r.position, Index: r.needs}, nil
+	}
+	tx := t.transaction(r.Program(true), true)
+	t.release()
+	receipt, err := host.Track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return host.Submit(ctx, tx, true) })
+	if err == nil {
+		return receipt, r.Committed(receipt.Results)
+	}
+	if failed := failure.From(err).Statement; failed > r.Statements() && failed <= r.deferred {
+		err = r.misjudge(err)
+	}
+	return receipt, err
+}

@@ -1,0 +1,147 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// remote is a transaction that runs in a session on a voter, which pins one snapshot for it. If the session is lost,
+// the transaction goes on with any voter on whose snapshot the answers so far still hold.
+type remote struct {
+	*engine.Proxy
+	host     Host
+	readOnly bool
+	// needs is the least log index that a session may show, or 0 if the voter is to get a read index.
+	needs    uint64
+	position uint64
+
+	voter   ids.Device
+	session uint64 // 0 if there is none
+
+	// deferred is the number of the last write that the application was told had succeeded, before it had run.
+	deferred int
+	// misjudged says that such a write has failed.
+	misjudged bool
+}
+
+func (t *Tx) goRemote(readIndex uint64) {
+	var env engine.Env
+	t.manager.host.Freshen(&env)
+	t.remote = &remote{Proxy: engine.NewProxy(env), host: t.manager.host, readOnly: t.options.ReadOnly, needs: readIndex}
+}
+
+func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefer bool) (results []*engine.Result, err error) {
+	if err := r.Err(); err != nil {
+		return nil, err
+	}
+	results, unfit := r.add(statements)
+	if mayDefer && len(statements) == 1 && unfit == nil && engine.IsBlindWrite(statements[0].SQL) {
+		r.deferred = results[0].Statement
+		return results, nil
+	}
+	if err := r.flush(ctx); err != nil {
+		failed := r.Statements() // unless it was no statement's own failure
+		if r.Err() != nil && failure.From(err).Statement != failed {
+			failed++
+		}
+		for len(results) > 0 && results[len(results)-1].Statement >= failed {
+			results = results[:len(results)-1]
+		}
+		return results, err
+	}
+	return results, unfit
+}
+
+// add opens statements, up to one that can't be encoded.
+func (r *remote) add(statements []engine.Statement) (results []*engine.Result, _ error) {
+	for _, s := range statements {
+		result, err := r.Add(s)
+		if err != nil {
+			return results, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+// flush has the open statements answered.
+func (r *remote) flush(ctx context.Context) error {
+	for r.Waiting() {
+		reply, err := r.ask(ctx, "")
+		if err != nil {
+			return r.End(err)
+		}
+		if err := r.Absorb(reply.GetBody(), r.position); err != nil {
+			if r.Statements() <= r.deferred {
+				return r.End(r.misjudge(err))
+			}
+			return err
+		}
+	}
+	return r.Err()
+}
+
+// misjudge turns a deferred write's failure into a conflict, so that the next attempt is told of it in time.
+func (r *remote) misjudge(err error) error {
+	r.misjudged = true
+	return failure.New(failure.Conflict, "a write that was taken to succeed has failed (%v): run the transaction again", err)
+}
+
+func (r *remote) describe(ctx context.Context, sql string) (engine.Description, error) {
+	if err := r.flush(ctx); err != nil {
+		return engine.Description{}, err
+	}
+	if sql == "" {
+		return engine.Description{ReadOnly: true}, nil
+	}
+	reply, err := r.ask(ctx, sql)
+	if err != nil {
+		return engine.Description{}, err
+	}
+	return engine.DecodeDescription(reply.GetBody())
+}
+
+// ask sends the open statements, or one to describe, to the session. If that is gone, it opens another.
+func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, err error) {
+	if r.session != 0 {
+		reply, err = r.host.AskVoter(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
+		if !Passing(err) || ctx.Err() != nil {
+			return reply, err
+		}
+		r.hangUp()
+	}
+	step := &wire.Step{
+		Session: ids.Nonce(), Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe),
+	}
+	reply, voter, err := r.host.AskAny(ctx, step)
+	if err == nil {
+		r.voter, r.session, r.position, r.needs = voter, step.GetSession(), reply.GetPosition(), max(r.needs, reply.GetIndex())
+	}
+	return reply, err
+}
+
+// hangUp frees the session. If the message is lost, the session expires.
+func (r *remote) hangUp() {
+	if r.session == 0 {
+		return
+	}
+	voter, step := r.voter, &wire.Step{Session: r.session}
+	r.session = 0
+	r.host.Spawn(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_, _ = r.host.AskVoter(ctx, voter, step)
+	})
+}
+
+// Passing reports whether another voter might do better than one that gave err.
+func Passing(err error) bool {
+	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
+		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal)
+}

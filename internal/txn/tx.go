@@ -1,0 +1,166 @@
+package txn
+
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// Tx is an open transaction. One goroutine at a time uses it.
+type Tx struct {
+	manager *Manager
+	options Options
+	ran     bool
+	closed  bool
+
+	// It runs either on a local snapshot,
+	reading *Reading
+	local   *engine.Tx
+	// or on a voter.
+	remote *remote
+
+	// place is set if it is to be a link of a chain.
+	place *place
+	// asked is set if a read index was asked for when it began.
+	asked *question
+}
+
+func (t *Tx) record() *engine.Record {
+	if t.remote != nil {
+		return &t.remote.Record
+	}
+	return &t.local.Record
+}
+
+// Stamp names the state that the transaction shows. On a voter its position is known once a statement has been answered.
+func (t *Tx) Stamp() Stamp {
+	if t.remote != nil {
+		return Stamp{Position: t.remote.position, Remote: true}
+	}
+	return t.reading.Stamp()
+}
+
+// SetKey sets the idempotency key.
+func (t *Tx) SetKey(key string) { t.options.Key = key }
+
+// Err is the failure that ended the transaction early, if one did.
+func (t *Tx) Err() error { return t.record().Err() }
+
+// Ran reports whether the transaction has been given a statement.
+func (t *Tx) Ran() bool { return t.ran }
+
+// Tables is [engine.Tx.Tables]. The transaction must be Stale.
+func (t *Tx) Tables() []string { return t.local.Tables() }
+
+// Run runs a statement. Its row count and row id must be taken with [Tx.RowsAffected] and [Tx.LastInsertID].
+func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error) {
+	if t.remote == nil {
+		t.ran = true
+		return t.local.Run(ctx, s)
+	}
+	results, err := t.RunAll(ctx, []engine.Statement{s})
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// RunAll runs statements until one fails, and returns the results before that. On a voter they share a round trip.
+func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results []*engine.Result, _ error) {
+	if t.remote != nil {
+		t.ran = true
+		return t.remote.run(ctx, statements, t.mayDefer())
+	}
+	for _, s := range statements {
+		result, err := t.Run(ctx, s)
+		if err != nil {
+			return results, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+// mayDefer reports whether writes can be taken to succeed, since the transaction runs again if one doesn't.
+// A key would keep the rejection, and refuse that second run.
+func (t *Tx) mayDefer() bool {
+	o := t.options
+	return o.retried && !o.careful && !o.ReadOnly && o.Key == ""
+}
+
+// RowsAffected returns a result's row count. While the transaction is open, its commit then depends on that.
+func (t *Tx) RowsAffected(ctx context.Context, r *engine.Result) int64 {
+	if t.records(ctx, r) {
+		t.record().TookRowsAffected(r)
+	}
+	return r.RowsAffected
+}
+
+// LastInsertID is RowsAffected for the row id, if there is one.
+func (t *Tx) LastInsertID(ctx context.Context, r *engine.Result) (id int64, ok bool) {
+	records := t.records(ctx, r)
+	if !r.HasLastInsertID {
+		return 0, false
+	}
+	if records {
+		t.record().TookLastInsertID(r)
+	}
+	return r.LastInsertID, true
+}
+
+// records completes a deferred write's result, and reports whether what is taken from a result must be validated.
+func (t *Tx) records(ctx context.Context, r *engine.Result) bool {
+	if t.closed {
+		return false
+	}
+	if t.remote != nil && r.Statement > t.remote.Statements() {
+		return t.remote.flush(ctx) == nil // an error has ended the transaction
+	}
+	return true
+}
+
+// Describe prepares a statement against the transaction's schema.
+func (t *Tx) Describe(ctx context.Context, sql string) (engine.Description, error) {
+	if t.remote != nil {
+		return t.remote.describe(ctx, sql)
+	}
+	return t.local.Describe(sql)
+}
+
+// RolledBack is Err, worded for a later statement.
+func (t *Tx) RolledBack() error {
+	cause := failure.From(t.Err())
+	if cause == nil {
+		return nil
+	}
+	e := *cause
+	e.Message = "an earlier error rolled the transaction back: " + e.Message
+	return &e
+}
+
+// Close ends the transaction without a word to the leader. It may be called again.
+func (t *Tx) Close() {
+	t.release()
+	t.asked.drop()
+}
+
+// release lets go of all but the record and the question.
+func (t *Tx) release() {
+	if t.closed {
+		return
+	}
+	t.closed = true
+	if t.local != nil {
+		t.local.Close()
+	}
+	if t.reading != nil {
+		t.reading.Release()
+	}
+	if t.place != nil {
+		t.place.leave(nil)
+	}
+	if t.remote != nil {
+		t.remote.hangUp()
+	}
+}

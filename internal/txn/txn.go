@@ -1,0 +1,111 @@
+// Package txn runs a device's interactive transactions in one strand. It decides on which state each starts, where its
+// statements run, and how it ends.
+//
+// A transaction runs on the local replica or, if that is far behind, on a voter. Either way the device keeps the
+// record of what the application saw, and the leader validates that record. So nothing here can break
+// serializability. What this package must uphold is that a transaction is shown only what its [Level] allows.
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/contention"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
+)
+
+// Level says what a transaction may be shown.
+type Level int
+
+// The levels. Those from Optimistic on are validated even if they write nothing.
+const (
+	// Fresh shows only committed data, and every commit acknowledged before the transaction began.
+	Fresh Level = iota
+	// Remote is Fresh on a voter. It is read-only.
+	Remote
+	// Stale shows the local replica, after a moment's wait for this device's own commits.
+	Stale
+	// Optimistic is Stale, but its commit validates what it saw.
+	Optimistic
+	// Chained is Optimistic, unless the device is contended. Then it waits for a place in a chain, and sees the
+	// transactions before it there, which may yet fail. So it is validated however it ends.
+	Chained
+)
+
+// Options describe a transaction.
+type Options struct {
+	Level    Level
+	ReadOnly bool
+	// Declared says that a Fresh transaction means to write, so that it runs on a voter rather than wait for a catch-up.
+	Declared bool
+	// First is the first query of an optimistic transaction, if that is known.
+	First engine.Statement
+	// Key is an idempotency key.
+	Key string
+
+	// retried says that the transaction runs again by itself after a conflict.
+	retried bool
+	// careful says that an earlier attempt deferred a write which then failed.
+	careful bool
+	// fresh, unless 0, is a log index that covers every commit acknowledged before the application's call began.
+	fresh uint64
+}
+
+// Manager holds what a device's transactions in one strand share. It is safe for concurrent use.
+type Manager struct {
+	ctx     context.Context //nolint:containedctx // the strand's lifetime
+	host    Host
+	replica *replica.Replica
+	pool    *engine.Pool
+
+	pending  pending
+	gate     contention.Gate[*place]
+	chaining *task.Worker
+	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
+	conflicted atomic.Bool
+	// misread says that one of them conflicted on something other than a guard.
+	misread atomic.Bool
+	// missed is the latest index that the replica failed to reach in time.
+	missed atomic.Pointer[miss]
+}
+
+// New returns a Manager whose background work ends with ctx.
+func New(ctx context.Context, host Host, r *replica.Replica, pool *engine.Pool) *Manager {
+	m := &Manager{ctx: ctx, host: host, replica: r, pool: pool}
+	m.chaining = task.NewWorker(m.sendChains)
+	return m
+}
+
+// Close waits for the background work, which must have been told to end.
+func (m *Manager) Close() { m.chaining.Close() }
+
+// RetryFor bounds how long a call goes on starting new attempts, unless its context has a deadline of its own.
+const RetryFor = 30 * time.Second
+
+// Retry calls attempt with one transaction after another, until one ends in anything but a conflict.
+// attempt must end the transaction, and return what [Tx.Finish] did.
+//
+// This is the only loop that repeats a transaction. It needs no pause, since each conflict has cost a round trip
+// and a contended device waits in line. Every other error is final, overloaded too.
+func (m *Manager) Retry(ctx context.Context, o Options, attempt func(*Tx) (Receipt, error)) (Receipt, error) {
+	_, bounded := ctx.Deadline()
+	o.retried = true
+	for began := time.Now(); ; {
+		t, err := m.Begin(ctx, o)
+		if err != nil {
+			return Receipt{}, err
+		}
+		receipt, err := attempt(t)
+		if !errors.Is(err, failure.Conflict) || !bounded && time.Since(began) > RetryFor {
+			return receipt, err
+		}
+		// A verdict was given after the call began, so its index is as good as a read index.
+		o.fresh, o.careful = cmp.Or(o.fresh, receipt.Index), o.careful || t.remote != nil && t.remote.misjudged
+	}
+}
