@@ -12,6 +12,25 @@ import (
 // and the retry after a conflict is a new transaction.
 type stepwise struct{ load.Embedded }
 
+// onDefaultURL is stepwise with fresh, committed reads, as under /strands/.
+type onDefaultURL struct{ load.Embedded }
+
+func (db onDefaultURL) Update(ctx context.Context, fn func(load.Tx) error) error {
+	for {
+		tx, err := db.Begin(ctx)
+		if err != nil {
+			return err
+		}
+		if verdict := fn(&steps{Tx: tx, ctx: ctx}); verdict != nil {
+			tx.Discard()
+			return verdict
+		}
+		if _, err := tx.Commit(ctx); !errors.Is(err, strandline.ErrConflict) {
+			return err
+		}
+	}
+}
+
 func (db stepwise) Update(ctx context.Context, fn func(load.Tx) error) error {
 	for {
 		tx := &steps{ctx: ctx, strand: db.Strand}
@@ -39,7 +58,10 @@ func (s *steps) Read(query load.Statement) (n int64, err error) {
 			return 0, err
 		}
 	}
-	err = s.QueryRow(query.SQL, query.Args...).Scan(&n)
+	result, err := s.Run(s.ctx, query)
+	if err == nil {
+		err = result.Scan(&n)
+	}
 	return n, err
 }
 

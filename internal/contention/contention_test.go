@@ -161,7 +161,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 
 func admit(g *Gate[int]) (n int) {
 	next := g.Admit(0)
-	for granted, _ := next(nil); granted != nil; granted, _ = next(nil) {
+	for granted, _ := next(nil, false); granted != nil; granted, _ = next(nil) {
 		n++
 		granted <- n
 	}
@@ -278,7 +278,7 @@ func TestAPlaceWaitsForItsTopicAndItsBase(t *testing.T) {
 		defer g.Open()
 		admit := g.Admit(10)
 		for _, want := range []uint64{3, 0} {
-			granted, topic := admit([]uint64{1})
+			granted, topic := admit([]uint64{1}, false)
 			if topic != want {
 				t.Errorf("topic %d was admitted, want %d", topic, want)
 			}

@@ -57,6 +57,8 @@ type Claim struct {
 	Needs uint64
 	// Topic stands for its first read, or is 0. Transactions with one topic would clash, so their places don't overlap.
 	Topic uint64
+	// Alone says that it must be the first of its chain.
+	Alone bool
 }
 
 type waiter[T any] struct {
@@ -138,16 +140,20 @@ func (g *Gate[T]) hasTime() func(waiter[T]) bool {
 	return func(w waiter[T]) bool { return w.deadline.IsZero() || w.deadline.After(answer) }
 }
 
-// Admit starts a chain that is based on a log index. admit is given the topics of the open places. It returns the next
+// Admit starts a chain that is based on a log index. admit is given the topics of the open places, and whether the chain has links yet.
+// It returns the next
 // transaction, to which the caller must send its place, or nil if there should be none until an open one has ended.
-func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64) (granted chan<- T, topic uint64)) {
+func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (granted chan<- T, topic uint64)) {
 	began, admitted := time.Now(), 0
 	limit := g.begin(began)
-	return func(open []uint64) (chan<- T, uint64) {
+	return func(open []uint64, linked bool) (chan<- T, uint64) {
 		if admitted == limit || time.Since(began) >= maxBuildTime || len(open) >= g.abreast() {
 			return nil, 0
 		}
-		suits := func(c Claim) bool { return c.Needs <= base && (c.Topic == 0 || !slices.Contains(open, c.Topic)) }
+		suits := func(c Claim) bool {
+			clashes := c.Topic != 0 && slices.Contains(open, c.Topic) || c.Alone && (linked || len(open) > 0)
+			return c.Needs <= base && !clashes
+		}
 		w := g.next(suits, (admitted+1)%oldestEvery == 0, len(open) == 0)
 		if w.granted != nil {
 			admitted++

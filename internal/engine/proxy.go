@@ -133,10 +133,10 @@ func (p *Proxy) absorbStep(d *decoder) error {
 	return err
 }
 
-// End ends the transaction early because of err, which it returns.
+// End is [Record.End], and drops the open statements.
 func (p *Proxy) End(err error) error {
-	p.err, p.open = err, nil
-	return err
+	p.open = nil
+	return p.Record.End(err)
 }
 
 // resumption is the record as a program that also fixes the time and the seed of statements still to come.

@@ -28,6 +28,12 @@ func (t *Record) noteRows(statement, columns int, rows [][]any) {
 // Statements counts those that have run, failed ones included.
 func (t *Record) Statements() int { return t.statements }
 
+// End ends the transaction early because of err, which it returns.
+func (t *Record) End(err error) error {
+	t.err = err
+	return err
+}
+
 // SawValues reports whether any query answered with more than a yes or a no.
 func (t *Record) SawValues() bool { return t.sawValues }
 

@@ -3,6 +3,8 @@ package txn
 import (
 	"context"
 	"time"
+
+	"github.com/strandline/strandline/internal/contention"
 )
 
 const (
@@ -62,7 +64,7 @@ func (t *Tx) declared() bool {
 func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 	m, o := t.manager, t.options
 	if o.Level == Chained && m.gate.Closed() {
-		if t.place, err = m.awaitPlace(ctx, topicOf(o.First)); err != nil {
+		if t.place, err = m.awaitPlace(ctx, contention.Claim{Topic: topicOf(o.First)}); err != nil {
 			return err
 		}
 		if t.place != nil {

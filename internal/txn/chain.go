@@ -90,15 +90,25 @@ func topicOf(first engine.Statement) uint64 {
 
 var topics = maphash.MakeSeed()
 
+// longestInLine bounds the wait for a place. Where forty devices want one value, each has a turn about every five seconds.
+const longestInLine = 15 * time.Second
+
+var errLongLine = &failure.Error{
+	Code: failure.Overloaded, RetryAfter: time.Second,
+	Message: "too many transactions are waiting for data that keeps changing: try again later, or make this one a batch",
+}
+
 // awaitPlace returns a place at the end of a chain, or nil if the transaction should run alone after all.
-func (m *Manager) awaitPlace(ctx context.Context, topic uint64) (*place, error) {
+func (m *Manager) awaitPlace(ctx context.Context, claim contention.Claim) (*place, error) {
 	ctx, done, err := m.host.Bind(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
 	// A chain that is already being built may be older than what this device has since shown or acknowledged.
-	claim := contention.Claim{Needs: max(m.replica.SafeIndex(), m.host.Acknowledged()), Topic: topic}
+	claim.Needs = max(m.replica.SafeIndex(), m.host.Acknowledged())
+	ctx, cancel := context.WithTimeoutCause(ctx, longestInLine, errLongLine)
+	defer cancel()
 	return m.gate.Wait(ctx, claim, m.chaining.Kick)
 }
 
@@ -134,7 +144,7 @@ func (m *Manager) buildChain() (*chain, error) {
 	for {
 		arrival := m.gate.Arrival()
 		for c.hasRoom() {
-			granted, topic := admit(c.topics())
+			granted, topic := admit(c.topics(), len(c.links) > 0)
 			if granted == nil {
 				break
 			}

@@ -31,11 +31,12 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
 	misread := conflict && !t.local.IsGuard(failure.From(err).Statement)
-	if t.options.Level == Chained {
+	if t.options.Level == Chained || t.options.Level == Fresh {
 		m.gate.Note(misread)
 	}
 	if misread {
 		m.misread.Store(true)
+		m.openings.note(t.opening, false)
 	}
 	if conflict {
 		m.conflicted.Store(true)
@@ -91,11 +92,12 @@ func (t *Tx) transaction(program []byte, write bool) *wire.Transaction {
 
 func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Receipt, error) {
 	m, r, fresh := t.manager, t.reading, t.options.fresh
-	chained := t.place != nil && ctx.Err() == nil && t.place.leave(tx)
+	p := t.place
+	chained := p != nil && ctx.Err() == nil && p.leave(tx)
 	t.release()
 	switch {
 	case chained:
-		return t.place.collect(ctx, write)
+		return p.collect(ctx, write)
 	case write:
 		return m.host.Submit(ctx, tx, true)
 	case fresh != 0 && r.Snapshot.Index >= fresh && !r.Base.Provisional:

@@ -22,6 +22,9 @@ type Tx struct {
 
 	// place is set if it is to be a link of a chain.
 	place *place
+	// speculation is set if it is Fresh and has a place. opening is a Fresh transaction's first statement.
+	speculation *engine.Speculation
+	opening     string
 	// asked is set if a read index was asked for when it began.
 	asked *question
 }
@@ -56,8 +59,7 @@ func (t *Tx) Tables() []string { return t.local.Tables() }
 // Run runs a statement. Its row count and row id must be taken with [Tx.RowsAffected] and [Tx.LastInsertID].
 func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error) {
 	if t.remote == nil {
-		t.ran = true
-		return t.local.Run(ctx, s)
+		return t.runLocally(ctx, s)
 	}
 	results, err := t.RunAll(ctx, []engine.Statement{s})
 	if err != nil {
@@ -151,16 +153,24 @@ func (t *Tx) release() {
 		return
 	}
 	t.closed = true
-	if t.local != nil {
-		t.local.Close()
-	}
+	t.leaveSnapshot()
 	if t.reading != nil {
 		t.reading.Release()
-	}
-	if t.place != nil {
-		t.place.leave(nil)
 	}
 	if t.remote != nil {
 		t.remote.hangUp()
 	}
+}
+
+// leaveSnapshot frees the transaction's connections and its place.
+func (t *Tx) leaveSnapshot() {
+	if t.speculation != nil {
+		t.speculation.Close()
+	} else if t.local != nil {
+		t.local.Close()
+	}
+	if t.place != nil {
+		t.place.leave(nil)
+	}
+	t.speculation, t.place = nil, nil
 }

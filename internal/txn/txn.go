@@ -66,6 +66,7 @@ type Manager struct {
 
 	pending  pending
 	gate     contention.Gate[*place]
+	openings openings
 	chaining *task.Worker
 	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
 	conflicted atomic.Bool

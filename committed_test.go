@@ -1,0 +1,48 @@
+package strandline_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+// TestBusyStrandWithCommittedReads is TestBusyStrand for clients on the default URL.
+func TestBusyStrandWithCommittedReads(t *testing.T) {
+	type run struct {
+		profile
+		members int
+		rate    float64
+		length  time.Duration
+		// atLeast is the commits a second for payer, both and rowid payments.
+		atLeast [3]float64
+	}
+	runs := []run{{broadband, 8, 80, 6 * time.Second, [3]float64{40, 8, 65}}}
+	if *fullSize {
+		runs = append(runs,
+			run{broadband, 8, 14, 20 * time.Second, [3]float64{12, 8, 12}},
+			run{broadband, 40, 400, 20 * time.Second, [3]float64{200, 30, 200}},
+		)
+	}
+	for _, r := range runs {
+		for i, shape := range []load.Shape{load.Payer, load.Both, load.RowID} {
+			t.Run(fmt.Sprintf("%s-%s-%d-%.0f", shape, r.name, r.members, r.rate), func(t *testing.T) {
+				t.Parallel()
+				economy := load.Economy{Accounts: r.members * 3 / 2, Members: r.members, Numbered: shape == load.RowID}
+				simulate(t, r.profile, economy, func(b *busyStrand) {
+					for i, db := range b.payers {
+						b.payers[i] = onDefaultURL{db.(load.Embedded)}
+					}
+					s, worst := b.offer(shape, r.rate, 0, 6*time.Second, r.length)
+					if s.CommitsPerS < r.atLeast[i] {
+						b.Errorf("want %.0f commits a second", r.atLeast[i])
+					}
+					if r.members == 40 && worst < 0.5 {
+						b.Error("a member was starved")
+					}
+				})
+			})
+		}
+	}
+}
