@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"log"
+	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +37,7 @@ type cold struct {
 	samples, fullyCold, joins int
 	idle                      time.Duration
 	joiners                   []int
+	behind                    behind
 }
 
 type coldResult struct {
@@ -42,22 +47,25 @@ type coldResult struct {
 	FullyCold      load.Summary `json:"fully_cold"`
 	FullyColdP99Ms float64      `json:"fully_cold_p99_ms"`
 	// JoinMs is the slowest time from a link to a first commit.
-	JoinMs      float64 `json:"join_ms"`
-	JoinP50Ms   float64 `json:"join_p50_ms"`
+	JoinMs    float64 `json:"join_ms"`
+	JoinP50Ms float64 `json:"join_p50_ms"`
+	behindFigures
 	LoadAverage float64 `json:"load_average"`
 	rig.Verdict
 }
 
 func coldCommand() *cobra.Command {
 	c := &cold{layout: crowd.Layout{Relays: 3, Profile: netlab.Broadband}}
-	cmd := scenario("cold", "Times payments from sleeping devices into idle strands, and joining by link", c.run)
+	cmd := scenario("cold", "Times payments from sleeping devices into idle and busy strands, and joining by link", c.run)
 	flags := cmd.Flags()
 	c.layout.AddFlags(flags)
 	flags.IntVar(&c.samples, "samples", 300, "payments into strands whose voters have circuits open")
 	flags.IntVar(&c.fullyCold, "fully-cold", 100, "payments into strands whose voters are wholly idle")
 	flags.IntVar(&c.joins, "joins", 20, "joins, with the inviter offline and one relay dead")
 	flags.DurationVar(&c.idle, "idle", 2*time.Minute, "how long the strands rest first")
-	cmd.Args = cobra.MatchAll(positive("samples", "fully-cold", "joins"), func(*cobra.Command, []string) error {
+	c.behind.addFlags(cmd)
+	cmd.AddCommand(behindCommand())
+	cmd.Args = cobra.MatchAll(positive("samples", "fully-cold", "joins", "behind", "phones", "rate"), func(*cobra.Command, []string) error {
 		if c.layout.Relays < 2 || c.joins > c.samples {
 			return fmt.Errorf("cold needs two relays, and no more joins than its %d samples", c.samples)
 		}
@@ -78,7 +86,30 @@ func (c *cold) run(ctx context.Context, env rig.Env) (coldResult, error) {
 	}
 	c.joiners = plan.AddDevices(c.joins)
 	c.layout.DeviceParts = 1 // links pass from inviter to joiner within it
-	return crowd.Run(ctx, env, c.layout.Fit(plan), plan, crowd.Script[coldResult]{Conduct: c.conduct, Device: c.play})
+	r, err := crowd.Run(ctx, env, c.layout.Fit(plan), plan, crowd.Script[coldResult]{Conduct: c.conduct, Device: c.play})
+	if err != nil || c.layout.Self != "" { // the last part runs on one machine only
+		return r, err
+	}
+	last, err := c.runBehind(ctx, env)
+	r.behindFigures = last.behindFigures
+	r.Add(last.Verdict)
+	return r, err
+}
+
+// runBehind runs the far-behind phones in another process, since that one must move into a namespace of its own.
+func (c *cold) runBehind(ctx context.Context, env rig.Env) (r behindResult, _ error) {
+	self, err := os.Executable()
+	if err != nil {
+		return r, err
+	}
+	cmd := exec.CommandContext(ctx, self, "cold", "behind", "--program", env.Program, "--dir", env.Dir, "--profile", c.layout.Profile.Name,
+		fmt.Sprint("--seed=", env.Seed), fmt.Sprint("--behind=", c.behind.mb), fmt.Sprint("--phones=", c.behind.phones), fmt.Sprint("--rate=", c.behind.rate))
+	cmd.Stderr, cmd.Cancel = os.Stderr, func() error { return cmd.Process.Signal(os.Interrupt) } // so that it cleans up
+	line, err := cmd.Output()
+	if unread := json.Unmarshal(line, &r); unread != nil { // with violations it fails, but still has a result
+		return r, cmp.Or(err, unread)
+	}
+	return r, nil
 }
 
 // rotated varies which server founds, and so leads, a strand.

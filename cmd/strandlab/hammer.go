@@ -76,13 +76,18 @@ func hammerCommand() *cobra.Command {
 		}
 		return nil
 	})
-	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
-		if h.profile == netlab.Loopback {
+	cmd.PreRunE = isolateUnless(&h.profile)
+	return cmd
+}
+
+// isolateUnless is isolate for a scenario that runs bare on loopback. The profile is read once the flags have set it.
+func isolateUnless(profile *netlab.Profile) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		if *profile == netlab.Loopback {
 			return nil
 		}
 		return isolate(cmd, args)
 	}
-	return cmd
 }
 
 func (h *hammer) economy() load.Economy {
