@@ -161,7 +161,7 @@ func wait(t *testing.T, g *Gate[int], patience time.Duration) <-chan int {
 
 func admit(g *Gate[int]) (n int) {
 	next := g.Admit(0)
-	for granted, _ := next(nil, false); granted != nil; granted, _ = next(nil) {
+	for granted, _ := next(nil, false); granted != nil; granted, _ = next(nil, false) {
 		n++
 		granted <- n
 	}

@@ -59,7 +59,7 @@ func (m *Manager) patience(index uint64) time.Duration {
 	case m.farFrom(index):
 		return max(trip, leastPatience) / 8
 	default: // a device that has just woken subscribes to a feed only once it has found the voters
-		return max(trip*3/2, leastPatience)
+		return max(trip, leastPatience)
 	}
 }
 

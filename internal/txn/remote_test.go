@@ -39,8 +39,8 @@ func (w *world) within(limit time.Duration, fn func()) {
 	}
 }
 
-// findTrip is what a device that has just woken may spend on finding the voters and getting a read index.
-const findTrip = trip + commitTrip
+// findTrip is what a device that has just woken spends on finding the voters, which also gives a read index.
+const findTrip = trip
 
 func TestAPaymentNeverWaitsForACatchUp(t *testing.T) {
 	pay := func(w *world, o txn.Options) {
