@@ -161,6 +161,11 @@ func (c *checker) suffered(node string, from, to time.Duration, effects ...Effec
 	return false
 }
 
+// anyoneSuffered is suffered for an effect that can reach other nodes' requests, as a leader's trouble does.
+func (c *checker) anyoneSuffered(from, to time.Duration, effect Effect) bool {
+	return slices.ContainsFunc(c.record.Faults, func(f Fault) bool { return f.Effect == effect && f.Start <= to && from <= f.End })
+}
+
 // sweep visits items, which must be sorted by start. Before each begins, it passes to ended all that ended earlier.
 func sweep[T any](items []T, span func(T) (start, end time.Duration), begin, ended func(T)) {
 	endOf := func(item T) time.Duration { _, end := span(item); return end }

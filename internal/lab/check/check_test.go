@@ -236,6 +236,12 @@ var stories = []struct {
 		saw := pick[int64](flawed, 999, 998)
 		s.add(Op{Kind: Look, Level: Fresh, Position: position(s.head()), Saw: []Balance{{Min: saw, Max: saw}}})
 	}},
+	{"a transaction on a voter misses a commit", FreshRead, func(s *story, flawed bool) {
+		s.read("c", Fresh, 0)
+		s.pay(1)
+		op := s.look("b", pick(flawed, 0, 1))
+		op.Level, op.LabelledStale = Remote, false
+	}},
 	{"plain BEGIN misses a commit", FreshRead, func(s *story, flawed bool) {
 		s.read("c", Fresh, 0)
 		s.pay(1)

@@ -12,8 +12,10 @@ const (
 	RefusalLimit = 5 * time.Second
 	// doubtPeriod is how long after losing its majority a node may still send a write, and so not know its outcome.
 	doubtPeriod = 2 * time.Second
-	// resumeLimit is how long a node may go on calling its disk full once there is space.
-	resumeLimit = 5 * time.Second
+	// MarkAge is how old a commit must be for a voter's relays to show that a disk without it was rolled back.
+	MarkAge = 5 * time.Second
+	// ResumeLimit is how long a node may go on failing once its disk works again.
+	ResumeLimit = 5 * time.Second
 )
 
 // checkOutages judges the requests that a node got while it certainly had no majority.
@@ -40,7 +42,7 @@ func (c *checker) checkDuringOutage(op *Op, outage Fault) {
 			prompt := op.succeeded() && op.End-op.Start <= RefusalLimit
 			c.expect(prompt, StaleWorks, "a request that needs no majority failed or waited for one", op)
 		}
-	case op.Kind == Pay, op.Kind == Decline, op.Kind == Read, op.Kind == Look && op.Level == Fresh:
+	case op.Kind == Pay, op.Kind == Decline, op.Kind == Read, op.Kind == Look && op.Level.current():
 		if op.End < outage.End && !c.repeats(op) {
 			c.expect(!op.succeeded(), NoQuorum, "a request succeeded without a majority", op)
 		}
@@ -90,11 +92,10 @@ func (c *checker) checkAnswers() {
 			fits = len(op.Saw) > 0 || op.Kind == Settle || (op.Kind == Read || op.Kind == Look) && c.suffered(op.Node, op.Start, op.End, Down)
 		case failure.DiskFull:
 			// It may be the leader's disk.
-			fits = op.Kind == Settle || slices.ContainsFunc(c.record.Faults, func(f Fault) bool {
-				return f.Effect == DiskFull && f.Start <= op.End && op.Start-resumeLimit <= f.End
-			})
+			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)
 		case failure.Internal, failure.NotFound:
-			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost)
+			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost) ||
+				op.Code == failure.Internal && c.anyoneSuffered(op.Start, op.End, IOErrors)
 		case failure.SQL, failure.Invalid, failure.TooLarge:
 			fits = false
 		default:
@@ -102,7 +103,7 @@ func (c *checker) checkAnswers() {
 		c.expect(fits, Answered, "no fault explains this failure", op)
 		if op.Kind == Read && op.Level == Stale && op.Code != failure.Removed {
 			works := op.succeeded() || op.Code == NoReply || op.Code == NotSent || op.Code == TimedOut ||
-				c.suffered(op.Node, op.Start, op.End, Down, DiskLost, Copying)
+				c.suffered(op.Node, op.Start, op.End, Down, DiskLost, Copying, IOErrors)
 			c.expect(works, StaleWorks, "a node with a whole replica refused a stale read", op)
 		}
 	}

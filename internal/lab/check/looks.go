@@ -23,11 +23,11 @@ func (c *checker) checkLooks() {
 		if op.Kind != Look || !op.succeeded() {
 			continue
 		}
-		labelled := op.LabelledStale == (op.Level != Fresh && op.Level != Remote) && (!op.Provisional || op.Level == Optimistic)
+		labelled := op.LabelledStale == !op.Level.current() && (!op.Provisional || op.Level == Optimistic)
 		c.expect(labelled, Stamp, "a transaction's label is not its level's", op)
 		whole := op.State != State{}
 		switch {
-		case !op.Provisional:
+		case !op.Provisional || op.Level.current(): // a label excuses nothing to a client that didn't ask for it
 			shown := c.heldAt(op.Position, func(m model) bool { return m.shows(op.Saw) && (!whole || m.state() == op.State) })
 			c.expect(shown, Snapshot, "a transaction was shown something other than the state at its position", op)
 		case whole:

@@ -83,7 +83,7 @@ func (c *checker) events() (events []*event) {
 			e.saw = op.Saw
 		case op.Kind == Look && op.RolledBack && c.cameTrue(op):
 			e.from, e.to, e.promise = op.State.Seq, op.State.Seq, FreshRead
-		case op.Kind == Look && op.succeeded() && op.Level == Fresh:
+		case op.Kind == Look && op.succeeded() && op.Level.current():
 			e.to, e.from = c.seqsAt(op.Position)
 			e.promise = FreshRead
 		case op.Kind != Look && op.Code == failure.Conflict && op.SawAt > 0 && !c.suffered(op.Node, op.Start, op.End, Down):

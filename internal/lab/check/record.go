@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,9 +59,12 @@ const (
 	Fresh  Level = "fresh"
 	Stale  Level = "stale"
 	Remote Level = "remote"
-	// Optimistic is that of BEGIN IMMEDIATE and Update.
+	// Optimistic is that of Update, and of BEGIN IMMEDIATE on the optimistic URL.
 	Optimistic Level = "optimistic"
 )
+
+// current reports whether a level promises committed data, with every commit that was acknowledged before the request.
+func (l Level) current() bool { return l == Fresh || l == Remote }
 
 // Outcomes that are the client's finding, not the node's word.
 //
@@ -153,10 +157,12 @@ const (
 	// DiskLost: the node's folder was replaced by a copy, emptied or damaged, so it counts as a new replica, and its
 	// outbox may have lost writes. End is when it had recovered.
 	DiskLost Effect = "disk_lost"
-	// Copying: the node had joined, and was fetching its first copy.
+	// Copying: the node had no replica that it could trust yet, as when it has just joined.
 	Copying Effect = "copying"
 	// DiskFull: the node had no space.
 	DiskFull Effect = "disk_full"
+	// IOErrors: some of the node's system calls failed, though its disk lost nothing. End is when it had recovered.
+	IOErrors Effect = "io_errors"
 	// NoMajority: from Start to End the node certainly ran, had a whole replica, and could reach no majority.
 	NoMajority Effect = "no_majority"
 	// CutOff: from Start to End nothing that the node sent arrived, though what was sent to it before might.
@@ -234,6 +240,14 @@ func (r *Recorder) Finish(a Audit) *Record {
 	record := r.record
 	record.Audit = a
 	return &record
+}
+
+// Rewind forgets all that was recorded since Finish returned the given record. A recovery from a backup does the same to a
+// strand, so each history that it abandons is judged as a record of its own.
+func (r *Recorder) Rewind(to *Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record = Record{Ops: slices.Clone(to.Ops), Faults: slices.Clone(to.Faults)}
 }
 
 // Save writes the record as gzipped JSON lines: all but the requests first, then one request a line, for grep.

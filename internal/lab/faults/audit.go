@@ -14,7 +14,7 @@ import (
 const rowsPerRequest = 20_000
 
 func (s *session) createTables(ctx context.Context, n *node) error {
-	_, err := n.client.DB(s.strand, client.Fresh).Batch(ctx, "", forHrana(check.Schema())...)
+	_, err := n.client.DB(s.strand, client.Fresh).Batch(ctx, "schema", forHrana(check.Schema())...)
 	if err != nil {
 		return fmt.Errorf("create the ledger: %w", err)
 	}

@@ -40,11 +40,27 @@ func (f *fault) migrate() error {
 
 // bloatLog rewrites the same few megabytes, so that whoever is away meanwhile is better served by pages than by the log.
 func (f *fault) bloatLog() error {
-	const fill = `REPLACE INTO ballast SELECT ?1 * 64 + value, randomblob(4000) FROM generate_series(0, 63)`
-	for range 8 + f.random.IntN(24) {
-		f.chore(client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`), client.SQL(fill, f.random.IntN(8)))
-	}
+	f.churn()
 	return nil
+}
+
+func (f *fault) churn() {
+	for range 8 + f.random.IntN(24) {
+		f.fillBallast(f.random.IntN(8))
+	}
+}
+
+// enlarge makes the strand big enough to keep a log that outgrows its memory.
+func (f *fault) enlarge() {
+	for slot := range 160 {
+		f.fillBallast(slot)
+	}
+}
+
+// fillBallast writes a quarter of a megabyte.
+func (f *fault) fillBallast(slot int) {
+	const fill = `REPLACE INTO ballast SELECT ?1 * 64 + value, randomblob(4000) FROM generate_series(0, 63)`
+	f.chore(client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`), client.SQL(fill, slot))
 }
 
 // paySlowly sends transactions that the leader first tries on the side.

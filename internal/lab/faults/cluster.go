@@ -33,6 +33,8 @@ type cluster struct {
 	phones []*phone
 	// quiet holds the other strands, of which the first devices are the voters.
 	quiet []*session
+	// histories holds the records of the strands that recoverAgain made.
+	histories []*check.Record
 
 	// starting serialises new processes, and guards what place is to give the next one.
 	starting sync.Mutex
@@ -273,6 +275,22 @@ func (c *cluster) awaitWhole(ctx context.Context, m *machine) bool {
 		}
 		return nil
 	})
+}
+
+func (f *fault) awaitVoters() {
+	_ = each(f.lasting(devnet.Storage), func(m *machine) error { f.awaitWhole(f.ctx, m); return nil })
+}
+
+// awaitServing waits until a node answers stale reads, which needs no other node.
+func (f *fault) awaitServing(m *machine) {
+	if m.process.Running() {
+		f.await(f.ctx, check.Converges, m.name+" to read", func(context.Context) error { return failureOf(f.read(m.node, check.Stale)) })
+	}
+}
+
+func (f *fault) awaitCommit(n *node) bool {
+	u := f.newUser(n)
+	return f.await(f.ctx, check.Converges, n.name+" to commit", func(context.Context) error { return failureOf(u.oneShot()) })
 }
 
 // keepStacks saves what every node is doing, to explain a hang.

@@ -55,9 +55,13 @@ func backupOf(m *machine) string { return m.process.Data + ".backup" }
 func (f *fault) backUp(m *machine) (err error) {
 	paused := f.holdStill(m, func() {
 		time.Sleep(pollInterval) // for system calls under way
-		err = errors.Join(os.RemoveAll(backupOf(m)), copyFolder(backupOf(m), m.process.Data))
+		err = copyAfresh(m)
 	})
 	return errors.Join(paused, err)
+}
+
+func copyAfresh(m *machine) error {
+	return errors.Join(os.RemoveAll(backupOf(m)), copyFolder(backupOf(m), m.process.Data))
 }
 
 // restoreDisk goes back to a copy that is seconds old, or to the one that the node's last turn left, minutes ago.
@@ -70,22 +74,6 @@ func (f *fault) restoreDisk() error {
 		f.wait(time.Second, longestFault/2)
 	}
 	return f.harmDisk(m, restore)
-}
-
-// rollBack takes a voter's disk back by some seconds in a way that only its peers can notice, so they must be there.
-func (f *fault) rollBack() error {
-	m := f.claim(devnet.Storage)
-	if err := f.takeDown(f.ctx, m, kill, f.volume(m).saveBlocks); err != nil || !f.awaitWhole(f.ctx, m) {
-		return err
-	}
-	f.wait(2*time.Second, longestFault)
-	defer f.suffer(f.name, m.node, check.DiskLost)()
-	if err := f.takeDown(f.ctx, m, kill, f.volume(m).restoreBlocks); err != nil {
-		return err
-	}
-	sleep(f.ctx, 2*time.Second) // until it has been told, it believes that it votes
-	f.awaitWhole(f.ctx, m)
-	return nil
 }
 
 // emptyDisk is for voters. Nobody would come looking for another device.

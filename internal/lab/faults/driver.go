@@ -73,11 +73,31 @@ func (u *user) driverRead() check.Op {
 	db := u.node.embedded.DB(options...)
 	defer db.Close()
 	return u.request(u.node, check.Op{Kind: check.Read, Level: level}, func(ctx context.Context, op *check.Op) error {
-		var seq, chain int64
-		var balances string
-		err := db.QueryRowContext(ctx, `SELECT *, strand_position(), strand_stale() FROM (`+check.SelectState+`)`).
-			Scan(&seq, &chain, &balances, &op.Position, &op.LabelledStale)
-		op.State = check.NewState(seq, chain, balances)
-		return err
+		return scanStamped(db.QueryRowContext(ctx, selectStamped), op)
 	})
+}
+
+// driverPeek is peekCarelessly through database/sql, whose callers defer a rollback and never look at its error.
+// It may run on a voter, and SQL can't ask whether it did.
+func (u *user) driverPeek() check.Op {
+	db := u.node.embedded.DB()
+	defer db.Close()
+	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Remote}, func(ctx context.Context, op *check.Op) error {
+		tx, err := db.BeginTx(ctx, nil)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }()
+		return scanStamped(tx.QueryRowContext(ctx, selectStamped), op)
+	})
+}
+
+const selectStamped = `SELECT *, strand_position(), strand_stale() FROM (` + check.SelectState + `)`
+
+func scanStamped(row *sql.Row, op *check.Op) error {
+	var seq, chain int64
+	var balances string
+	err := row.Scan(&seq, &chain, &balances, &op.Position, &op.LabelledStale)
+	op.State = check.NewState(seq, chain, balances)
+	return err
 }

@@ -135,7 +135,7 @@ func Recheck(path string) (Result, error) {
 	return r, err
 }
 
-// runFaults returns the busy strand's record, and then those of the quiet ones.
+// runFaults returns the busy strand's record, and then those of the others.
 func runFaults(ctx context.Context, o Options) (_ []*check.Record, counts map[string]int, err error) {
 	c, err := startCluster(ctx, o, o.Profile)
 	if err != nil {
@@ -156,7 +156,7 @@ func runFaults(ctx context.Context, o Options) (_ []*check.Record, counts map[st
 	for _, m := range c.lasting(devnet.Storage, devnet.Device) {
 		m.stopLoad() // the dead are no longer among the session's nodes
 	}
-	records := c.convergeWith(ctx, c.quiet)
+	records := slices.Concat(c.convergeWith(ctx, c.quiet), c.histories)
 	if closeErr := c.close(); closeErr != nil {
 		records[0].Findings = append(records[0].Findings, check.Violation{Promise: check.Answered, Detail: closeErr.Error()})
 	}
@@ -172,7 +172,7 @@ func (r *Result) take(dir, name string, err error, records ...*check.Record) err
 	for i, record := range records {
 		path := filepath.Join(dir, name+".jsonl.gz")
 		if i > 0 {
-			path = filepath.Join(dir, fmt.Sprintf("quiet-%d.jsonl.gz", i))
+			path = filepath.Join(dir, fmt.Sprintf("other-%d.jsonl.gz", i))
 		}
 		if record == nil {
 			continue

@@ -114,8 +114,8 @@ func answered(decide func([]int64) ([]check.Balance, []check.Statement)) decider
 // interact runs a transaction: it asks, and commits whatever decide makes of the reply.
 // The writes go with the commit, or as most ORMs send them, each in a request of its own.
 func (u *user) interact(t check.Transfer, ask []client.Stmt, decide decider) check.Op {
-	begin, level := (*client.DB).BeginImmediate, check.Optimistic
-	if u.random.IntN(2) == 0 && !u.stampeding() {
+	begin, level := (*client.DB).BeginImmediate, oneOf(u.random, check.Optimistic, check.Fresh)
+	if u.random.IntN(3) == 0 && !u.stampeding() {
 		begin, level = (*client.DB).Begin, check.Fresh
 	}
 	stepwise := u.random.IntN(4) == 0
@@ -149,6 +149,22 @@ func (u *user) noteLook(of *check.Op, start time.Duration, level check.Level, st
 	noteStamp(&look, stamp)
 	of.SawAt = stamp.Position
 	u.Add(look)
+}
+
+// peekCarelessly believes what BEGIN IMMEDIATE shows it on the default URL, and ignores how the transaction ends,
+// as most client libraries do when the application declines.
+func (u *user) peekCarelessly() check.Op {
+	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Fresh}, func(ctx context.Context, op *check.Op) error {
+		tx := u.db(client.Fresh).BeginImmediate()
+		defer func() { _ = tx.Rollback(ctx) }()
+		reply, err := tx.Exec(ctx, check.SelectState)
+		if err != nil {
+			return err
+		}
+		noteStamp(op, reply.Stamp)
+		op.State, err = stateOf(reply.Rows())
+		return err
+	})
 }
 
 // peek reads the whole state in a transaction that may be given a place in a chain, and rolls back.

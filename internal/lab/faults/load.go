@@ -42,7 +42,7 @@ var (
 	onlineActions = []action{
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
-		(*user).receipted, (*user).peek, (*user).counted, (*user).hopeful,
+		(*user).receipted, (*user).peek, (*user).peekCarelessly, (*user).counted, (*user).hopeful,
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
@@ -60,10 +60,10 @@ func (n *node) repertoire() repertoire {
 	case n.rights == mayRead:
 		return hostActions
 	case n.embedded != nil:
-		contending := []action{(*user).update, (*user).update, (*user).update, (*user).updateImpatiently, (*user).peek, (*user).driverTransaction}
+		contending := []action{(*user).update, (*user).update, (*user).update, (*user).updateImpatiently, (*user).peek, (*user).driverTransaction, (*user).driverPeek}
 		return repertoire{offlineActions, slices.Concat(onlineActions, embeddedActions), contending}
 	default:
-		return repertoire{offlineActions, onlineActions, append(slices.Repeat([]action{(*user).raw}, 7), (*user).peek, (*user).guarded)}
+		return repertoire{offlineActions, onlineActions, append(slices.Repeat([]action{(*user).raw}, 7), (*user).peek, (*user).peekCarelessly, (*user).guarded)}
 	}
 }
 

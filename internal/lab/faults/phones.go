@@ -173,7 +173,7 @@ func (f *fault) roam() error {
 
 var embeddedActions = []action{
 	(*user).update, (*user).update, (*user).updateImpatiently, (*user).payImpatiently, (*user).payOrQueue,
-	(*user).driverTransaction, (*user).driverExec, (*user).driverRead,
+	(*user).driverTransaction, (*user).driverExec, (*user).driverRead, (*user).driverPeek,
 }
 
 var errDeclined = errors.New("insufficient funds")

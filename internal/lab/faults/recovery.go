@@ -15,8 +15,7 @@ import (
 func (f *fault) recoverStrand() error {
 	admin, doomed := f.admin(), len(f.lasting(devnet.Storage))/2+1
 	for i := range doomed {
-		u := f.newUser(admin.node)
-		if !f.await(f.ctx, check.Converges, admin.name+" to commit", func(context.Context) error { return failureOf(u.oneShot()) }) {
+		if !f.awaitCommit(admin.node) {
 			return nil
 		}
 		victim := f.aim(devnet.Storage)

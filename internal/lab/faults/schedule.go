@@ -29,6 +29,7 @@ const (
 	loadLane
 	choreLane
 	phoneLane
+	historyLane // it brings its own nodes and strand
 	// These stop the other lanes, because their faults rely on knowing the whole cluster's state.
 	aloneLane
 	outlastLane
@@ -42,7 +43,7 @@ var lanes = []struct {
 	{processLane, 12 * time.Second}, {processLane, 16 * time.Second}, {networkLane, 8 * time.Second},
 	{clockLane, 20 * time.Second}, {diskLane, 10 * time.Second}, {guestLane, 12 * time.Second},
 	{loadLane, 40 * time.Second}, {choreLane, 30 * time.Second}, {phoneLane, 12 * time.Second},
-	{aloneLane, 90 * time.Second}, {outlastLane, 150 * time.Second},
+	{historyLane, 60 * time.Second}, {aloneLane, 90 * time.Second}, {outlastLane, 150 * time.Second},
 }
 
 // kind is a fault that the schedule can draw. inject returns once it has undone it, with an error only if the rig failed.
@@ -61,6 +62,7 @@ var kinds = []kind{
 	{"power-cut", processLane, true, (*fault).cutPower},
 	{"hung-disk", processLane, true, (*fault).hangDisk},
 	{"full-disk", processLane, true, (*fault).fillDisk},
+	{"no-descriptors", processLane, false, (*fault).starveOfDescriptors},
 	{"isolate", networkLane, true, (*fault).isolate},
 	{"one-way", networkLane, true, (*fault).cutOneWay},
 	{"partition", networkLane, true, (*fault).partition},
@@ -89,10 +91,14 @@ var kinds = []kind{
 	{"flap", phoneLane, false, (*fault).flap},
 	{"background-sync", phoneLane, false, (*fault).syncInBackground},
 	{"roam", phoneLane, true, (*fault).roam},
+	{"recover-again", historyLane, false, (*fault).recoverAgain},
 	{"outlast", outlastLane, false, (*fault).outlast},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
 	{"recover", aloneLane, false, (*fault).recoverStrand},
 	{"rollback", aloneLane, true, (*fault).rollBack},
+	{"unwitnessed-rollback", aloneLane, false, (*fault).rollBackUnwitnessed},
+	{"voters-lack-descriptors", aloneLane, false, (*fault).starveVotersOfDescriptors},
+	{"touched-files", aloneLane, false, (*fault).touchFiles},
 	{"blackout", aloneLane, true, (*fault).blackout},
 }
 

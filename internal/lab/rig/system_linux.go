@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -118,4 +119,19 @@ func PeakMemory(pid int) (bytes int64) {
 	_, rest, _ := strings.Cut(string(text), "VmHWM:")
 	_, _ = fmt.Sscan(rest, &bytes)
 	return bytes << 10
+}
+
+// DenyDescriptors lets a process open no more files or sockets, until lift is called.
+func DenyDescriptors(pid int) (lift func() error, err error) {
+	var usual unix.Rlimit
+	if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &usual); err != nil {
+		return nil, err
+	}
+	lift = func() error {
+		if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, &usual, nil); !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+		return nil
+	}
+	return lift, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: usual.Max}, nil)
 }

@@ -1,0 +1,97 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+const (
+	recoveries       = 3
+	recoveredDevices = 3
+)
+
+// recoverAgain restores a sole voter from one backup several times, and recovers each time while its devices are away.
+// Each recovery abandons a history that they hold, so each history is judged as a record of its own.
+// A device may show an abandoned one only as stale, and only until its first fresh read.
+func (f *fault) recoverAgain() (err error) {
+	var machines []*machine
+	defer func() { err = errors.Join(err, each(machines, f.retire)) }()
+	s := newSession(f.strand+"-recovered", f.random.Uint64())
+	s.began, s.log = f.began, f.log
+	defer func() { f.breached.CompareAndSwap(false, s.breached.Load()) }()
+	for range 1 + recoveredDevices {
+		m, err := f.add(f.ctx, devnet.Device, "")
+		if err != nil {
+			return err
+		}
+		machines = append(machines, m)
+		n := s.connect(m.name, "", m.process.BaseURL, m.process.Token)
+		if !s.await(f.ctx, check.Converges, m.name+" to join", func(ctx context.Context) error { return s.enrol(ctx, n, "write") }) {
+			return nil
+		}
+		s.admit(n)
+	}
+	voter, nodes := machines[0], s.nodes()
+	f.note("%s", voter.name)
+	if !s.await(f.ctx, check.Converges, "the tables", func(ctx context.Context) error { return s.createTables(ctx, nodes[0]) }) {
+		return nil
+	}
+	backedUp := f.useAndAudit(s)
+	if err := f.takeDown(f.ctx, voter, kill, func() error { return copyAfresh(voter) }); err != nil {
+		return err
+	}
+	f.useAndAudit(s)
+
+	for round := 0; round < recoveries && f.ctx.Err() == nil && !s.breached.Load(); round++ {
+		s.Rewind(backedUp)
+		bringBack := f.putAway(machines[1:])
+		err := f.takeDown(f.ctx, voter, kill, func() error { return errors.Join(restore(voter), f.flush(voter)) })
+		recovered := err == nil && f.recoverAlone(s, nodes[0])
+		if err := errors.Join(err, bringBack()); err != nil || !recovered {
+			f.histories = append(f.histories, s.Finish(check.Audit{}))
+			return err
+		}
+		// A device that nobody asks may miss a whole history.
+		for _, n := range nodes[1:] {
+			if s.dismiss(n); round == recoveries-1 || f.random.IntN(4) > 0 {
+				s.admit(n)
+			}
+		}
+		f.useAndAudit(s)
+	}
+	return nil
+}
+
+// recoverAlone recovers, and then commits fewer or more transactions than the absent devices hold.
+func (f *fault) recoverAlone(s *session, voter *node) bool {
+	recovered := s.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
+		_, err := voter.strand.Recover(ctx)
+		if errors.Is(err, failure.Invalid) && s.read(voter, check.Fresh).Code == "" {
+			return nil // it hasn't noticed the loss, which the devices still must
+		}
+		return err
+	})
+	for u, left := s.newUser(voter), oneOf(f.random, 0, 3, 100, 1000); recovered && left > 0; left-- {
+		u.oneShot()
+	}
+	return recovered
+}
+
+// useAndAudit loads each node for a moment, from its first fresh read on, and keeps the record.
+func (f *fault) useAndAudit(s *session) *check.Record {
+	_ = each(s.nodes(), func(n *node) error {
+		if s.await(f.ctx, check.Converges, n.name+" to read", func(context.Context) error { return failureOf(s.read(n, check.Fresh)) }) {
+			s.load(n, f.options.ratePerNode()/4)
+		}
+		return nil
+	})
+	f.wait(time.Second/2, 2*time.Second)
+	record := s.converge(f.ctx)
+	f.histories = append(f.histories, record)
+	return record
+}
