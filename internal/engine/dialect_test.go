@@ -69,9 +69,9 @@ func TestRefusalsGiveAReason(t *testing.T) {
 		`SELECT * FROM pragma_cache_size`:                                                "one connection",
 		`SELECT datetime('now', 'local' || 'time')`:                                      "time zones",
 		`SELECT strftime('%H', '2020-01-01', '+1 day', 'UTC')`:                           "time zones",
-		`INSERT INTO t VALUES(strand_position())`:                                        "describe a read",
-		`BEGIN`:                             "SAVEPOINT",
-		`UPDATE sqlite_schema SET sql = ''`: "may not be modified",
+		`INSERT INTO t VALUES(strand_stale())`:                                           "describes a read",
+		`BEGIN`:                                                                          "SAVEPOINT",
+		`UPDATE sqlite_schema SET sql = ''`:                                              "may not be modified",
 	} {
 		t.Run(sql, func(t *testing.T) { wantFailure(t, s.try(admin, sql), failure.SQL, reason) })
 	}
@@ -142,6 +142,40 @@ func TestReadsAreStamped(t *testing.T) {
 	tx := s.begin(env)
 	equal(t, show(s.run(tx, `SELECT strand_position(), strand_stale()`).Rows), "42|1")
 	must(t, s.commit(admin, tx))
+}
+
+func TestAWriteRecordsItsOwnPosition(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(at DEFAULT (strand_position()))`)
+	device, leader := admin, admin
+	device.Position, leader.Position = 42, 50
+	tx := s.begin(device)
+	equal(t, show(s.run(tx, `SELECT strand_position()`).Rows), "42")
+	s.run(tx, `INSERT INTO t DEFAULT VALUES`)
+	must(t, s.commit(leader, tx))
+	s.want(`SELECT at FROM t`, "51")
+
+	// The device can only guess, so a transaction that is shown its guess commits only if that was right.
+	tx = s.begin(device)
+	s.run(tx, `INSERT INTO t DEFAULT VALUES RETURNING at`)
+	wantFailure(t, s.commit(leader, tx), failure.Conflict, "different rows")
+}
+
+func TestCheckSyntax(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	for sql, reason := range map[string]string{
+		`INSERT INTO later VALUES(?, md5(1))`: "", `ALTER TABLE t ALTER c TO c INT`: "", `PRAGMA user_version = 1`: "", `-- BEGIN`: "",
+		`INSRT INTO t VALUES(1)`: "syntax error", `INSERT INTO t VALUES(1) oops`: "syntax error", `UPDATE t SET`: "incomplete input",
+		`DELETE FROM t WHERE v = 'open`: "unrecognized token", `DELETE FROM t; DELETE FROM u`: "several", `COMMIT`: "SAVEPOINT",
+		`CREATE TRIGGER g AFTER INSERT ON later BEGIN UPDAT t SET v = 1; END`: "syntax error", `ALTER TABLE later ADD c INT NOT NUL`: "syntax error",
+	} {
+		err := pool.CheckSyntax(background, []string{`SELECT 1`, sql})
+		if reason == "" {
+			must(t, err)
+		} else if wantFailure(t, err, failure.SQL, reason); err != nil {
+			equal(t, failure.From(err).Statement, 2)
+		}
+	}
 }
 
 func TestReadOnly(t *testing.T) {

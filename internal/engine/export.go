@@ -27,6 +27,9 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 	if err == nil {
 		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(privatePrefix) })
 	}
+	if err == nil && UsedBytes(src) < int64(src.Count())*pages.Size*3/4 {
+		err = compact(ctx, partial.Name())
+	}
 	if err == nil {
 		err = secretfile.Install(partial.Name(), path)
 	}
@@ -35,6 +38,20 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 		return fmt.Errorf("export to %s: %w", path, err)
 	}
 	return nil
+}
+
+// compact rewrites a file without its free pages. Plain VACUUM won't do, since it may change row ids.
+func compact(ctx context.Context, path string) error {
+	smaller, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(smaller.Name())
+	err = withFile(ctx, path, "ro", func(f *plainFile) error { return f.vacuumInto(smaller.Name()) })
+	if err := errors.Join(err, smaller.Sync(), smaller.Close()); err != nil {
+		return err
+	}
+	return os.Rename(smaller.Name(), path)
 }
 
 // syncEvery keeps the pages that wait for the disk few. The syncs of commits on that disk queue behind them.

@@ -19,10 +19,11 @@ import (
 // world is all that SQL can learn from outside the database. It is the same when a transaction is replayed.
 type world struct {
 	env       Env
-	used      byte // flagClock, flagSeed and flagPosition
-	statement int  // counts from 1
-	writing   bool // the running statement may write
-	changed   bool // an earlier statement was an INSERT, UPDATE or DELETE
+	own       uint64 // the position that the transaction takes if it commits on this state
+	used      byte   // flagClock, flagSeed and flagPosition
+	statement int    // counts from 1
+	writing   bool   // the running statement may write
+	changed   bool   // an earlier statement was an INSERT, UPDATE or DELETE
 
 	random     *rand.ChaCha8
 	seededFor  int // the statement
@@ -35,7 +36,7 @@ type world struct {
 
 // enter starts a transaction, and hides what the connection remembers of earlier ones.
 func (w *world) enter(db *sqlite3.Conn, env Env) {
-	*w = world{env: env, random: w.random, seededFor: -1, changesWas: db.TotalChanges()}
+	*w = world{env: env, own: env.Position + 1, random: w.random, seededFor: -1, changesWas: db.TotalChanges()}
 	db.SetLastInsertRowID(0)
 }
 
@@ -53,8 +54,8 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	define("randomblob", 1, w.randomBlob)
 	define("strand_member", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Member) })
 	define("strand_device", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Device.String()) })
-	define("strand_position", 0, w.forReads(func(ctx sqlite3.Context) { ctx.ResultInt64(int64(w.env.Position)) }))
-	define("strand_stale", 0, w.forReads(func(ctx sqlite3.Context) { ctx.ResultBool(w.env.Stale) }))
+	define("strand_position", 0, w.position)
+	define("strand_stale", 0, w.stale)
 	define("total_changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultInt64(db.TotalChanges() - w.changesWas) })
 	define("changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
 		w.recall(ctx, "changes()", min(db.Changes(), db.TotalChanges()-w.changesWas), w.writing)
@@ -98,16 +99,24 @@ func (w *world) require(ctx sqlite3.Context, args ...sqlite3.Value) {
 	w.fail(ctx, reason)
 }
 
-// forReads keeps a snapshot's stamp out of stored data, where a device could have forged it.
-func (w *world) forReads(result func(sqlite3.Context)) sqlite3.ScalarFunction {
-	return func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		if w.writing {
-			w.fail(ctx, failure.New(failure.SQL, "strand_position() and strand_stale() describe a read, and can't be used in a write"))
-			return
-		}
-		w.used |= flagPosition
-		result(ctx)
+// position gives a write its own place in the order, which only the leader's replay knows. A snapshot's stamp comes
+// from the device, which could have forged it, so that stays out of stored data.
+func (w *world) position(ctx sqlite3.Context, _ ...sqlite3.Value) {
+	if w.writing {
+		ctx.ResultInt64(int64(w.own))
+		return
 	}
+	w.used |= flagPosition
+	ctx.ResultInt64(int64(w.env.Position))
+}
+
+func (w *world) stale(ctx sqlite3.Context, _ ...sqlite3.Value) {
+	if w.writing {
+		w.fail(ctx, failure.New(failure.SQL, "strand_stale() describes a read, and can't be used in a write"))
+		return
+	}
+	w.used |= flagPosition
+	ctx.ResultBool(w.env.Stale)
 }
 
 func (w *world) unixMilli() int64 {

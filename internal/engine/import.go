@@ -63,7 +63,12 @@ func importInto(ctx context.Context, path, target string) (*pageFile, error) {
 			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
 		}
 	} else if path, err = seekable(input, script, target+"-piped"); err == nil {
-		err = withFile(ctx, path, "ro", func(f *plainFile) error { return f.copyTo(target) })
+		err = withFile(ctx, path, "ro", func(f *plainFile) error {
+			if err := f.checkUsable(); err != nil {
+				return err
+			}
+			return f.vacuumInto(target)
+		})
 	}
 	if err == nil {
 		err = withFile(ctx, target, "rwc", (*plainFile).becomeStrand)
@@ -85,18 +90,6 @@ func seekable(input *os.File, contents io.Reader, spare string) (string, error) 
 	}
 	_, err = io.Copy(file, contents)
 	return spare, errors.Join(err, file.Close())
-}
-
-// copyTo writes the database with a strand's layout.
-func (f *plainFile) copyTo(target string) error {
-	uri, err := fileURI(target, "reserve=0")
-	if err == nil {
-		err = f.checkUsable()
-	}
-	if err != nil {
-		return err
-	}
-	return f.exec(`PRAGMA foreign_keys=OFF; PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(uri))
 }
 
 // runScript streams the script, since a dump can be larger than memory.

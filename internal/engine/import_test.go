@@ -142,3 +142,22 @@ func TestExport(t *testing.T) {
 	must(t, os.WriteFile(path+"-wal", nil, 0o600))
 	wantFailure(t, Export(background, s.head, path), failure.Invalid, "in use")
 }
+
+func TestAnExportLeavesFreePagesOut(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v); INSERT INTO t SELECT zeroblob(1e5) FROM generate_series(1, 50); DELETE FROM t WHERE rowid != 7`)
+	path := writeFile(t, "")
+	must(t, Export(background, s.head, path))
+	info, err := os.Stat(path)
+	must(t, err)
+	if info.Size() > 2e5 || UsedBytes(s.head) > 2e5 {
+		t.Errorf("one row takes %d bytes, and %d in an export", UsedBytes(s.head), info.Size())
+	}
+	files, _ := os.ReadDir(filepath.Dir(path))
+	equal(t, len(files), 1)
+	plainRows := func(f *plainFile) error {
+		rows, err := f.query(`SELECT rowid FROM t`)
+		equal(t, show(rows), "7")
+		return err
+	}
+	must(t, withFile(background, path, "ro", plainRows))
+}

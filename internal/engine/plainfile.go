@@ -95,3 +95,12 @@ func (f *plainFile) dropAll(prefix string) error {
 	}
 	return f.exec("BEGIN;" + script.String() + "COMMIT")
 }
+
+// vacuumInto copies the database to a file that is empty or absent, with a strand's layout and the same row ids.
+func (f *plainFile) vacuumInto(target string) error {
+	uri, err := fileURI(target, "reserve=0")
+	if err != nil {
+		return err
+	}
+	return f.exec(`PRAGMA foreign_keys=OFF; PRAGMA page_size=4096; PRAGMA auto_vacuum=NONE; VACUUM INTO ` + sqlite3.Quote(uri))
+}

@@ -24,10 +24,7 @@ type quotedValue struct {
 
 // missingQuoted returns the double-quoted word that SQLite has failed to find as a column, if that is the error.
 func missingQuoted(err error) string {
-	if err == nil {
-		return ""
-	}
-	_, rest, _ := strings.Cut(err.Error(), "no such column: ")
+	_, rest, _ := strings.Cut(errorText(err), "no such column: ")
 	if word, _, hinted := strings.Cut(rest, " - should this be a string literal"); hinted {
 		return word
 	}

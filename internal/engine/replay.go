@@ -29,6 +29,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 		if err = c.begin(r.applyTo(env), readOnly, budget); err != nil {
 			return asFault(err)
 		}
+		c.world.own = env.Position + 1 // whatever snapshot the device had
 		if o.Wrote, err = c.finishProgram(r, env.Now); !o.Wrote {
 			c.rollback()
 		}

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/engine"
 )
 
 const (
@@ -75,5 +75,5 @@ func (r *Replica) checkpoint() error {
 	if r.log.State().GetBytes() > 2*maxLogBytes {
 		pinned = mark.Index // no receiver may hold the log for ever
 	}
-	return r.log.trim(min(mark.Index, pinned), min(max(uint64(head.Count())*pages.Size/2, minLogBytes), maxLogBytes))
+	return r.log.trim(min(mark.Index, pinned), min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes))
 }

@@ -16,6 +16,8 @@ const (
 	pagesFolder = "pages"
 	// rootSlots are the first slots of a page file. Nothing else lives there, so slot 0 can stand for "none".
 	rootSlots = 2
+	// zeroSlot stands for a page of zeros, which takes no disk. Deleting rows leaves many.
+	zeroSlot = 1
 	// longestRun is the most slots that are written by one system call.
 	longestRun = 64
 	// maxUnsynced bounds the bytes that wait for the disk, since every strand's commits queue behind them when they go.
@@ -107,7 +109,9 @@ func (f *slotFile) read(at pointer, dst *pages.Page) error {
 	if at.slot == 0 {
 		return errLost
 	}
-	if err := f.readSlot(at.slot, dst); err != nil {
+	if at.slot == zeroSlot {
+		*dst = zeroPage
+	} else if err := f.readSlot(at.slot, dst); err != nil {
 		return err
 	}
 	if pages.Hash(dst) != at.hash {

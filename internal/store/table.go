@@ -162,6 +162,10 @@ func (d *draft) entry(n uint32) (entry, error) {
 }
 
 func (d *draft) write(n uint32, page *pages.Page, digest pages.Digest) {
+	if *page == zeroPage {
+		d.set(n, entry{pointer{zeroSlot, pages.Hash(page)}, digest})
+		return
+	}
 	d.set(n, entry{d.put(page), digest})
 }
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/pages"
 )
 
 // salvageNotice is how long the status tells of damage that may have cost queued writes.
@@ -38,7 +38,7 @@ func (s *Strand) Status() Status {
 		Leader: s.courier.Leader(), Storage: council.Devices(s.courier.Voters()), Queued: s.outbox.Waiting(), CatchUp: s.copying.Load(),
 	}
 	if head, err := s.show(s.ctx, Stale); err == nil {
-		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), int64(head.Count())*pages.Size
+		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), engine.UsedBytes(head)
 		head.Release()
 	}
 	status.Warnings = append(s.warnings(status), s.roomWarnings()...)
