@@ -25,7 +25,7 @@ func init() { sql.Register("strandline", sqlDriver{}) }
 // [ErrConflict], and then the caller runs it again.
 //
 // A program that needs nothing else from its node can call sql.Open("strandline", "DIR?strand=NAME"),
-// adding "&read=stale" or "&read=remote" if it likes. That handle owns the node.
+// adding "&read=stale", "&read=queued" or "&read=remote" if it likes. That handle owns the node.
 func (s *Strand) DB(opts ...Option) *sql.DB { return sql.OpenDB(&connector{strand: s, opts: opts}) }
 
 type sqlDriver struct{}
@@ -37,9 +37,9 @@ func (sqlDriver) Open(string) (driver.Conn, error) {
 func (sqlDriver) OpenConnector(dsn string) (driver.Connector, error) {
 	dir, query, _ := strings.Cut(dsn, "?")
 	params, err := url.ParseQuery(query)
-	opts, known := map[string][]Option{"": nil, "fresh": nil, "stale": {Stale()}, "remote": {Remote()}}[params.Get("read")]
+	opts, known := map[string][]Option{"": nil, "fresh": nil, "stale": {Stale()}, "queued": {WithQueued()}, "remote": {Remote()}}[params.Get("read")]
 	if err != nil || !known || params.Get("strand") == "" {
-		return nil, failure.New(ErrInvalid, "the data source %q should look like DIR?strand=NAME[&read=fresh|stale|remote]", dsn)
+		return nil, failure.New(ErrInvalid, "the data source %q should look like DIR?strand=NAME[&read=fresh|stale|queued|remote]", dsn)
 	}
 	if _, err := os.Stat(dir); err != nil { // Open would make a new device there, which is in no strand
 		return nil, failure.New(ErrNotFound, "the data source names no data folder: %v", err)

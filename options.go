@@ -11,11 +11,13 @@ import (
 type Option func(*options)
 
 type options struct {
-	// The level is worked out from the four fields that follow.
+	// The level is worked out from the five fields that follow.
 	txn.Options
 	fresh, stale, remote bool
+	queued               bool
 	optimism             txn.Level // or Fresh for none
 
+	refusesWrites  bool // at the caller's request, and not only because its level is for reading
 	mayOnlyRead    bool
 	foreignKeysOff bool
 	expires        time.Time
@@ -27,6 +29,10 @@ func Fresh() Option { return func(o *options) { o.fresh = true } }
 
 // Stale reads the local replica at once, without asking whether it is current. It works with no network.
 func Stale() Option { return func(o *options) { o.stale = true } }
+
+// WithQueued is [Stale], and also shows what this device's queued writes would do if they ran now, so that an offline
+// wallet can say what is left. [Stamp.Queued] counts those that it includes; one that would fail is left out.
+func WithQueued() Option { return func(o *options) { o.stale, o.queued = true, true } }
 
 // Remote makes a fresh read on a storage device. It works while the local replica is still catching up.
 func Remote() Option { return func(o *options) { o.remote = true } }
@@ -52,7 +58,7 @@ func StartsWith(first Statement) Option {
 }
 
 // ReadOnly makes [Strand.Begin] and [Strand.Run] refuse writes.
-func ReadOnly() Option { return func(o *options) { o.ReadOnly = true } }
+func ReadOnly() Option { return func(o *options) { o.ReadOnly, o.refusesWrites = true, true } }
 
 // Deferred says that a transaction from [Strand.Begin] may well only read, as a plain BEGIN does in SQL.
 // It then waits for a replica that is catching up, where it would otherwise run on a storage device.
@@ -81,10 +87,12 @@ func gather(opts []Option) (o options) {
 	for _, set := range opts {
 		set(&o)
 	}
-	o.ReadOnly, o.Declared = o.ReadOnly || o.remote, !o.mayOnlyRead
+	o.ReadOnly, o.Declared = o.ReadOnly || o.remote || o.queued, !o.mayOnlyRead
 	switch {
 	case o.remote:
 		o.Level = txn.Remote
+	case o.queued:
+		o.Level = txn.Queued
 	case o.optimism != txn.Fresh && !o.fresh && !o.ReadOnly: // only a transaction that will be validated may be optimistic
 		o.Level = o.optimism
 	case o.stale:

@@ -3,6 +3,7 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -37,12 +38,17 @@ type Write struct {
 	Expires    time.Time   `json:"expires,omitzero"`
 }
 
-// Queue puts a one-shot transaction in the outbox, on disk, and returns its id. It works offline.
+// Queue puts a one-shot transaction in the outbox, on disk, and returns its id. It works offline, and refuses SQL that can't parse.
 // Queued writes run in order, and a rejection doesn't block later ones. It takes [Key], [Expires] and [ForeignKeysOff].
 func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Option) (id string, err error) {
 	o := gather(opts)
 	program, err := oneShot(statements, o)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return "", err
+	}
+	// Any other trouble with the check, such as a lack of memory, is no reason to refuse the write.
+	texts := convert(statements, func(s Statement) string { return s.SQL })
+	if err := s.strand().node.Pool().CheckSyntax(ctx, texts); errors.Is(err, ErrSQL) {
 		return "", err
 	}
 	return s.strand().Outbox().Add(program, o.Key, o.expires)

@@ -25,6 +25,8 @@ type Stamp struct {
 	Provisional bool `json:"provisional,omitempty"`
 	// Remote is set if the snapshot is a storage device's. The local replica may be behind it.
 	Remote bool `json:"remote,omitempty"`
+	// Queued counts the device's queued writes that a read [WithQueued] shows on top of the snapshot. They may yet be rejected.
+	Queued int `json:"queued_writes,omitempty"`
 }
 
 // Column describes one column of a [Result].

@@ -84,7 +84,7 @@ func (s *Strand) Query(ctx context.Context, query Statement, opts ...Option) (*R
 // writes, and as a Batch otherwise. It takes the options of both, and [ReadOnly].
 func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option) (Reply, error) {
 	o := gather(opts)
-	if !o.ReadOnly && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+	if !o.refusesWrites && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
 		return s.Batch(ctx, statements, opts...)
 	}
 	return s.read(ctx, statements, o)
@@ -94,7 +94,7 @@ func (s *Strand) read(ctx context.Context, statements []Statement, o options) (R
 	if o.remote || !o.stale && s.strand().KeepsNoCopy() {
 		return s.readRemotely(ctx, statements)
 	}
-	tx, err := s.begin(ctx, gather([]Option{ReadOnly(), func(read *options) { read.stale = o.stale }}))
+	tx, err := s.begin(ctx, gather([]Option{ReadOnly(), func(read *options) { read.stale, read.queued = o.stale, o.queued }}))
 	if err != nil {
 		return Reply{}, err
 	}

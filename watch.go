@@ -14,8 +14,9 @@ import (
 )
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
-// Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest.
-func (s *Strand) Watch(ctx context.Context, query Statement) iter.Seq2[*Result, error] {
+// Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest. It takes [WithQueued].
+func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) iter.Seq2[*Result, error] {
+	queued := gather(opts).queued
 	return func(yield func(*Result, error) bool) {
 		var shown *Result
 		show := func(r *Result) bool {
@@ -26,7 +27,7 @@ func (s *Strand) Watch(ctx context.Context, query Statement) iter.Seq2[*Result, 
 		if err := s.outlast(ctx, func(p *part) error {
 			live, stop := p.WhileMember(ctx)
 			defer stop()
-			if err := s.follow(live, p, query, show); err != nil {
+			if err := s.follow(live, p, query, queued, show); err != nil {
 				return cmp.Or(context.Cause(live), err)
 			}
 			return nil
@@ -36,7 +37,7 @@ func (s *Strand) Watch(ctx context.Context, query Statement) iter.Seq2[*Result, 
 	}
 }
 
-func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func(*Result) bool) error {
+func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bool, show func(*Result) bool) error {
 	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
 	for {
@@ -44,7 +45,15 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func
 			return err
 		}
 		began, applied := time.Now(), watcher.Position()
-		r, tables, err := s.readWithTables(ctx, query)
+		var outboxChanged <-chan struct{}
+		level := Stale()
+		if queued {
+			outboxChanged, level = p.Outbox().Changed(), WithQueued()
+		}
+		r, tables, err := s.readWithTables(ctx, query, level)
+		if queued && err == nil && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
+			tables = []string{engine.AnyTable} // a queued write may read any of them
+		}
 		if err != nil {
 			return err
 		}
@@ -55,28 +64,30 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, show func
 		task.Sleep(ctx, took) // a slow query over a busy table takes half a core at most
 		if r.Position < applied {
 			task.Sleep(ctx, progressEvery) // the disk has yet to take the change, and no other need follow
-		} else if err := awaitChange(ctx, watcher, tables); err != nil {
+		} else if err := awaitChange(ctx, watcher, tables, outboxChanged); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Strand) readWithTables(ctx context.Context, query Statement) (r *Result, tables []string, err error) {
+func (s *Strand) readWithTables(ctx context.Context, query Statement, level Option) (r *Result, tables []string, err error) {
 	_, err = s.View(ctx, func(tx *Tx) (err error) {
 		r, err = tx.Run(ctx, query)
 		tables = tx.inner.Tables()
 		return err
-	}, Stale())
+	}, level)
 	return r, tables, err
 }
 
-func awaitChange(ctx context.Context, watcher *strand.Watcher, tables []string) error {
+func awaitChange(ctx context.Context, watcher *strand.Watcher, tables []string, outboxChanged <-chan struct{}) error {
 	matters := func(changed string) bool {
 		return changed == engine.AnyTable || slices.Contains(tables, engine.AnyTable) || slices.Contains(tables, changed)
 	}
 	for !slices.ContainsFunc(watcher.Changed(), matters) {
 		select {
 		case <-watcher.C:
+		case <-outboxChanged:
+			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -85,5 +96,5 @@ func awaitChange(ctx context.Context, watcher *strand.Watcher, tables []string) 
 }
 
 func sameAnswer(a, b *Result) bool {
-	return slices.Equal(a.Columns, b.Columns) && reflect.DeepEqual(a.Rows, b.Rows)
+	return a.Queued == b.Queued && slices.Equal(a.Columns, b.Columns) && reflect.DeepEqual(a.Rows, b.Rows)
 }

@@ -14,10 +14,12 @@ type Stamp struct {
 	// LacksOwnWrites is set if it is older than a commit that this device has acknowledged, or may be,
 	// because the app was killed and has not reached a majority since.
 	LacksOwnWrites bool
+	// Queued counts the queued writes that the answer includes. They may yet be rejected.
+	Queued int
 }
 
 func stampFrom(s strandline.Stamp) *Stamp {
-	return &Stamp{Position: int64(s.Position), Stale: s.Stale, LacksOwnWrites: s.LacksOwnWrites}
+	return &Stamp{Position: int64(s.Position), Stale: s.Stale, LacksOwnWrites: s.LacksOwnWrites, Queued: s.Queued}
 }
 
 // Result is what one statement produced. Rows and columns count from 0.

@@ -14,6 +14,8 @@ const (
 	ReadFresh = "fresh"
 	// ReadStale answers at once from the local replica, with no network.
 	ReadStale = "stale"
+	// ReadWithQueued is ReadStale, and also shows what this device's queued writes would do. Stamp.Queued counts them.
+	ReadWithQueued = "queued"
 	// ReadRemote is fresh, and runs on a storage member. It works while the local replica catches up.
 	ReadRemote = "remote"
 )
@@ -24,10 +26,12 @@ func readOptions(level string) ([]strandline.Option, error) {
 		return nil, nil
 	case ReadStale:
 		return []strandline.Option{strandline.Stale()}, nil
+	case ReadWithQueued:
+		return []strandline.Option{strandline.WithQueued()}, nil
 	case ReadRemote:
 		return []strandline.Option{strandline.Remote()}, nil
 	default:
-		return nil, coded(failure.New(failure.Invalid, "a read is fresh, stale or remote, not %q", level))
+		return nil, coded(failure.New(failure.Invalid, "a read is fresh, stale, queued or remote, not %q", level))
 	}
 }
 

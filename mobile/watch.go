@@ -27,11 +27,20 @@ func (s *Subscription) Cancel() { s.cancel() }
 
 // Watch gives listener a query's result at once, and again whenever it changes. A slow listener skips to the latest.
 func (s *Strand) Watch(query *Statement, listener ResultListener) (*Subscription, error) {
+	return s.watch(query, listener)
+}
+
+// WatchWithQueued is Watch at the level ReadWithQueued.
+func (s *Strand) WatchWithQueued(query *Statement, listener ResultListener) (*Subscription, error) {
+	return s.watch(query, listener, strandline.WithQueued())
+}
+
+func (s *Strand) watch(query *Statement, listener ResultListener, opts ...strandline.Option) (*Subscription, error) {
 	if query == nil || listener == nil {
 		return nil, missing("statement or listener")
 	}
 	ctx, cancel := context.WithCancel(s.node.open)
-	go deliver(ctx, s.strand.Watch(ctx, query.statement), func(r *strandline.Result) { listener.OnResult(&Result{r}) }, listener.OnError)
+	go deliver(ctx, s.strand.Watch(ctx, query.statement, opts...), func(r *strandline.Result) { listener.OnResult(&Result{r}) }, listener.OnError)
 	return &Subscription{cancel}, nil
 }
 

@@ -36,7 +36,7 @@ func TestSQL(t *testing.T) {
 	post(`{"sql":"BEGIN; COMMIT"}`).want(t, 200, `"rows":[]`)
 	post(``).want(t, 200, `"rows":[]`)
 	post(`{"sql":"SELEC 1"}`).want(t, 400, `"code":"sql"`)
-	post(`{"sql":"SELECT 1","read":"soon"}`).want(t, 400, "fresh, stale or remote")
+	post(`{"sql":"SELECT 1","read":"soon"}`).want(t, 400, "fresh, stale, queued or remote")
 	post(`{"sql":"SELECT 1","stale":true}`).want(t, 400, "unknown field")
 	post(`{"sql":"SELECT 1"} {}`).want(t, 400, "after the end")
 	post(`{"sql":"SELECT 1","statements":[]}`).want(t, 400, "either")

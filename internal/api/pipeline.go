@@ -21,7 +21,7 @@ type hranaPath struct {
 }
 
 var levels = map[string]jsonapi.Level{
-	"strands": jsonapi.Fresh, "stale": jsonapi.Stale, "remote": jsonapi.Remote, "optimistic": jsonapi.Optimistic,
+	"strands": jsonapi.Fresh, "stale": jsonapi.Stale, "queued": jsonapi.WithQueued, "remote": jsonapi.Remote, "optimistic": jsonapi.Optimistic,
 }
 
 // parseHranaPath reports whether path is meant for Hrana, even if it is incomplete.

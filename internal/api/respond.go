@@ -57,6 +57,9 @@ func setStamp(h http.Header, stamp strandline.Stamp) {
 	if stamp.Provisional {
 		h[hrana.ProvisionalHeader] = boolTexts[true]
 	}
+	if stamp.Queued > 0 {
+		h[hrana.QueuedHeader] = []string{strconv.Itoa(stamp.Queued)}
+	}
 	if stamp.Remote {
 		h[hrana.RemoteHeader] = boolTexts[true]
 	}
@@ -83,6 +86,8 @@ func withLevel(opts []strandline.Option, level jsonapi.Level) []strandline.Optio
 	switch level {
 	case jsonapi.Stale:
 		return append(opts, strandline.Stale())
+	case jsonapi.WithQueued:
+		return append(opts, strandline.WithQueued())
 	case jsonapi.Remote:
 		return append(opts, strandline.Remote())
 	default:

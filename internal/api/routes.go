@@ -117,10 +117,10 @@ func with[Body any](h func(context.Context, call, Body) (any, error)) handler {
 // readOptions checks a level that a client named, and returns what selects it.
 func readOptions(level jsonapi.Level) ([]strandline.Option, error) {
 	switch level {
-	case "", jsonapi.Fresh, jsonapi.Stale, jsonapi.Remote:
+	case "", jsonapi.Fresh, jsonapi.Stale, jsonapi.WithQueued, jsonapi.Remote:
 		return withLevel(nil, level), nil
 	default:
-		return nil, failure.New(failure.Invalid, `"read" is fresh, stale or remote, not %.40q`, level)
+		return nil, failure.New(failure.Invalid, `"read" is fresh, stale, queued or remote, not %.40q`, level)
 	}
 }
 

@@ -75,8 +75,12 @@ func watchQuery(ctx context.Context, c call) (any, error) {
 }
 
 func watch(_ context.Context, c call, query jsonapi.Statement) (any, error) {
+	opts, err := readOptions(jsonapi.Level(c.URL.Query().Get("read")))
+	if err != nil {
+		return nil, err
+	}
 	return eventSource(func(ctx context.Context, e *events) error {
-		return relay(e, jsonapi.EventResult, c.strand.Watch(ctx, statementFrom(query)), func(r *strandline.Result) jsonapi.Result {
+		return relay(e, jsonapi.EventResult, c.strand.Watch(ctx, statementFrom(query), opts...), func(r *strandline.Result) jsonapi.Result {
 			return jsonapi.Result{Stamp: r.Stamp, Table: presentTable(r)}
 		})
 	}), nil

@@ -68,6 +68,7 @@ func (s *stream) note(stamp strandline.Stamp) {
 	if stamp.Remote && stamp.Position == 0 {
 		return // a remote transaction has no snapshot before its first statement
 	}
+	stamp.Queued = max(stamp.Queued, s.last.Queued)
 	stamp.Stale = stamp.Stale || s.last.Stale
 	stamp.LacksOwnWrites = stamp.LacksOwnWrites || s.last.LacksOwnWrites
 	stamp.Provisional = stamp.Provisional || s.last.Provisional

@@ -55,7 +55,7 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 		opts = append(withLevel(nil, s.level), strandline.Deferred())
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
-	if mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote; err == nil && mayWrite {
+	if mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote && s.level != jsonapi.WithQueued; err == nil && mayWrite {
 		err = s.applySettings(ctx, tx)
 	}
 	if s.unbegun = err; err == nil {

@@ -62,7 +62,8 @@ func spell(value any) (text string, numeric bool) {
 }
 
 func describeStamp(s strandline.Stamp) string {
-	return fmt.Sprint("position ", s.Position) + when(s.Stale, ", stale") + when(s.LacksOwnWrites, ", perhaps without your latest writes")
+	return fmt.Sprint("position ", s.Position) + when(s.Stale, ", stale") + when(s.Queued > 0, ", with "+screen.Count(s.Queued, "queued write")) +
+		when(s.LacksOwnWrites, ", perhaps without your latest writes")
 }
 
 // explainScript adds to an error what the script shows of the statement that failed.

@@ -142,7 +142,7 @@ func remember(editor *liner.State, lines []string) {
 }
 
 func (s *shell) prompt(continuing bool) string {
-	mode := when(s.options.stale, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
+	mode := when(s.options.stale || s.options.withQueued, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
 	prompt := screen.Safe(s.name) + mode + when(s.tx != nil, "*")
 	if continuing {
 		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
@@ -190,7 +190,7 @@ func (s *shell) statement(ctx context.Context, sql string) error {
 	}
 	o := s.options
 	if o.queue && !engine.Writes(sql) {
-		o = sqlOptions{stale: true} // whoever queues writes is probably offline
+		o = sqlOptions{withQueued: true} // whoever queues writes is probably offline
 	}
 	return s.transact(ctx, s.node.Strand(s.name), s.name, sql, o)
 }

@@ -23,7 +23,7 @@ Tab completes, Up and Ctrl-R recall, and Ctrl-C stops a statement or clears the 
   .fresh           make reads reflect every acknowledged commit (the default)
   .stale           read this device's copy at once; works offline
   .remote          read on a storage device; works while catching up
-  .queue           put writes in the outbox, and read as .stale does; works offline
+  .queue           put writes in the outbox, and read this device's copy with them; works offline
   .quit            leave`
 
 var (

@@ -19,12 +19,15 @@ import (
 // sqlOptions says how to run a transaction.
 type sqlOptions struct {
 	stale, remote, queue bool
+	withQueued           bool
 	key                  string
 	expires              lifetime
 }
 
 func (o sqlOptions) level() client.Level {
 	switch {
+	case o.withQueued:
+		return client.WithQueued
 	case o.stale:
 		return client.Stale
 	case o.remote:
@@ -69,11 +72,13 @@ A read is fresh unless you say otherwise: it reflects every commit acknowledged 
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&o.stale, "stale", false, "read this device's copy at once; works offline")
+	flags.BoolVar(&o.withQueued, "with-queued", false, "as --stale, and show what this device's queued writes would do")
 	flags.BoolVar(&o.remote, "remote", false, "read on a storage device; works while catching up")
 	flags.BoolVar(&o.queue, "queue", false, "put the write in the outbox, to commit when it can; works offline")
 	flags.StringVar(&o.key, "key", "", "make a write safe to repeat: the same `KEY` gives the first outcome again")
 	flags.Var(&o.expires, "expires", "with --queue, reject the write unless it commits within this long")
 	cmd.MarkFlagsMutuallyExclusive("stale", "remote", "queue")
+	cmd.MarkFlagsMutuallyExclusive("with-queued", "remote", "queue")
 	return cmd
 }
 

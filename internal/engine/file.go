@@ -178,14 +178,3 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) Size() (int64, error) { return int64(f.count) * pages.Size, nil }
 func (*file) Close() error           { return nil }
-
-// UsedBytes is a database's size without its free pages, which hold zeros and so take no disk.
-// If its header can't be read, every page counts.
-func UsedBytes(src pages.Source) int64 {
-	const freeCount = 36 // its offset in the header
-	used := src.Count()
-	if first := new(pages.Page); used > 0 && src.Read(0, first) == nil {
-		used -= min(binary.BigEndian.Uint32(first[freeCount:]), used)
-	}
-	return int64(used) * pages.Size
-}

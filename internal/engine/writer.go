@@ -48,10 +48,15 @@ func (w *Writer) connect() (err error) {
 
 // Run runs an untrusted program with env's authority. A failure leaves no trace.
 func (w *Writer) Run(env Env, program []byte, b Budget) Outcome {
+	return w.RunUntil(context.Background(), env, program, b)
+}
+
+// RunUntil is Run for a caller that may give up.
+func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget) Outcome {
 	if err := w.connect(); err != nil {
 		return Outcome{Err: err}
 	}
-	o := w.conn.runProgram(context.Background(), env, program, false, b)
+	o := w.conn.runProgram(ctx, env, program, false, b)
 	w.settle(o.Wrote)
 	return o
 }

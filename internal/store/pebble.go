@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -33,6 +34,8 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 		CacheSize:                   12 << 20,
 		MaxManifestFileSize:         4 << 20,
 		L0StopWritesThreshold:       64,
+		// A trimmed log frees its disk only once the deletion is flushed, and a quiet node may never fill a memtable.
+		FlushDelayDeleteRange: 10 * time.Second,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { kv.flagDamage(info.Details) },
 			BackgroundError: func(err error) {

@@ -30,6 +30,10 @@ func (h txnHost) KeepsNoCopy() bool                                         { re
 func (h txnHost) Warm() bool                                                { return h.s.Removed() || h.s.courier.Warm() }
 func (h txnHost) Trip() time.Duration                                       { return h.s.courier.Trip() }
 
+func (h txnHost) Prospects(position uint64) ([]*wire.QueuedWrite, error) {
+	return h.s.outbox.Prospects(position)
+}
+
 func (h txnHost) Copying() bool { return !h.s.Removed() && h.s.needsCopy(h.s.replica.State()) }
 
 func (h txnHost) Env(snapshot replica.Snapshot) (engine.Env, error) {

@@ -22,6 +22,8 @@ func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
 	case o.Level == Remote:
 		t.options.ReadOnly = true
 		t.goRemote(o.fresh)
+	case o.Level == Queued:
+		t.reading, err = m.readQueued(ctx)
 	case o.Level == Stale:
 		t.reading, err = m.host.ReadStale(ctx, OwnWritesWait)
 	case o.Level == Fresh || m.behind():

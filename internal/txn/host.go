@@ -26,6 +26,8 @@ type Host interface {
 	Env(replica.Snapshot) (engine.Env, error)
 	Freshen(*engine.Env)
 
+	// Prospects returns the queued writes that may take effect after a position.
+	Prospects(position uint64) ([]*wire.QueuedWrite, error)
 	// Acknowledged is the log index of this device's latest commit.
 	Acknowledged() uint64
 	// MayLackOwnCommits judges the state at a log index.
@@ -70,6 +72,8 @@ type Reading struct {
 	Env      engine.Env
 	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet, or after a crash may not have.
 	LacksOwnWrites bool
+	// Queued counts the queued writes that Base includes and Snapshot lacks.
+	Queued int
 }
 
 // Release lets go of the snapshot.
@@ -79,11 +83,12 @@ func (r *Reading) Release() { r.Snapshot.Release() }
 type Stamp struct {
 	Position                                   uint64
 	Stale, LacksOwnWrites, Provisional, Remote bool
+	Queued                                     int
 }
 
 // Stamp labels what the reading shows.
 func (r *Reading) Stamp() Stamp {
-	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites, Provisional: r.Base.Provisional}
+	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites, Provisional: r.Base.Provisional, Queued: r.Queued}
 }
 
 // Receipt says where a verdict stands in the order.

@@ -31,6 +31,8 @@ const (
 	Remote
 	// Stale shows the local replica, after a moment's wait for this device's own commits.
 	Stale
+	// Queued is Stale, with the device's queued writes run on top. It is read-only.
+	Queued
 	// Optimistic is Stale, but its commit validates what it saw.
 	Optimistic
 	// Chained is Optimistic, unless the device is contended. Then it waits for a place in a chain, and sees the
@@ -64,10 +66,11 @@ type Manager struct {
 	replica *replica.Replica
 	pool    *engine.Pool
 
-	pending  pending
-	gate     contention.Gate[*place]
-	openings openings
-	chaining *task.Worker
+	pending   pending
+	gate      contention.Gate[*place]
+	openings  openings
+	forecasts forecasts
+	chaining  *task.Worker
 	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
 	conflicted atomic.Bool
 	// misread says that one of them conflicted on something other than a guard.

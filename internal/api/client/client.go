@@ -38,9 +38,10 @@ type (
 
 // The levels.
 const (
-	Fresh  = jsonapi.Fresh
-	Stale  = jsonapi.Stale
-	Remote = jsonapi.Remote
+	Fresh      = jsonapi.Fresh
+	Stale      = jsonapi.Stale
+	WithQueued = jsonapi.WithQueued
+	Remote     = jsonapi.Remote
 
 	Optimistic = jsonapi.Optimistic
 )

@@ -37,6 +37,7 @@ func (db *DB) Pipeline(ctx context.Context, p hrana.Pipeline, key string) (reply
 	}
 	stamp.Position, _ = strconv.ParseUint(response.Header.Get(hrana.PositionHeader), 10, 64)
 	stamp.Stale = response.Header.Get(hrana.StaleHeader) == "true"
+	stamp.Queued, _ = strconv.Atoi(response.Header.Get(hrana.QueuedHeader)) // it is absent if 0
 	stamp.Remote = response.Header.Get(hrana.RemoteHeader) == "true"
 	stamp.Provisional = response.Header.Get(hrana.ProvisionalHeader) == "true"
 	stamp.LacksOwnWrites = response.Header.Get(hrana.LacksOwnWritesHeader) == "true"

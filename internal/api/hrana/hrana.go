@@ -9,6 +9,7 @@ import "github.com/strandline/strandline"
 // The HTTP headers that Strandline adds to the protocol.
 const (
 	PositionHeader       = "Strandline-Position"
+	QueuedHeader         = "Strandline-Queued-Writes"
 	StaleHeader          = "Strandline-Stale"
 	ProvisionalHeader    = "Strandline-Provisional"
 	LacksOwnWritesHeader = "Strandline-Lacks-Own-Writes"

@@ -31,9 +31,11 @@ type Level string
 
 // The levels.
 const (
-	Fresh  Level = "fresh"
-	Stale  Level = "stale"
-	Remote Level = "remote"
+	Fresh Level = "fresh"
+	Stale Level = "stale"
+	// WithQueued is Stale, with the device's queued writes run on top.
+	WithQueued Level = "queued"
+	Remote     Level = "remote"
 	// Optimistic is for Hrana only. It is Fresh, except that BEGIN IMMEDIATE starts at once on the local snapshot.
 	Optimistic Level = "optimistic"
 )

@@ -1,0 +1,97 @@
+package strandline_test
+
+import (
+	"fmt"
+	"iter"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+)
+
+const firstBalance = "SELECT balance FROM accounts WHERE id = 1"
+
+func spend(amount int) []strandline.Statement {
+	return []strandline.Statement{strandline.SQL("UPDATE accounts SET balance = balance - ? WHERE id = 1", amount)}
+}
+
+func TestAnOfflineReadCanIncludeQueuedWrites(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "write,schema")
+	must(ada.Batch(n.ctx, spend(1), strandline.Key("paid")))
+	n.shows(ada, firstBalance, "[[99]]")
+	ada.node.Suspend()
+	next, stop := iter.Pull2(ada.Watch(n.ctx, strandline.SQL(firstBalance), strandline.WithQueued()))
+	defer stop()
+	watched := func(want string) {
+		t.Helper()
+		if r, err, _ := next(); err != nil || fmt.Sprint(r.Rows, r.Queued) != want {
+			t.Fatalf("the live query gives %+v and %v, want %s", r, err, want)
+		}
+	}
+	watched("[[99]] 0")
+
+	must(ada.Queue(n.ctx, spend(30)))
+	watched("[[69]] 1")
+	must(ada.Queue(n.ctx, spend(500))) // which would be rejected
+	must(ada.Queue(n.ctx, spend(1), strandline.Key("paid")))
+	must(ada.Queue(n.ctx, spend(7), strandline.Expires(time.Now().Add(-time.Minute))))
+	must(ada.Queue(n.ctx, statements("CREATE TABLE later(v)", "INSERT INTO later VALUES (5)")))
+	if r := n.shows(ada, "SELECT balance, v FROM accounts, later WHERE id = 1", "[[69 5]]", strandline.WithQueued()); r.Queued != 2 || !r.Stale {
+		t.Errorf("the read is stamped %+v", r.Stamp)
+	}
+	n.shows(ada, firstBalance, "[[99]]", strandline.Stale())
+	n.is(errOf(ada.Query(n.ctx, strandline.SQL("SELECT * FROM later"), strandline.Stale())), strandline.ErrSQL)
+	n.is(errOf(ada.Queue(n.ctx, statements("UPDATE accounts SET balance = WHERE id = 1"))), strandline.ErrSQL)
+
+	ada.node.Resume()
+	n.eventually("the outbox has settled", func() bool { return must(ada.Status(n.ctx)).Queued == 0 })
+	n.shows(ada, firstBalance, "[[69]]")
+	if r := n.shows(ada, firstBalance, "[[69]]", strandline.WithQueued()); r.Queued != 0 {
+		t.Errorf("the read still includes %d writes", r.Queued)
+	}
+}
+
+// Each write is counted once, whether it waits, has committed unheard, or has yet to reach the replica.
+func TestQueuedWritesCountOnceAsTheyCommit(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "write")
+	var others sync.WaitGroup
+	others.Go(func() {
+		for range 100 {
+			must(n.root.Exec(n.ctx, "UPDATE accounts SET balance = balance + 1 WHERE id = 2"))
+		}
+	})
+	defer others.Wait()
+	for left := 99; left >= 0; left-- {
+		must(ada.Queue(n.ctx, spend(1)))
+		for range 3 {
+			n.shows(ada, firstBalance, fmt.Sprintf("[[%d]]", left), strandline.WithQueued())
+		}
+	}
+}
+
+func TestWritesRecordThePositionsThatTheyAreGiven(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "write")
+	const record = "INSERT INTO notes(id, body) VALUES (strand_position(), ?)"
+	var writers sync.WaitGroup
+	for i, p := range []*peer{n.root, ada, ada, ada} {
+		writers.Go(func() {
+			for j := range 20 {
+				body := fmt.Sprint(i, "-", j)
+				var position strandline.Position
+				if j%2 == 0 {
+					position = must(p.Exec(n.ctx, record, body)).Position
+				} else {
+					position = must(p.Update(n.ctx, func(tx *strandline.Tx) error { return errOf(tx.Exec(record, body)) }))
+				}
+				if r := must(p.Query(n.ctx, strandline.SQL("SELECT id FROM notes WHERE body = ?", body))); r.Rows[0][0] != int64(position) {
+					t.Errorf("the commit at %d recorded %v", position, r.Rows)
+				}
+			}
+		})
+	}
+	writers.Wait()
+}
