@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline/internal/relay"
-	"github.com/strandline/strandline/internal/threads"
 )
 
 type relayOptions struct {
@@ -74,7 +73,6 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 	if err != nil {
 		return explainListen(err)
 	}
-	go threads.Fit(ctx)
 	log.Info("relay started", "version", version(), "listen", o.listen, "data", dir)
 	if err := a.tell(object{"address": server.Address()}, "%s", server.Address()); err != nil {
 		return errors.Join(err, server.Close())

@@ -83,6 +83,9 @@ type RelayState struct {
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`
+	// Replacement is a whole address, with its pass, to list in place of this one. Either the relay has named it as its
+	// successor, or it has refused the listed pass and taken this one at the same host.
+	Replacement string `json:"-"`
 }
 
 // Network carries messages between devices, encrypted end to end.

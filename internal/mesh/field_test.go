@@ -2,15 +2,16 @@ package mesh
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // These are ways in which other relayed networks have failed their users.
@@ -83,7 +84,7 @@ func TestManyDevicesShareOneAddress(t *testing.T) {
 
 // crash ends a device without a word to anyone.
 func (d *device) crash() {
-	d.awake.Load().endpoint.Close()
+	d.socket().Close()
 	d.Close()
 }
 
@@ -107,24 +108,25 @@ func TestBusyPathLeavesASilentRelay(t *testing.T) {
 		a.reach(t, b.id, time.Second)
 		wires[place("b", addresses, 0)].silence(true)
 		t.Log("resumed after", a.reach(t, b.id, 2*time.Second))
-		eventually(t, heartbeat+6*time.Second, "storage has a new standby", func() bool {
+		eventually(t, timing.Keepalive+6*time.Second, "storage has a new standby", func() bool {
 			return b.isAt(addresses[place("b", addresses, 2)])
 		})
 	})
 }
 
-// startStaller completes handshakes as the relay would, and then answers nothing.
+// startStaller returns a relay that answers nothing after its first packet to each device.
 func startStaller(t *testing.T) string {
-	identity, err := leg.NewIdentity(keyOf("staller"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	endpoint, err := leg.Listen(identity, leg.Port{Address: "127.0.0.1:0", TCP: true, Sockets: socketsOf(t)}, leg.Gate{Accept: func(leg.Conn) {}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(endpoint.Close)
-	return relay.Address{HostPort: endpoint.Local().String(), Key: idOf("staller")}.String()
+	r := startRelay(t, relay.Config{})
+	at, answered := netip.MustParseAddrPort(r.address.HostPort), map[netip.AddrPort]bool{}
+	worldOf(t).SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
+		if from != at {
+			return true
+		}
+		first := !answered[to]
+		answered[to] = true
+		return first
+	})
+	return r.Address()
 }
 
 func TestIdleDeviceGetsPastASilentRelayAndAStallingOne(t *testing.T) {
@@ -138,7 +140,7 @@ func TestIdleDeviceGetsPastASilentRelayAndAStallingOne(t *testing.T) {
 		a := startDevice(t, "a", relayedOnly).join(addresses, false, name)
 		b := startDevice(t, name, relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
 		wires[place(name, addresses, 0)].silence(true)
-		t.Log("reached after", a.reach(t, b.id, heartbeat+7*time.Second))
+		t.Log("reached after", a.reach(t, b.id, timing.Keepalive+7*time.Second))
 	})
 }
 
@@ -147,7 +149,7 @@ func TestDeadHintIsSkippedQuickly(t *testing.T) {
 		wires, addresses := startWires(t, 3)
 		wires[place("b", addresses, 0)].silence(true)
 		b := startDevice(t, "b", relayedOnly).join(addresses, true).awaitHomes(t, 1)
-		startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, 4*hedge)
+		startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, time.Second)
 	})
 }
 
@@ -161,12 +163,12 @@ func TestFullRelaysPassDevicesOn(t *testing.T) {
 			startDevice(t, fmt.Sprint(n), relayedOnly).join(addresses[place("b", addresses, n):][:1], false).awaitHomes(t, 1)
 		}
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-		if first := b.Relays(testStrand)[0]; first.Problem != errFull.Error() {
+		if first := b.Relays(testStrand)[0]; first.Problem != "the relay is full" {
 			t.Errorf("first choice: %+v", first)
 		}
 		// This caller has no reservation anywhere, and needs none.
 		startDevice(t, "a", relayedOnly).join(addresses, false, "b").reach(t, b.id, time.Second)
-		if dials := b.metrics.relayDials.Load(); dials != 6 {
+		if dials := b.dials(); dials != 6 {
 			t.Errorf("%d dials to 6 relays", dials)
 		}
 	})
@@ -183,10 +185,10 @@ func TestClonesDoNotEvictEachOtherInALoop(t *testing.T) {
 			second.reach(t, a.id, 2*time.Second)
 			time.Sleep(100 * time.Millisecond)
 		}
-		if dials := first.metrics.relayDials.Load() + second.metrics.relayDials.Load(); dials > 3 {
+		if dials := first.dials() + second.dials(); dials > 3 {
 			t.Errorf("%d dials", dials)
 		}
-		if state := first.Relays(testStrand)[0]; state.Problem != relay.ErrReplaced.Error() {
+		if state := first.Relays(testStrand)[0]; !strings.Contains(state.Problem, "another copy") {
 			t.Errorf("the clash is not reported: %+v", state)
 		}
 	})
@@ -197,22 +199,14 @@ func TestExpiredMappings(t *testing.T) {
 		wires, addresses := startWires(t, 1)
 		a, b := pair(t, addresses, relayedOnly)
 		a.reach(t, b.id, time.Second)
-		time.Sleep(2 * ackDelay)
+		time.Sleep(300 * time.Millisecond)
 		wires[0].forgetMappings()
 		b.Changed()
 		t.Log("told of the change:", a.reach(t, b.id, 3*time.Second))
-		time.Sleep(2 * ackDelay)
+		time.Sleep(300 * time.Millisecond)
 		wires[0].forgetMappings()
-		t.Log("not told:", a.reach(t, b.id, heartbeat+5*time.Second))
+		t.Log("not told:", a.reach(t, b.id, timing.Keepalive+5*time.Second))
 	})
-}
-
-func TestWakingIsNoticedByTheWallClock(t *testing.T) {
-	t.Parallel()
-	before := time.Now()
-	if slept(before, before.Add(glance)) || !slept(before, before.Add(time.Minute)) || !slept(before, before.Add(time.Hour).Round(0)) {
-		t.Error("a late glance must mean sleep, and a timely one must not")
-	}
 }
 
 func TestIdlePhoneCostsTheSameInManyStrands(t *testing.T) {
@@ -237,7 +231,7 @@ func TestIdlePhoneCostsTheSameInManyStrands(t *testing.T) {
 				}
 				slices.SortFunc(packets, time.Time.Compare)
 				bursts := len(slices.CompactFunc(packets, func(a, b time.Time) bool { return a.Sub(b).Abs() < time.Second }))
-				if bursts == 0 || bursts > int(time.Hour/heartbeat)+1 || bytes*24 > 5e6 {
+				if bursts == 0 || bursts > int(time.Hour/timing.Keepalive)+1 || bytes*24 > 5e6 {
 					t.Errorf("%d bursts an hour, and %d bytes a day", bursts, bytes*24)
 				}
 			})
@@ -276,7 +270,7 @@ func TestDeviceReturnsToItsRelayAfterALongOutage(t *testing.T) {
 		wires[home].silence(true)
 		time.Sleep(3 * time.Hour)
 		a.reach(t, b.id, time.Second)
-		if dials := b.metrics.relayDials.Load(); dials > 50 {
+		if dials := b.dials(); dials > 50 {
 			t.Errorf("%d dials in three hours", dials)
 		}
 		wires[home].silence(false)
@@ -303,7 +297,7 @@ func TestDrainMovesDevicesWithoutLosingAMessage(t *testing.T) {
 			sent++
 			select {
 			case load := <-drained:
-				if after = 50; load.Reservations+load.Circuits > 0 {
+				if after = 50; load.Connections > 0 {
 					t.Errorf("left after the drain: %+v", load)
 				}
 			case <-time.After(2 * time.Millisecond):
@@ -315,7 +309,7 @@ func TestDrainMovesDevicesWithoutLosingAMessage(t *testing.T) {
 	})
 }
 
-func TestNewRelayTakesItsShareCalmly(t *testing.T) {
+func TestNewRelayTakesItsShare(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		relays, addresses := startRelays(t, 2)
 		var devices []*device
@@ -324,15 +318,11 @@ func TestNewRelayTakesItsShareCalmly(t *testing.T) {
 			devices = append(devices, startDevice(t, fmt.Sprint(i), relayedOnly).join(addresses[:1], false).awaitHomes(t, 1))
 			movers += place(fmt.Sprint(i), addresses, 0)
 		}
-		began := time.Now()
 		for _, d := range devices {
 			d.join(addresses, false)
 		}
-		eventually(t, calmSpread+5*time.Second, "the new relay has its share", func() bool { return relays[1].Load().Reservations == movers })
-		if took := time.Since(began); took < calmSpread/3 {
-			t.Errorf("%d devices moved within %v", movers, took)
-		}
-		eventually(t, overlap+5*time.Second, "the old one is rid of them", func() bool { return relays[0].Load().Reservations == len(devices)-movers })
+		eventually(t, 15*time.Second, "the new relay has its share", func() bool { return relays[1].Load().Reservations == movers })
+		eventually(t, timing.Keepalive+5*time.Second, "the old one is rid of them", func() bool { return relays[0].Load().Reservations == len(devices)-movers })
 	})
 }
 
@@ -362,7 +352,7 @@ func TestSlowStorageDoesNotSendCallersToEveryRelay(t *testing.T) {
 			t.Error("the record was not found")
 		}
 		// Its home, three for the search, and for the lookup one at random and one if the answer is slow.
-		if dials := phone.metrics.relayDials.Load(); dials > 1+searchDepth+2 {
+		if dials := phone.dials(); dials > 1+likelyRelays+2 {
 			t.Errorf("%d dials", dials)
 		}
 	})
@@ -388,7 +378,7 @@ func TestDeviceOnADeadLinkDialsFewRelaysAtOnceAndRecovers(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		// Each relay once, and then two at a time, for 5 s each.
-		if dials := phone.metrics.relayDials.Load(); dials > 12+2+maxRedials*60/5 {
+		if dials := phone.dials(); dials > 12+2+2*60/5 {
 			t.Errorf("%d dials in a minute", dials)
 		}
 		for _, w := range wires {
@@ -411,7 +401,7 @@ func TestSlowPeerIsNotCalledAgainAndAgain(t *testing.T) {
 			a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte("?")})
 			time.Sleep(1500 * time.Millisecond)
 		}
-		if stalls := a.metrics.stalls.Load(); stalls > 1 {
+		if stalls := a.counted().stalls; stalls > 1 {
 			t.Errorf("%d stalls", stalls)
 		}
 	})

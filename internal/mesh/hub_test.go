@@ -8,15 +8,20 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // startHub returns a server that stores enough strands to be a hub, one of them with the given peers.
 func startHub(t *testing.T, name string, relays []string, peers ...string) *device {
-	d := startDevice(t, name, relayedOnly).join(relays, true, peers...)
+	return startDevice(t, name, relayedOnly).becomeHub(relays, peers...).awaitHomes(t, len(relays))
+}
+
+func (d *device) becomeHub(relays []string, peers ...string) *device {
+	d.join(relays, true, peers...)
 	for i := range hubStrands {
 		d.SetCircle(ids.Strand{2, byte(i)}, link.Circle{Relays: relays, Storage: true})
 	}
-	return d.awaitHomes(t, len(relays))
+	return d
 }
 
 func TestWakingDeviceReachesEveryHubOverOneConnection(t *testing.T) {
@@ -28,12 +33,12 @@ func TestWakingDeviceReachesEveryHubOverOneConnection(t *testing.T) {
 			phone.reach(t, startHub(t, name, addresses, "phone").id, time.Second)
 		}
 		phone.Suspend()
-		before := phone.metrics.relayDials.Load()
+		before := phone.dials()
 		phone.Resume()
 		for _, name := range voters {
-			phone.reach(t, idOf(name), hedge/2)
+			phone.reach(t, idOf(name), 125*time.Millisecond)
 		}
-		if dials := phone.metrics.relayDials.Load() - before; dials != 1 {
+		if dials := phone.dials() - before; dials != 1 {
 			t.Errorf("%d dials", dials)
 		}
 	})
@@ -49,7 +54,7 @@ func TestFormerHubIsStillFoundAtOnce(t *testing.T) {
 		hub.Close()
 		startDevice(t, "x", relayedOnly).join(addresses, true, "phone").awaitHomes(t, 2)
 		phone.Resume()
-		phone.reach(t, hub.id, hedge/2)
+		phone.reach(t, hub.id, 125*time.Millisecond)
 	})
 }
 
@@ -57,7 +62,7 @@ func TestStorageIsAHubOnlyWhileItHasACrowd(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		_, addresses := startRelays(t, 4)
 		var names []string
-		for i := range hubSessions {
+		for i := range hubPeers {
 			names = append(names, fmt.Sprint(i))
 		}
 		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, names...).awaitHomes(t, 2)
@@ -68,9 +73,9 @@ func TestStorageIsAHubOnlyWhileItHasACrowd(t *testing.T) {
 			startDevice(t, name, relayedOnly).join(addresses, false, "storage").reach(t, storage.id, time.Second)
 		}
 		storage.awaitHomes(t, len(addresses))
-		time.Sleep(idleLife + hubMemory + time.Minute)
+		time.Sleep(timing.SessionIdle + 2*timing.BriefIdle)
 		if homes := len(storage.homes()); homes != 2 {
-			t.Errorf("%d reservations an hour after the crowd", homes)
+			t.Errorf("%d reservations hours after the crowd", homes)
 		}
 	})
 }
@@ -98,8 +103,8 @@ func TestHubReachesOtherHubsThroughManyRelays(t *testing.T) {
 		x, used := startHub(t, "x", addresses, names...), map[string]bool{}
 		for _, name := range names {
 			other := startHub(t, name, addresses, "x")
-			x.awake.Load().directory.noteHub(other.id, true)
-			x.reach(t, other.id, hedge/2)
+			x.knowsHub(other)
+			x.reach(t, other.id, 125*time.Millisecond)
 			used[x.Path(other.id).Via] = true
 		}
 		if len(used) == 1 {

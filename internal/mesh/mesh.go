@@ -1,10 +1,9 @@
-// Package mesh carries messages between devices, encrypted end to end, over relays and direct paths.
+// Package mesh carries messages between devices, encrypted end to end. It joins three parts: package session makes
+// messages reliable, package relayconn keeps the connections to relays, and this one chooses each packet's way.
 //
-// A [Mesh] outlives sleep. While it is awake it has an uplink, which owns a port, a station for each relay in use,
-// and a peer for each device in conversation. A peer queues messages, and its best session sends them. A session is
-// a Noise channel on a relay's circuit or on a direct connection.
-//
-// Locks are taken in this order: peer, uplink, directory.
+// A peer holds the messages for one device. Its circuit is a session and the route that its packets take now, through
+// a relay or direct. All of that outlasts sleep; only the socket and two goroutines come and go. One reads, and one
+// keeps the timers. One lock guards everything, and is not held for system calls, handshakes or the handler.
 package mesh
 
 import (
@@ -15,23 +14,26 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/noisekey"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayconn"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/session"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 var errSuspended = errors.New("this device's networking is suspended")
 
 // Options adjusts a Mesh.
 type Options struct {
-	// Listen is HOST:PORT. Empty means any address and a free port. With a fixed port, peers may also call by TCP.
+	// Listen is HOST:PORT, for UDP. Empty means any address and a free port.
 	Listen string
 	// Relays are used even with no strand.
 	Relays []string
@@ -39,8 +41,8 @@ type Options struct {
 	RelayedOnly bool
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
-	// Sockets is for simulations.
-	Sockets leg.Sockets
+	// Sockets is for simulations, which have no TCP.
+	Sockets datagram.Listener
 }
 
 // Mesh is a [link.Network].
@@ -48,15 +50,27 @@ type Mesh struct {
 	options   Options
 	handler   link.Handler
 	log       *slog.Logger
-	keys      keys
-	identity  *leg.Identity
-	directory *directory
+	key       *noisekey.Key
+	run       uint64
 	publisher *rendezvous.Publisher[relay.Address]
-	metrics   metrics
 
 	switching sync.Mutex // orders Suspend, Resume and Close
 	closed    bool
-	awake     atomic.Pointer[uplink]
+
+	mu sync.Mutex
+	// awake is nil while the device is suspended.
+	awake     *awake
+	directory *directory
+	relays    *relayconn.Set
+	hub       bool
+	peers     peerTable
+	schedule  schedule
+	calls     handshakes
+	records   records
+	counts    counts
+	// arrival and inbox are for the goroutine that is reading packets.
+	arrival session.Arrival
+	inbox   []delivery
 }
 
 var _ link.Network = (*Mesh)(nil)
@@ -68,20 +82,28 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 			return nil, err
 		}
 	}
-	identity, err := leg.NewIdentity(key)
-	if err != nil {
-		return nil, fmt.Errorf("start networking: %w", err)
-	}
 	o.Listen = cmp.Or(o.Listen, ":0")
+	if _, _, err := net.SplitHostPort(o.Listen); err != nil {
+		return nil, fmt.Errorf("start networking: can't listen on %q: it should be HOST:PORT", o.Listen)
+	}
 	m := &Mesh{
 		options:   o,
 		handler:   h,
 		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		keys:      newKeys(key),
-		identity:  identity,
-		directory: newDirectory(ids.DeviceOf(key), o.Relays),
+		key:       noisekey.New(key),
+		run:       ids.Nonce(),
 		publisher: rendezvous.NewPublisher(key, func(a relay.Address) ids.Device { return a.Key }),
+		directory: newDirectory(ids.DeviceOf(key), o.Relays),
+		peers:     newPeerTable(),
+		calls:     newHandshakes(),
+		records:   newRecords(),
 	}
+	relays := relayconn.Options{Key: m.key, Log: m.log, Go: m.background}
+	if o.Sockets == nil {
+		m.options.Sockets, relays.Serve = datagram.Listen, m.receive
+	}
+	m.relays = relayconn.NewSet(relays)
+	m.relays.SetNeeds(m.directory.needs(false), false)
 	if err := m.wake(o.Listen); err != nil {
 		return nil, fmt.Errorf("start networking: %w", err)
 	}
@@ -95,74 +117,91 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 }
 
 // Send implements [link.Network].
-func (m *Mesh) Send(to ids.Device, out link.Message) {
-	up, lane, message := m.awake.Load(), out.Lane, out.Data
-	if up == nil || lane > link.Bulk || len(message) > link.MaxMessage || !up.send(to, lane, message) {
-		m.metrics.dropped.Add(1)
+func (m *Mesh) Send(to ids.Device, message link.Message) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if m.awake == nil || message.Lane > link.Bulk || len(message.Data) > link.MaxMessage || !m.peer(to, now).enqueue(now, message) {
+		m.counts.dropped++
 	}
+	m.kick()
+}
+
+// aboutPeer returns a fact about a peer, or the zero value for a device that this one has had no dealings with.
+func aboutPeer[T any](m *Mesh, device ids.Device, fact func(*peer) T) (value T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers.byID[device]; p != nil {
+		return fact(p)
+	}
+	return value
 }
 
 // Unsent implements [link.Network].
 func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
-	if up := m.awake.Load(); up != nil {
-		if p := up.findPeer(to); p != nil {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			return p.queues[lane].bytes - p.queues[lane].offset
+	return aboutPeer(m, to, func(p *peer) int {
+		bytes := p.queue.Bytes(lane)
+		for _, c := range p.circuits {
+			bytes += c.Unsent(lane)
 		}
-	}
-	return 0
+		return bytes
+	})
 }
 
 // Delay implements [link.Network].
-func (m *Mesh) Delay(device ids.Device) time.Duration { return m.Path(device).RoundTrip }
+func (m *Mesh) Delay(device ids.Device) time.Duration {
+	return aboutPeer(m, device, func(p *peer) time.Duration { return p.delay })
+}
 
 // Heard implements [link.Network].
 func (m *Mesh) Heard(device ids.Device) time.Time {
-	if up := m.awake.Load(); up != nil {
-		if p := up.findPeer(device); p != nil {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			return p.heardAt
-		}
-	}
-	return time.Time{}
-}
-
-// SetCircle implements [link.Network]. Malformed relay addresses are ignored.
-func (m *Mesh) SetCircle(strand ids.Strand, circle link.Circle) {
-	if m.directory.set(strand, &circle) {
-		m.awake.Load().kick()
-	}
-}
-
-// DropCircle implements [link.Network].
-func (m *Mesh) DropCircle(strand ids.Strand) {
-	if m.directory.set(strand, nil) {
-		m.awake.Load().kick()
-	}
+	return aboutPeer(m, device, func(p *peer) time.Time { return p.heardAt })
 }
 
 // Path implements [link.Network].
 func (m *Mesh) Path(device ids.Device) link.Path {
-	up := m.awake.Load()
-	if up == nil {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake == nil {
 		return link.Path{Kind: link.NoPath, Problem: errSuspended.Error()}
 	}
-	if p := up.findPeer(device); p != nil {
-		return p.path()
+	if p := m.peers.byID[device]; p != nil {
+		return p.path(time.Now())
 	}
 	return link.Path{Kind: link.NoPath}
 }
 
+// SetCircle implements [link.Network]. Malformed relay addresses are ignored.
+func (m *Mesh) SetCircle(strand ids.Strand, circle link.Circle) { m.setCircle(strand, &circle) }
+
+// DropCircle implements [link.Network].
+func (m *Mesh) DropCircle(strand ids.Strand) { m.setCircle(strand, nil) }
+
+func (m *Mesh) setCircle(strand ids.Strand, circle *link.Circle) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if rehome := m.directory.set(strand, circle); rehome || m.deservesHub() && !m.hub {
+		m.rehome()
+	}
+	// A peer that could not be found may have other relays now.
+	for i := 0; circle != nil && i < len(circle.Peers); i++ {
+		if p := m.peers.byID[circle.Peers[i]]; p != nil && p.search.problem == problemNoRelays {
+			p.search = search{}
+			m.schedule.now(p)
+			m.kick()
+		}
+	}
+}
+
 // Relays implements [link.Network].
 func (m *Mesh) Relays(strand ids.Strand) (states []link.RelayState) {
-	up := m.awake.Load()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, a := range m.directory.relaysOf(strand) {
-		if up == nil {
+		if m.awake == nil {
 			states = append(states, link.RelayState{Address: a.Public(), Problem: errSuspended.Error()})
 		} else {
-			states = append(states, up.relayState(a))
+			states = append(states, m.relays.Conn(a).State(time.Now(), a))
 		}
 	}
 	return states
@@ -179,7 +218,7 @@ func (m *Mesh) Suspend() {
 func (m *Mesh) Resume() {
 	m.switching.Lock()
 	defer m.switching.Unlock()
-	if m.closed || m.awake.Load() != nil {
+	if m.closed || m.awake != nil {
 		return
 	}
 	if err := m.wake(m.options.Listen); err != nil {
@@ -192,9 +231,26 @@ func (m *Mesh) Resume() {
 
 // Changed implements [link.Network].
 func (m *Mesh) Changed() {
-	if up := m.awake.Load(); up != nil {
-		up.doubtEverything()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	m.relays.Changed(now)
+	if m.awake == nil {
+		return
 	}
+	m.awake.interfaces = nil
+	for _, p := range m.peers.byID {
+		p.search, p.punchAfter, p.punches = search{}, time.Time{}, 0
+		for _, c := range p.circuits {
+			if c.route.isDirect() {
+				c.leaveRoute()
+			} else if c.Silence(now) > timing.Granularity {
+				c.Rerouted(now, true)
+			}
+		}
+		m.schedule.now(p)
+	}
+	m.kick()
 }
 
 // Close implements [link.Network]. The handler is not called after it returns.
@@ -207,24 +263,4 @@ func (m *Mesh) Close() error {
 	m.closed = true
 	m.sleep()
 	return nil
-}
-
-func (m *Mesh) wake(listen string) error {
-	_, port, err := net.SplitHostPort(listen)
-	if err != nil {
-		return fmt.Errorf("can't listen on %q: it should be HOST:PORT", listen)
-	}
-	up, err := newUplink(m, leg.Port{Address: listen, TCP: port != "0" && !m.options.RelayedOnly, Sockets: m.options.Sockets})
-	if err != nil {
-		return err
-	}
-	m.awake.Store(up)
-	go up.run()
-	return nil
-}
-
-func (m *Mesh) sleep() {
-	if up := m.awake.Swap(nil); up != nil {
-		up.close()
-	}
 }

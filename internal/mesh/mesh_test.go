@@ -14,13 +14,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
-	"github.com/strandline/strandline/internal/shaper"
+	"github.com/strandline/strandline/internal/session"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
@@ -28,7 +27,7 @@ func TestEveryLaneKeepsOrderAndContent(t *testing.T) {
 		_, relays := startRelays(t, 2)
 		a, b := pair(t, relays, relayedOnly)
 		random := rand.NewChaCha8([32]byte{1})
-		sizes := []int{0, 1, 100, 1 << 10, liveRecord, largeRecord, 200_000}
+		sizes := []int{0, 1, 100, 1 << 10, session.MaxPacket, 64 << 10, 200_000}
 		var sent [link.Bulk + 1][][]byte
 		count := 0
 		for range 2 {
@@ -76,7 +75,6 @@ func TestGoingDirectLosesNothing(t *testing.T) {
 		if len(seen) != int(sent) {
 			t.Errorf("%d distinct messages of %d", len(seen), sent)
 		}
-		eventually(t, 2*time.Second, "bulk goes direct too", func() bool { return a.metrics.direct.Load() == 2 })
 	})
 }
 
@@ -100,20 +98,16 @@ func TestDirectPathOutlivesTheRelay(t *testing.T) {
 
 func TestSilentDirectPathFallsBack(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		// Behind the wire no punch works, so the direct path is made by hand, through a second wire.
 		wires, addresses := startWires(t, 1)
 		a, b := pair(t, addresses, Options{})
-		a.reach(t, b.id, time.Second)
-		side := startWire(t, &testRelay{address: relay.Address{HostPort: b.awake.Load().endpoint.Local().String()}})
-		name, forget := b.awake.Load().expect(make([]byte, tokenBytes))
-		defer forget()
-		if !a.awake.Load().findPeer(b.id).dialDirect(name, []netip.AddrPort{netip.MustParseAddrPort(side.front.LocalAddr().String())}) {
-			t.Fatal("no direct path")
-		}
+		goDirect(t, a, b)
 		wires[0].silence(true)
 		a.reach(t, b.id, time.Second)
 		wires[0].silence(false)
-		side.silence(true)
+		ends := []netip.AddrPort{a.socket().Local(), b.socket().Local()}
+		worldOf(t).SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
+			return !slices.Contains(ends, from) || !slices.Contains(ends, to)
+		})
 		t.Log("fell back after", a.reach(t, b.id, 1500*time.Millisecond))
 		if kind := b.Path(a.id).Kind; kind != "relayed" {
 			t.Errorf("the path is %s", kind)
@@ -126,9 +120,9 @@ func TestRelayedOnlyOnEitherSideKeepsThePathRelayed(t *testing.T) {
 		_, addresses := startRelays(t, 1)
 		a := startDevice(t, "a", Options{}).join(addresses, false, "b")
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-		for range 10 {
+		for range 10 * punchAfterMessages {
 			a.reach(t, b.id, time.Second)
-			time.Sleep(ackDelay)
+			time.Sleep(150 * time.Millisecond)
 		}
 		if kind := a.Path(b.id).Kind; kind != "relayed" {
 			t.Errorf("the path is %s", kind)
@@ -136,9 +130,9 @@ func TestRelayedOnlyOnEitherSideKeepsThePathRelayed(t *testing.T) {
 	})
 }
 
-// The question must arrive though the caller has had nothing but the leg's handshake,
+// The question must arrive though the caller has heard nothing from the relay,
 // and the answer though the caller can then send nothing more.
-func TestColdCallTakesTwoRoundTrips(t *testing.T) {
+func TestColdCallTakesOneRoundTrip(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		relays, addresses := startRelays(t, 1)
 		w := startWire(t, relays[0]).set(func(w *wire) { w.gated = true })
@@ -185,8 +179,8 @@ func TestUrgentOvertakesAtACappedRelay(t *testing.T) {
 			a.reach(t, b.id, 500*time.Millisecond)
 		}
 		b.next(t)
-		if took := time.Since(began); took < 2900*time.Millisecond || a.metrics.stalls.Load() > 0 {
-			t.Errorf("three seconds' worth took %v, with %d stalls", took, a.metrics.stalls.Load())
+		if took := time.Since(began); took < 2900*time.Millisecond || a.counted().stalls > 0 {
+			t.Errorf("three seconds' worth took %v, with %d stalls", took, a.counted().stalls)
 		}
 	})
 }
@@ -215,9 +209,9 @@ func TestStrangerIsAnsweredButLimited(t *testing.T) {
 		stranger := startDevice(t, "stranger", Options{}).join(addresses, false, "host")
 		stranger.reach(t, host.id, time.Second)
 
-		stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: make([]byte, strangerMessage+1)})
-		stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: make([]byte, strangerMessage)})
-		if got := host.next(t); len(got.message) != strangerMessage {
+		stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: make([]byte, strangerLimits.Message+1)})
+		stranger.Send(host.id, link.Message{Lane: link.Urgent, Data: make([]byte, strangerLimits.Message)})
+		if got := host.next(t); len(got.message) != strangerLimits.Message {
 			t.Errorf("a stranger's %d bytes were delivered", len(got.message))
 		}
 		for range 1000 {
@@ -227,18 +221,24 @@ func TestStrangerIsAnsweredButLimited(t *testing.T) {
 		if n := len(host.inbox); n < strangerMessageBurst/2 || n > 2*strangerMessageBurst {
 			t.Errorf("%d of a stranger's 1,000 messages were delivered", n)
 		}
-		if kind := stranger.Path(host.id).Kind; kind != "relayed" || host.awake.Load().isPunching() {
+		if kind := stranger.Path(host.id).Kind; kind != "relayed" || locked(host, func() bool { return host.peers.byID[stranger.id].current.punch.addresses != nil }) {
 			t.Errorf("the host answered a stranger's offer: the path is %s", kind)
 		}
 
-		// Even knowing the address and the key, it gets no handshake, whether or not some punch is in progress.
-		_, forget := host.awake.Load().expect(make([]byte, tokenBytes))
-		for range 2 {
-			to := leg.Target{HostPort: host.awake.Load().endpoint.Local().String(), Key: idOf("anyone"), Name: "guess"}
-			if _, err := stranger.awake.Load().endpoint.Dial(t.Context(), to); err == nil || leg.IsImpostor(err) {
-				t.Errorf("a stranger saw the host's key: %v", err)
-			}
-			forget()
+		// Even knowing the address, and with a session, it gets no answer there.
+		at, from, answered := host.socket().Local(), stranger.socket().Local(), false
+		worldOf(t).SetFilter(func(source, to netip.AddrPort, _ []byte) bool {
+			answered = answered || source == at && to == from
+			return true
+		})
+		locked(stranger, func() bool {
+			stranger.peers.byID[host.id].current.probe(time.Now(), route{direct: at})
+			stranger.kick()
+			return true
+		})
+		time.Sleep(time.Second)
+		if worldOf(t).SetFilter(nil); answered {
+			t.Error("the host answered a stranger directly")
 		}
 	})
 }
@@ -264,14 +264,14 @@ func TestQueuesAreBoundedAndEmptyInTime(t *testing.T) {
 		for range 100 {
 			a.Send(idOf("b"), link.Message{Lane: link.Urgent, Data: megabyte})
 		}
-		if kept := 100 - a.metrics.dropped.Load(); kept<<20 > int64(queueLimits[link.Urgent]) {
+		if kept := 100 - a.counted().dropped; kept<<20 > int64(queueLimits[link.Urgent]) {
 			t.Errorf("%d MB are queued", kept)
 		}
-		eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == errOffline.Error() })
+		eventually(t, time.Second, "the path says why", func() bool { return a.Path(idOf("b")).Problem == problemOffline })
 		if !a.Path(idOf("b")).Offline {
 			t.Error("the path doesn't call the peer offline")
 		}
-		time.Sleep(3 * hold)
+		time.Sleep(3 * timing.AwaitPeer)
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a")
 		a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte("after")})
 		if got := b.next(t); string(got.message) != "after" {
@@ -393,40 +393,28 @@ func TestServerWithTenThousandStrands(t *testing.T) {
 	})
 }
 
-func TestSilentStrangersDoNotHoldUpMembers(t *testing.T) {
+func TestACrowdOfStrangersIsBoundedAndHoldsUpNoMember(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		relays, addresses := startRelays(t, 1)
+		_, addresses := startRelays(t, 1)
 		a, b := pair(t, addresses, relayedOnly)
-		b.join(addresses, true, "a")
-		var strangers []*relay.Client
-		for i := range 20 {
-			up := startDevice(t, fmt.Sprint("stranger", i), relayedOnly).awake.Load()
-			client, err := relay.Dial(t.Context(), up.endpoint, relays[0].address, relay.Visit{Instance: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			strangers = append(strangers, client)
-		}
-		var calls errgroup.Group
-		for _, client := range slices.Repeat(strangers, 16) {
-			calls.Go(func() error {
-				_, err := client.Connect(t.Context(), b.id, shaper.Live, nil)
-				return err
-			})
-		}
-		if err := calls.Wait(); err != nil {
-			t.Fatal(err)
-		}
-		if waiting := b.awake.Load().strangerSessions.Load(); waiting < 300 {
-			t.Fatalf("only %d silent calls are open", waiting)
+		a.reach(t, b.id, time.Second)
+		for i := range 320 {
+			startDevice(t, fmt.Sprint("stranger", i), relayedOnly).join(addresses, false, "b").Send(b.id, link.Message{Lane: link.Early})
 		}
 		a.reach(t, b.id, time.Second)
+		time.Sleep(timing.GiveUp)
+		if peers := locked(b, func() int { return len(b.peers.byID) }); len(b.inbox) < 300 || peers > strangersElsewhere+1 {
+			t.Errorf("%d strangers called, and %d peers are remembered", len(b.inbox), peers)
+		}
+		if a.reach(t, b.id, time.Second); a.counted().handshakes != 1 {
+			t.Error("the member lost its session")
+		}
 	})
 }
 
-func TestHeavySteadyLaneGetsItsOwnCircuitAndLosesNothing(t *testing.T) {
+func TestHeavySteadyLaneLosesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		relays, addresses := startRelays(t, 1)
+		_, addresses := startRelays(t, 1)
 		a, b := pair(t, addresses, relayedOnly)
 		const messages = 300
 		for range messages {
@@ -436,14 +424,14 @@ func TestHeavySteadyLaneGetsItsOwnCircuitAndLosesNothing(t *testing.T) {
 		for range messages {
 			b.next(t)
 		}
-		if circuits := relays[0].Load().Circuits; circuits != 2 || len(b.inbox) > 0 {
-			t.Errorf("%d circuits, and %d messages too many", circuits, len(b.inbox))
+		if len(b.inbox) > 0 {
+			t.Errorf("%d messages too many", len(b.inbox))
 		}
 	})
 }
 
 // Relays go silent in turn under a lossy link, so messages travel twice and by changing paths.
-func TestLossyLinkIsMirroredAndNothingArrivesTwice(t *testing.T) {
+func TestOnALossyLinkEverythingArrivesOnce(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		wires, addresses := startWires(t, 3)
 		for _, w := range wires {
@@ -470,8 +458,8 @@ func TestLossyLinkIsMirroredAndNothingArrivesTwice(t *testing.T) {
 			}
 			seen[message] = true
 		}
-		if twins := a.awake.Load().twins.Load(); twins < messages/4 || len(seen) < messages/2 {
-			t.Errorf("of %d messages, %d were sent twice and %d arrived", messages, twins, len(seen))
+		if len(seen) != messages {
+			t.Errorf("of %d messages, %d arrived", messages, len(seen))
 		}
 	})
 }

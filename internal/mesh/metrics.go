@@ -1,24 +1,25 @@
 package mesh
 
 import (
-	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 )
 
-// metrics are plain counters, which cost a Mesh nothing unless someone collects them.
-type metrics struct {
-	sentBytes, receivedBytes atomic.Int64
-	dropped, refused         atomic.Int64
-	relayDials, stalls       atomic.Int64
-	relayed, direct          atomic.Int64
+// counts are plain numbers, which cost a Mesh nothing unless someone collects them.
+type counts struct {
+	sentBytes, receivedBytes int64
+	dropped, refused         int64
+	handshakes, stalls       int64
 }
 
 type metric struct {
-	desc  *prometheus.Desc
-	kind  prometheus.ValueType
+	desc *prometheus.Desc
+	kind prometheus.ValueType
+	// value is called under the lock.
 	value func(*Mesh) int64
 }
 
@@ -29,31 +30,38 @@ func describe(name, help string) *prometheus.Desc {
 const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 
 var allMetrics = []metric{
-	{describe("sent_bytes_total", "Bytes written to sessions."), counter, func(m *Mesh) int64 { return m.metrics.sentBytes.Load() }},
-	{describe("received_bytes_total", "Bytes read from sessions."), counter, func(m *Mesh) int64 { return m.metrics.receivedBytes.Load() }},
-	{describe("dropped_total", "Messages dropped for want of room or a path."), counter, func(m *Mesh) int64 { return m.metrics.dropped.Load() }},
-	{describe("refused_total", "Calls and messages over a stranger's limits."), counter, func(m *Mesh) int64 { return m.metrics.refused.Load() }},
-	{describe("relay_dials_total", "Attempts to connect to a relay."), counter, func(m *Mesh) int64 { return m.metrics.relayDials.Load() }},
-	{describe("stalls_total", "Times that a session went silent."), counter, func(m *Mesh) int64 { return m.metrics.stalls.Load() }},
-	{describe("relayed_sessions", "Open sessions through relays."), gauge, func(m *Mesh) int64 { return m.metrics.relayed.Load() }},
-	{describe("direct_sessions", "Open sessions on direct paths."), gauge, func(m *Mesh) int64 { return m.metrics.direct.Load() }},
+	{describe("sent_bytes_total", "Bytes sent in packets."), counter, func(m *Mesh) int64 { return m.counts.sentBytes }},
+	{describe("received_bytes_total", "Bytes received in packets."), counter, func(m *Mesh) int64 { return m.counts.receivedBytes }},
+	{describe("dropped_total", "Messages dropped for want of room or a path."), counter, func(m *Mesh) int64 { return m.counts.dropped }},
+	{describe("refused_total", "Calls and messages over a stranger's limits."), counter, func(m *Mesh) int64 { return m.counts.refused }},
+	{describe("handshakes_total", "Sessions begun."), counter, func(m *Mesh) int64 { return m.counts.handshakes }},
+	{describe("relay_dials_total", "Connections opened to relays."), counter, func(m *Mesh) int64 { return m.relays.Counts.Opened }},
+	{describe("relay_failures_total", "Times that a relay was found to be down."), counter, func(m *Mesh) int64 { return m.relays.Counts.Failed }},
+	{describe("stalls_total", "Times that a session went silent."), counter, func(m *Mesh) int64 { return m.counts.stalls }},
+	{describe("relayed_sessions", "Peers reached through relays."), gauge, countPaths(link.Relayed)},
+	{describe("direct_sessions", "Peers reached directly."), gauge, countPaths(link.Direct)},
 	{describe("reservations", "Relays at which this device is reachable."), gauge, countReservations},
 }
 
+func countPaths(kind string) func(*Mesh) int64 {
+	return func(m *Mesh) (n int64) {
+		now := time.Now()
+		for _, p := range m.peers.byID {
+			if p.path(now).Kind == kind {
+				n++
+			}
+		}
+		return n
+	}
+}
+
 func countReservations(m *Mesh) (n int64) {
-	for _, state := range m.Relays(ids.Strand{}) {
-		if state.Reserved {
+	for _, a := range m.directory.relaysOf(ids.Strand{}) {
+		if m.relays.Conn(a).State(time.Now(), a).Reserved {
 			n++
 		}
 	}
 	return n
-}
-
-func (m *metrics) sessions(r route) *atomic.Int64 {
-	if r.isDirect() {
-		return &m.direct
-	}
-	return &m.relayed
 }
 
 type collector struct{ mesh *Mesh }
@@ -66,6 +74,9 @@ func (c collector) Describe(out chan<- *prometheus.Desc) {
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, m := range allMetrics {
-		out <- prometheus.MustNewConstMetric(m.desc, m.kind, float64(m.value(c.mesh)))
+		c.mesh.mu.Lock()
+		value := m.value(c.mesh)
+		c.mesh.mu.Unlock()
+		out <- prometheus.MustNewConstMetric(m.desc, m.kind, float64(value))
 	}
 }

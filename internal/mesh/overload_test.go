@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 func numberedNames(n int) (names []string) {
@@ -38,28 +38,8 @@ func TestQueuedAnswerIsNotTakenForADeadPath(t *testing.T) {
 		time.Sleep(time.Second)
 		w.set(func(w *wire) { w.delay = 700 * time.Millisecond })
 		a.reach(t, b.id, 2*time.Second)
-		if stalls, sessions := a.metrics.stalls.Load(), a.metrics.relayed.Load(); stalls > 0 || sessions > 1 {
-			t.Errorf("%d stalls and %d sessions", stalls, sessions)
-		}
-	})
-}
-
-func TestFedDeviceSeldomAcknowledges(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		const messages, emptyRecord = 60, lengthBytes + tagBytes
-		_, addresses := startRelays(t, 1)
-		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, "phone").awaitHomes(t, 1)
-		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "storage")
-		phone.reach(t, storage.id, time.Second)
-		time.Sleep(time.Second)
-		before := phone.metrics.sentBytes.Load()
-		for range messages {
-			storage.Send(phone.id, link.Message{Lane: link.Steady, Data: []byte("entry")})
-			phone.next(t)
-			time.Sleep(time.Second)
-		}
-		if acks := (phone.metrics.sentBytes.Load() - before) / emptyRecord; acks == 0 || acks > 3 {
-			t.Errorf("%d acknowledgements of %d messages", acks, messages)
+		if dials, sessions := a.dials(), a.counted().handshakes; dials > 1 || sessions > 1 {
+			t.Errorf("%d dials and %d sessions", dials, sessions)
 		}
 	})
 }
@@ -67,8 +47,8 @@ func TestFedDeviceSeldomAcknowledges(t *testing.T) {
 func TestCrowdAtACappedRelayGetsInAndSparesThoseInside(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const uplink = 1_250_000
-		r := startRelay(t, relay.Config{Bandwidth: uplink * 9 / 10})
-		dropped, addresses, names := capUplink(t, r.address.HostPort, uplink), []string{r.Address()}, numberedNames(200)
+		r := startRelay(t, relay.Config{Dir: t.TempDir(), Listen: ownHost + ":0", Bandwidth: uplink * 9 / 10})
+		dropped, addresses, names := capUplink(t, ownHost, uplink), []string{r.Address()}, numberedNames(200)
 		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, append(names, "busy")...).awaitHomes(t, 1)
 		busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
 		busy.reach(t, storage.id, time.Second)
@@ -92,10 +72,10 @@ func TestBulkFillsAnUplinkOfUnknownRateButNotItsQueue(t *testing.T) {
 		const uplink, piece, seconds = 1_250_000, 50_000, 10
 		wires, addresses := startWires(t, 1)
 		wires[0].set(func(w *wire) { w.delay = 10 * time.Millisecond })
-		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, "busy", "behind").awaitHomes(t, 1)
+		storage := startDevice(t, "storage", onOwnHost).join(addresses, true, "busy", "behind").awaitHomes(t, 1)
 		busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
 		behind := startDevice(t, "behind", relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
-		capUplink(t, storage.awake.Load().endpoint.Local().String(), uplink)
+		capUplink(t, ownHost, uplink)
 		calm := busy.waits(t, storage, time.Second)[0]
 		for range 2 * seconds * uplink / piece {
 			storage.Send(behind.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
@@ -126,7 +106,7 @@ func TestStorageRationsItsSearchesForDevicesThatHaveGone(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		const bytesPerCall = 1000
+		const bytesPerCall, callsBackBurst, callsBackPerSecond = 1000, 100, 50
 		w.set(func(w *wire) {
 			if t.Log(w.bytes); w.bytes > (callsBackBurst+seconds*callsBackPerSecond)*bytesPerCall {
 				t.Errorf("the searches took %d bytes", w.bytes)
@@ -147,15 +127,15 @@ func startHoarder(t *testing.T, name string) (addresses []string) {
 
 func (d *device) hasLeftItsFirstChoice() bool {
 	first := d.Relays(testStrand)[0]
-	return !first.Reserved && first.Problem == errNotForwarding.Error() && len(d.homes()) == 1
+	return !first.Reserved && first.Problem != "" && len(d.homes()) == 1
 }
 
 func TestRelayThatForwardsNothingIsLeftWithinSeconds(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		addresses := startHoarder(t, "phone")
 		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "x").awaitHomes(t, 1)
-		hub := startHub(t, "x", addresses, "phone")
-		phone.awake.Load().directory.noteHub(hub.id, true)
+		hub := startDevice(t, "x", relayedOnly).becomeHub(addresses, "phone").awaitHomes(t, 2)
+		phone.knowsHub(hub)
 		phone.reach(t, hub.id, time.Second)
 		eventually(t, 4*time.Second, "the phone has a home that works", phone.hasLeftItsFirstChoice)
 	})
@@ -164,8 +144,8 @@ func TestRelayThatForwardsNothingIsLeftWithinSeconds(t *testing.T) {
 func TestIdleDeviceLeavesARelayThatForwardsNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		phone := startDevice(t, "phone", relayedOnly).join(startHoarder(t, "phone"), false)
-		time.Sleep((echoBeats - 1) * heartbeat)
-		eventually(t, heartbeat+5*time.Second, "the phone has a home that works", phone.hasLeftItsFirstChoice)
+		time.Sleep(5*time.Minute - timing.Keepalive)
+		eventually(t, timing.Keepalive+5*time.Second, "the phone has a home that works", phone.hasLeftItsFirstChoice)
 	})
 }
 
@@ -174,8 +154,8 @@ func TestSlowRelayIsNotTakenForOneThatForwardsNothing(t *testing.T) {
 		wires, addresses := startWires(t, 1)
 		phone := startDevice(t, "phone", relayedOnly).join(addresses, false).awaitHomes(t, 1)
 		wires[0].set(func(w *wire) { w.delay = 900 * time.Millisecond })
-		time.Sleep(3 * echoBeats * heartbeat)
-		if dials := phone.metrics.relayDials.Load(); dials != 1 {
+		time.Sleep(15 * time.Minute)
+		if dials := phone.dials(); dials != 1 {
 			t.Errorf("%d dials", dials)
 		}
 	})
@@ -196,7 +176,7 @@ func TestSlowNetworkDoesNotSendADeviceToEveryRelay(t *testing.T) {
 			phone.reach(t, startHub(t, name, addresses, "phone").id, time.Second)
 		}
 		time.Sleep(time.Minute)
-		before := phone.metrics.relayDials.Load()
+		before := phone.dials()
 		for second := range 60 {
 			for _, w := range wires {
 				w.set(func(w *wire) { w.delay = min(time.Duration(second)*300*time.Millisecond, 3*time.Second) })
@@ -207,20 +187,8 @@ func TestSlowNetworkDoesNotSendADeviceToEveryRelay(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		phone.reach(t, idOf("x"), 7*time.Second)
-		if dials := phone.metrics.relayDials.Load() - before; dials > 2 {
+		if dials := phone.dials() - before; dials > 2 {
 			t.Errorf("%d dials", dials)
-		}
-	})
-}
-
-func TestHiccupIsSoonForgottenAndStarvationIsNot(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		var hiccup, starved uplink
-		hiccup.noteLag(100 * time.Millisecond)
-		starved.noteLag(2 * time.Second)
-		time.Sleep(3 * time.Second)
-		if hiccup.allowance() > 50*time.Millisecond || starved.allowance() < 5*time.Second {
-			t.Errorf("allowances of %v and %v", hiccup.allowance(), starved.allowance())
 		}
 	})
 }
@@ -230,29 +198,28 @@ func TestRelayThatAloneIsSilentIsLeftInPeace(t *testing.T) {
 		wires, addresses := startWires(t, 2)
 		phone := startDevice(t, "phone", relayedOnly).join(addresses, false, "asleep").awaitHomes(t, 1)
 		wires[place("phone", addresses, 0)].silence(true)
-		eventually(t, heartbeat+5*time.Second, "it has a new home", func() bool { return phone.isAt(addresses[place("phone", addresses, 1)]) })
+		eventually(t, timing.Keepalive+5*time.Second, "it has a new home", func() bool { return phone.isAt(addresses[place("phone", addresses, 1)]) })
 		for range 12 {
 			phone.Send(idOf("asleep"), link.Message{Lane: link.Early, Data: nil})
 			time.Sleep(time.Second)
 		}
-		if dials := phone.metrics.relayDials.Load(); dials != 2 {
+		if dials := phone.dials(); dials != 2 {
 			t.Errorf("%d dials", dials)
 		}
 	})
 }
 
-func TestStarvedDeviceIsSlowToHangUp(t *testing.T) {
+func TestAnOutageMakesNoNewConnection(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		wires, addresses := startWires(t, 1)
 		a, b := pair(t, addresses, relayedOnly)
 		a.reach(t, b.id, time.Second)
 		wires[0].silence(true)
 		for range 8 {
-			a.awake.Load().noteLag(500 * time.Millisecond)
 			a.Send(b.id, link.Message{Lane: link.Urgent, Data: nil})
 			time.Sleep(time.Second)
 		}
-		if dials := a.metrics.relayDials.Load(); dials != 1 {
+		if dials := a.dials(); dials != 1 {
 			t.Errorf("%d dials", dials)
 		}
 	})
@@ -266,14 +233,13 @@ func TestAllSessionsLeaveASilentRelayWithTheFirst(t *testing.T) {
 		phone := startDevice(t, "phone", relayedOnly).join(far, false, "x", "y").awaitHomes(t, 1)
 		for _, name := range []string{"x", "y"} {
 			hub := startHub(t, name, addresses, "phone")
-			phone.awake.Load().directory.noteHub(hub.id, true)
+			phone.knowsHub(hub)
 			phone.reach(t, hub.id, time.Second)
 		}
 		time.Sleep(time.Second)
 		wires[place("phone", far, 0)].silence(true)
 		phone.reach(t, idOf("x"), time.Second)
-		phone.awake.Load().slowness.raise(crowdAllowance)
-		phone.reach(t, idOf("y"), hedge)
+		phone.reach(t, idOf("y"), 250*time.Millisecond)
 	})
 }
 
@@ -282,7 +248,7 @@ func TestCallThatIsAdvancingMakesNoSecondConnection(t *testing.T) {
 		relays, addresses := startRelays(t, 3)
 		var far []string
 		for _, r := range relays {
-			far = append(far, startWire(t, r).set(func(w *wire) { w.delay = hedge / 3 }).address)
+			far = append(far, startWire(t, r).set(func(w *wire) { w.delay = 250 * time.Millisecond / 3 }).address)
 		}
 		callee := startDevice(t, "callee", relayedOnly).join(addresses, false, "caller").awaitHomes(t, 1)
 		caller := startDevice(t, "caller", relayedOnly).join(far, false, "callee")
@@ -291,7 +257,7 @@ func TestCallThatIsAdvancingMakesNoSecondConnection(t *testing.T) {
 		if place("caller", far, 0) == place("callee", far, 0) {
 			needed = 1
 		}
-		if dials := caller.metrics.relayDials.Load(); dials != needed {
+		if dials := caller.dials(); dials != needed {
 			t.Errorf("%d dials where %d were needed", dials, needed)
 		}
 	})
@@ -305,42 +271,21 @@ func TestRelayThatPausesKeepsItsCircuits(t *testing.T) {
 		for _, d := range []*device{a, b} {
 			d.join(addresses, true, "a", "b").awaitHomes(t, 2)
 		}
-		paused, before := wires[place("b", addresses, 0)], a.metrics.relayDials.Load()
+		paused, before := wires[place("b", addresses, 0)], a.dials()
 		paused.silence(true)
 		a.reach(t, b.id, 2*time.Second)
-		a.awake.Load().beat(time.Now())
-		time.Sleep(2 * stallProbe.dead)
+		time.Sleep(6 * time.Second)
 		paused.silence(false)
 		a.awaitHomes(t, 2)
-		if dials := a.metrics.relayDials.Load() - before; dials != 0 {
+		if dials := a.dials() - before; dials != 0 {
 			t.Errorf("%d dials", dials)
-		}
-	})
-}
-
-func TestOverloadedDeviceSeldomLooksUp(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		_, addresses := startRelays(t, 1)
-		phone := startDevice(t, "phone", relayedOnly).join(addresses, false).awaitHomes(t, 1)
-		var asked [2]int
-		for range 30 {
-			phone.awake.Load().slowness.raise(crowdAllowance)
-			for secret := range asked {
-				if phone.Lookup(t.Context(), [32]byte{byte(secret)}, addresses, nil) == nil {
-					asked[secret]++
-				}
-			}
-			time.Sleep(time.Second)
-		}
-		if asked != [2]int{2, 2} {
-			t.Errorf("%d lookups in half a minute", asked)
 		}
 	})
 }
 
 func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		r := startRelay(t, relay.Config{})
+		r := startRelay(t, relay.Config{Dir: t.TempDir(), Listen: ownHost + ":0", Bandwidth: 250_000 * 95 / 100})
 		addresses, names := []string{r.Address()}, numberedNames(64)
 		x, y := startHub(t, "x", addresses, append(names, "y")...), startHub(t, "y", addresses, append(names, "x")...)
 		var crowd []*device
@@ -351,7 +296,7 @@ func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
 			crowd = append(crowd, d)
 		}
 		x.reach(t, y.id, time.Second)
-		capUplink(t, r.address.HostPort, 250_000)
+		capUplink(t, ownHost, 250_000)
 		for _, d := range crowd {
 			d.Send(y.id, link.Message{Lane: link.Urgent, Data: make([]byte, 30_000)})
 		}
@@ -366,81 +311,22 @@ func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
 	})
 }
 
-func TestStarvedDevicePunchesOnlyOnceItHasRecovered(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		_, addresses := startRelays(t, 1)
-		a, b := pair(t, addresses, Options{})
-		for range 20 {
-			a.awake.Load().noteLag(hedge)
-			a.reach(t, b.id, time.Second)
-			time.Sleep(100 * time.Millisecond)
-		}
-		if path := a.Path(b.id); path.Kind != link.Relayed {
-			t.Errorf("while starved: %+v", path)
-		}
-		eventually(t, 10*time.Second, "the path is direct", func() bool { return a.Path(b.id).Kind == link.Direct })
-	})
-}
-
-func TestTransfersThatBeganTogetherFinishOneByOne(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		const uplink, piece, pieces = 5_000_000, 500_000, 32
-		_, addresses := startRelays(t, 1)
-		names := numberedNames(2)
-		storage := startDevice(t, "storage", relayedOnly).join(addresses, true, append(names, "busy")...).awaitHomes(t, 1)
-		busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
-		a := startDevice(t, names[0], relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
-		b := startDevice(t, names[1], relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1)
-		capUplink(t, storage.awake.Load().endpoint.Local().String(), uplink)
-		for range pieces {
-			storage.Send(a.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
-			storage.Send(b.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
-		}
-		for max(len(a.inbox), len(b.inbox)) < pieces {
-			busy.waits(t, storage, 100*time.Millisecond)
-		}
-		if behind := min(len(a.inbox), len(b.inbox)); behind > pieces*7/8 {
-			t.Errorf("when one had all %d pieces, the other had %d", pieces, behind)
-		}
-	})
-}
-
 func TestCallersThatGiveUpDoNotCloseTheDoor(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const roundTrip, callers = 100 * time.Millisecond, 600
 		wires, addresses := startWires(t, 1)
 		wires[0].set(func(w *wire) { w.delay = roundTrip / 2 })
-		address, _ := relay.ParseAddress(addresses[0])
-		endpoint := startDevice(t, "quitter", relayedOnly).awake.Load().endpoint
 		var quitting sync.WaitGroup
 		for i := range callers {
-			patience := roundTrip / 2
-			if i > callers/2 {
-				patience += roundTrip // for proving its address
-			}
+			quitter := startDevice(t, fmt.Sprint("quitter", i), Options{Relays: addresses})
 			quitting.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
-				defer cancel()
-				if client, err := relay.Dial(ctx, endpoint, address, relay.Visit{}); err == nil {
-					client.Close(0)
-				}
+				time.Sleep(roundTrip / 2)
+				quitter.crash()
 			})
-			if i == callers/2 {
-				time.Sleep(roundTrip)
-			}
 			time.Sleep(2500 * time.Microsecond)
 		}
 		quitting.Wait()
 		phone := startDevice(t, "phone", relayedOnly).join(addresses, false)
 		eventually(t, 3*time.Second, "the phone has a home", func() bool { return len(phone.homes()) == 1 })
 	})
-}
-
-func TestOnlyOneOfTwoTransfersInStepIsFavoured(t *testing.T) {
-	var sp spare
-	for hauled, now := int64(8<<20), time.Now(); hauled < 9<<20; hauled += 64 << 10 {
-		if first, second := sp.leads(hauled, now), sp.leads(hauled, now); !first || second {
-			t.Fatalf("at %d bytes the first leads: %v, and the second: %v", hauled, first, second)
-		}
-	}
 }

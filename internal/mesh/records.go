@@ -1,27 +1,99 @@
 package mesh
 
 import (
-	"math/rand/v2"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayconn"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
-	// batchGap paces a server that files thousands of records, to about 1 MB/s for each relay.
-	batchGap = 60 * time.Millisecond
-	// With records due at more than promptRelays, those that need a new connection are spread over filingSpread.
-	promptRelays = 4
-	filingSpread = 30 * time.Second
+	requestIDSize = 4
+	// requestTries is how often a request about records is sent. The wait doubles each time.
+	requestTries = 5
 )
 
-// filing is the part of a station's state that concerns rendezvous records.
+// records is the state of filing and finding rendezvous records.
+type records struct {
+	// changed says that something may be due, and retryAt is when a filing that failed is.
+	changed bool
+	retryAt time.Time
+	filings map[relay.Address]*filing
+
+	lastID  uint32
+	waiting map[request]chan []byte
+}
+
 type filing struct {
 	running   bool
 	failures  int
 	notBefore time.Time
+}
+
+type request struct {
+	at *relayconn.Conn
+	id uint32
+}
+
+func newRecords() records {
+	return records{filings: map[relay.Address]*filing{}, waiting: map[request]chan []byte{}}
+}
+
+func (r *records) replied(at *relayconn.Conn, body []byte) {
+	if len(body) < requestIDSize {
+		return
+	}
+	select {
+	case r.waiting[request{at, binary.BigEndian.Uint32(body)}] <- bytes.Clone(body[requestIDSize:]):
+	default:
+	}
+}
+
+// asker returns the way to ask one relay about records.
+func (m *Mesh) asker(a *awake, at *relayconn.Conn) rendezvous.Ask {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		reply := make(chan []byte, 1)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.records.lastID++
+		r, failures := request{at, m.records.lastID}, at.Failures()
+		m.records.waiting[r] = reply
+		defer delete(m.records.waiting, r)
+		frame := hop.Frame{Type: hop.TypeRequest, Body: append(binary.BigEndian.AppendUint32(nil, r.id), body...)}
+		for try := 0; try < requestTries && m.awake == a && ctx.Err() == nil && (at.Failures() == failures || at.Leaving()); try++ {
+			if at.Send(time.Now(), frame); try > 0 {
+				at.Check(time.Now())
+			}
+			m.kick()
+			patience := max(timing.FirstResend, 3*at.RoundTrip()) << try
+			m.mu.Unlock()
+			select {
+			case answer := <-reply:
+				m.mu.Lock()
+				return answer, nil
+			case <-time.After(patience):
+			case <-ctx.Done():
+			case <-a.ctx.Done():
+			}
+			m.mu.Lock()
+		}
+		problem := at.State(time.Now(), at.Address()).Problem
+		if problem == "" {
+			problem = "no answer"
+		}
+		return nil, errors.Join(fmt.Errorf("relay %s: %s", at.Address().HostPort, problem), ctx.Err())
+	}
 }
 
 // Publish implements [link.Network]. A record over [rendezvous.MaxRecord] is not filed.
@@ -30,59 +102,142 @@ func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
 		m.log.Error("a rendezvous record is too large to file", "bytes", len(record))
 		return
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.publisher.Set(secret, m.directory.parse(relays), slices.Clone(record), time.Now())
-	m.awake.Load().kick()
+	m.records.changed = true
+	m.kick()
 }
 
-// fileWhenDue starts filing what is due here, one of so many relays at which something is.
-func (st *station) fileWhenDue(next *earliest, relays int) {
-	f := &st.filing
-	st.used = next.now
-	if f.notBefore.IsZero() && relays > promptRelays && st.client == nil && !st.home.wanted {
-		f.notBefore = next.now.Add(rand.N(filingSpread))
+// fileRecords starts filing at each relay that lacks something.
+func (m *Mesh) fileRecords(now time.Time) {
+	r := &m.records
+	for _, at := range m.relays.Restarted {
+		for address := range r.filings {
+			if address.Key == at.Address().Key {
+				m.publisher.Met(address, at.Run(), now)
+				r.filings[address].notBefore, r.changed = now, true
+			}
+		}
 	}
-	if f.running || !next.reached(f.notBefore) {
+	m.relays.Restarted = nil
+	if !r.changed && (r.retryAt.IsZero() || now.Before(r.retryAt)) {
 		return
 	}
-	f.running = true
-	go func() {
-		err := st.file()
-		st.up.mu.Lock()
-		defer st.up.mu.Unlock()
-		if err != nil {
-			*f = filing{failures: f.failures + 1, notBefore: time.Now().Add(jitter(task.Backoff(f.failures+1, time.Second, maxHomeBackoff)))}
-		} else {
-			*f = filing{}
+	r.changed, r.retryAt = false, time.Time{}
+	for _, address := range m.publisher.Due(now) {
+		if r.filings[address] == nil {
+			r.filings[address] = new(filing)
 		}
-		st.up.kick()
-	}()
+		if f := r.filings[address]; now.Before(f.notBefore) {
+			r.retryAt = timing.Earlier(r.retryAt, f.notBefore)
+		} else if !f.running {
+			m.file(now, address, f)
+		}
+	}
 }
 
-func (st *station) file() error {
-	up := st.up
-	client, err := st.acquire(up.ctx)
-	if err != nil {
-		return err
-	}
-	defer st.release()
-	st.noteInstance()
-	var last time.Time
-	return up.publisher.Flush(st.address, time.Now(), func(batch []rendezvous.Filing) error {
-		time.Sleep(time.Until(last.Add(batchGap)))
-		last = time.Now()
-		refused, err := client.File(up.ctx, batch)
-		if refused > 0 {
-			up.log.Warn("a relay has no room for rendezvous records", "relay", st.address.HostPort, "refused", refused)
+func (m *Mesh) file(now time.Time, address relay.Address, f *filing) {
+	at := m.relays.Conn(address)
+	ask := m.asker(m.awake, at)
+	m.publisher.Met(address, at.Run(), now)
+	f.running = true
+	m.background(func(ctx context.Context) func(time.Time) {
+		err := m.publisher.Flush(address, time.Now(), func(batch []rendezvous.Filing) error {
+			refused, err := rendezvous.Put(ctx, ask, batch)
+			if refused > 0 {
+				m.log.Warn("a relay has no room for rendezvous records", "relay", address.HostPort, "refused", refused)
+			}
+			return err
+		})
+		return func(now time.Time) {
+			failures := f.failures + 1
+			if *f, m.records.changed = (filing{}), true; err != nil && ctx.Err() == nil {
+				*f = filing{failures: failures, notBefore: now.Add(task.Backoff(failures, timing.MaxResendGap, timing.MaxRelayRest))}
+			}
 		}
-		return err
 	})
 }
 
-// noteInstance tells the publisher which run of the relay holds its records, if the relay has said.
-func (st *station) noteInstance() {
-	st.up.mu.Lock()
-	defer st.up.mu.Unlock()
-	if st.standing.Instance != 0 {
-		st.up.publisher.Met(st.address, st.standing.Instance, time.Now())
+type lookupAnswer struct {
+	filings []rendezvous.Filing
+	err     error
+}
+
+// Lookup implements [link.Network]. It fails only if no relay answered.
+//
+// Every relay should hold every record, and devices look when storage is slow to answer, which is the worst time for
+// each to ask a dozen. So it asks two, those in use first, and others in turn only until one has had something.
+func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
+	search := rendezvous.NewSearch(secret)
+	unasked, err := m.lookups(search, relays)
+	if err != nil {
+		return err
 	}
+	answers, pending := make(chan lookupAnswer, len(unasked)), 0
+	answered, satisfied := false, false
+	askNext := func() {
+		if len(unasked) > 0 && !satisfied && ctx.Err() == nil {
+			get := unasked[0]
+			unasked, pending = unasked[1:], pending+1
+			go func() { answers <- get(ctx) }()
+		}
+	}
+	var failures []error
+	askNext()
+	askNext()
+	for pending > 0 {
+		select {
+		case a := <-answers:
+			pending, answered, failures = pending-1, answered || a.err == nil, append(failures, a.err)
+			for _, r := range search.Sift(a.filings) {
+				satisfied = true
+				found(r.Publisher, r.Content)
+			}
+			if pending == 0 {
+				askNext()
+			}
+		case <-time.After(timing.TryElsewhere / 2):
+			if satisfied {
+				return nil
+			}
+			askNext()
+		}
+	}
+	if answered {
+		return nil
+	}
+	return errors.Join(append(failures, ctx.Err())...)
+}
+
+// lookups returns the question for each relay, in the order in which to ask them.
+func (m *Mesh) lookups(search *rendezvous.Search, relays []string) (gets []func(context.Context) lookupAnswer, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake == nil {
+		return nil, errSuspended
+	}
+	conns := m.relays.Conns(m.directory.parse(relays))
+	if len(conns) == 0 {
+		return nil, errors.New("there is no relay to ask")
+	}
+	cost := func(c *relayconn.Conn) int {
+		switch {
+		case c.Suspect():
+			return 2
+		case c.Active():
+			return 0
+		default:
+			return 1
+		}
+	}
+	slices.SortStableFunc(conns, func(a, b *relayconn.Conn) int { return cost(a) - cost(b) })
+	for _, at := range conns {
+		ask, key := m.asker(m.awake, at), at.Address().Key
+		gets = append(gets, func(ctx context.Context) (a lookupAnswer) {
+			a.filings, a.err = rendezvous.Get(ctx, ask, search.Tags(key, time.Now()))
+			return a
+		})
+	}
+	return gets, nil
 }

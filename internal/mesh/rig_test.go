@@ -21,7 +21,7 @@ func keyOf(name string) ed25519.PrivateKey {
 
 func idOf(name string) ids.Device { return ids.DeviceOf(keyOf(name)) }
 
-type delivery struct {
+type received struct {
 	from    ids.Device
 	lane    link.Lane
 	message []byte
@@ -32,7 +32,7 @@ type delivery struct {
 type device struct {
 	*Mesh
 	id            ids.Device
-	inbox, echoes chan delivery
+	inbox, echoes chan received
 	ready         chan struct{}
 }
 
@@ -48,14 +48,14 @@ func (d *device) Receive(from ids.Device, lane link.Lane, message []byte) {
 		into = d.echoes
 	}
 	select {
-	case into <- delivery{from, lane, message}:
+	case into <- received{from, lane, message}:
 	default:
 	}
 }
 
 func startDevice(t testing.TB, name string, o Options) *device {
 	t.Helper()
-	d := &device{id: idOf(name), inbox: make(chan delivery, 1<<12), echoes: make(chan delivery, 64), ready: make(chan struct{})}
+	d := &device{id: idOf(name), inbox: make(chan received, 1<<12), echoes: make(chan received, 64), ready: make(chan struct{})}
 	if o.Listen == "" {
 		o.Listen = "127.0.0.1:0"
 	}
@@ -78,14 +78,14 @@ func (d *device) join(relays []string, storage bool, peers ...string) *device {
 	return d
 }
 
-func (d *device) next(t testing.TB) delivery {
+func (d *device) next(t testing.TB) received {
 	t.Helper()
 	select {
 	case got := <-d.inbox:
 		return got
 	case <-time.After(10 * time.Second):
 		t.Fatal("no message came")
-		return delivery{}
+		return received{}
 	}
 }
 

@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/datagram"
 )
 
 // wire stands in front of a relay, as the network and every caller's NAT.
 type wire struct {
-	listen  leg.Sockets
-	front   net.PacketConn
-	behind  *net.UDPAddr
+	listen  datagram.Listener
+	front   datagram.Socket
+	behind  netip.AddrPort
 	address string // the relay's, by way of the wire
 
 	mu     sync.Mutex
@@ -27,7 +27,7 @@ type wire struct {
 	loss   float64
 	closed bool
 	silent bool
-	// While gated, callers get only handshake packets, and the rest are held. While mute, they can send nothing.
+	// While gated, what goes to callers is held. While mute, they can send nothing.
 	gated, mute bool
 	held        []func()
 	mappings    map[netip.AddrPort]*mapping
@@ -36,7 +36,7 @@ type wire struct {
 }
 
 type mapping struct {
-	socket   net.PacketConn
+	socket   datagram.Socket
 	up, down chan packet
 }
 
@@ -49,7 +49,7 @@ func startWire(t testing.TB, r *testRelay) *wire {
 	t.Helper()
 	listen := socketsOf(t)
 	if listen == nil {
-		listen = func(address string) (net.PacketConn, error) { return net.ListenPacket("udp", address) }
+		listen = datagram.Listen
 	}
 	front, err := listen("127.0.0.1:0")
 	if err != nil {
@@ -57,25 +57,21 @@ func startWire(t testing.TB, r *testRelay) *wire {
 	}
 	a := r.address
 	w := &wire{
-		listen: listen, front: front, behind: net.UDPAddrFromAddrPort(netip.MustParseAddrPort(a.HostPort)),
+		listen: listen, front: front, behind: netip.MustParseAddrPort(a.HostPort),
 		random: rand.New(rand.NewPCG(1, 2)), mappings: map[netip.AddrPort]*mapping{},
 	}
-	a.HostPort = front.LocalAddr().String()
+	a.HostPort = front.Local().String()
 	w.address = a.String()
 	t.Cleanup(func() {
 		front.Close()
 		w.set(func(w *wire) { w.closed = true })
 		w.forgetMappings()
 	})
-	go func() {
-		for buffer := make([]byte, 2048); ; {
-			n, from, err := front.ReadFrom(buffer)
-			if err != nil {
-				return
-			}
-			w.carry(from.(*net.UDPAddr).AddrPort(), buffer[:n], true)
+	go front.Serve(func(packets []datagram.Packet) {
+		for _, p := range packets {
+			w.carry(p.Peer.Addr, p.Data, true)
 		}
-	}()
+	})
 	return w
 }
 
@@ -123,8 +119,7 @@ func (w *wire) carry(caller netip.AddrPort, data []byte, up bool) {
 		default:
 		}
 	}
-	const longHeader = 0x80
-	if w.gated && !up && data[0]&longHeader == 0 {
+	if w.gated && !up {
 		w.held = append(w.held, pass)
 	} else {
 		pass()
@@ -138,23 +133,19 @@ func (w *wire) open(caller netip.AddrPort) *mapping {
 	}
 	m := &mapping{socket, make(chan packet, 4096), make(chan packet, 4096)}
 	w.mappings[caller] = m
-	deliver := func(line chan packet, from net.PacketConn, to netip.AddrPort) {
+	deliver := func(line chan packet, from datagram.Socket, to netip.AddrPort) {
 		for p := range line {
 			time.Sleep(time.Until(p.due))
-			_, _ = from.WriteTo(p.data, net.UDPAddrFromAddrPort(to))
+			from.Write([]datagram.Packet{{Data: p.data, Peer: datagram.Endpoint{Addr: to}}})
 		}
 	}
-	go deliver(m.up, socket, w.behind.AddrPort())
+	go deliver(m.up, socket, w.behind)
 	go deliver(m.down, w.front, caller)
-	go func() {
-		for buffer := make([]byte, 2048); ; {
-			n, _, err := socket.ReadFrom(buffer)
-			if err != nil {
-				return
-			}
-			w.carry(caller, buffer[:n], false)
+	go socket.Serve(func(packets []datagram.Packet) {
+		for _, p := range packets {
+			w.carry(caller, p.Data, false)
 		}
-	}()
+	})
 	return m
 }
 
@@ -163,7 +154,7 @@ func passOnlyTCP(t testing.TB, r *testRelay) *wire {
 	t.Helper()
 	w := startWire(t, r)
 	w.silence(true)
-	listener, err := net.Listen("tcp", w.front.LocalAddr().String())
+	listener, err := net.Listen("tcp", w.front.Local().String())
 	if errors.Is(err, syscall.EADDRINUSE) { // the port was only free for UDP
 		return passOnlyTCP(t, r)
 	} else if err != nil {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
 )
 
@@ -17,7 +18,7 @@ const MaxWeight = 1000
 const maxAddress = 350
 
 // Pass is the secret that admits a device to a relay.
-type Pass [10]byte
+type Pass = hop.Pass
 
 // Address is all that a device needs to use a relay. Its text is HOST:PORT/KEY/PASS, with /WEIGHT added unless that is 1.
 type Address struct {

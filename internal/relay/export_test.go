@@ -2,39 +2,32 @@ package relay
 
 import (
 	"io"
-	"testing"
 
-	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/datagram"
 )
 
-// Tapped returns another address for the relay, by which all that it reads, once out of TLS, is also written to tap.
-func (s *Server) Tapped(t testing.TB, tap func() io.Writer) string {
-	gate := leg.Gate{Accept: func(c leg.Conn) { s.serve(tappedConn{c, tap}) }}
-	e := must(leg.Listen(must(leg.NewIdentity(s.key)), leg.Port{Address: "127.0.0.1:0", TCP: true}, gate))
-	t.Cleanup(e.Close)
-	address := s.address
-	address.HostPort = e.Local().String()
-	return address.String()
+// tap copies each packet once the relay has handled it. The relay unseals in place, so that shows all that it read.
+type tap struct {
+	datagram.Socket
+	seen io.Writer
 }
 
-// RecordBytes is what the relay's board holds.
+func (t tap) Serve(handle func([]datagram.Packet)) {
+	t.Socket.Serve(func(packets []datagram.Packet) {
+		handle(packets)
+		for _, p := range packets {
+			_, _ = t.seen.Write(p.Data)
+		}
+	})
+}
+
+// StartTapped runs a relay that writes to seen whatever it can read of each packet but the hellos.
+func StartTapped(c Config, seen io.Writer) (*Server, error) {
+	c.Sockets = func(address string) (datagram.Socket, error) {
+		socket, err := datagram.Listen(address)
+		return tap{socket, seen}, err
+	}
+	return Start(c)
+}
+
 func (s *Server) RecordBytes() int { return s.board.Bytes() }
-
-type tappedConn struct {
-	leg.Conn
-	tap func() io.Writer
-}
-
-func (c tappedConn) Open() (leg.Stream, error)   { return c.wrap(c.Conn.Open()) }
-func (c tappedConn) Accept() (leg.Stream, error) { return c.wrap(c.Conn.Accept()) }
-
-func (c tappedConn) wrap(s leg.Stream, err error) (leg.Stream, error) {
-	return tappedStream{s, io.TeeReader(s, c.tap())}, err
-}
-
-type tappedStream struct {
-	leg.Stream
-	tee io.Reader
-}
-
-func (s tappedStream) Read(b []byte) (int, error) { return s.tee.Read(b) }

@@ -1,237 +1,130 @@
 package relay
 
 import (
-	"crypto/subtle"
-	"errors"
-	"io"
-	"math/rand/v2"
-	"net/netip"
-	"slices"
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
-	"github.com/strandline/strandline/internal/relay/relaypb"
 	"github.com/strandline/strandline/internal/rendezvous"
-	"github.com/strandline/strandline/internal/shaper"
 )
 
 const (
-	// admissionTimeout is how long a connection may go without showing the pass.
-	admissionTimeout = 15 * time.Second
-	// maxUnadmittedStreams is how many streams it may open meanwhile. With more, it has a second.
-	maxUnadmittedStreams = 256
-	// retryAfter is the least that a refused device is told to wait. It is told up to twice this, at random.
-	retryAfter = 30 * time.Second
-
-	// A connection's streams are taken at this pace, and its requests on the control stream too.
-	requestsPerSecond = 2000
-	requestBurst      = 4000
-	// boardRequestCost is what a board request counts as, since it is larger.
-	boardRequestCost = 20
+	// amplification is how many times what an address has sent may go to it before it has shown that it receives.
+	// It is the limit of RFC 9000, section 8.
+	amplification = 3
+	// What is over that limit waits for the proof: so many frames for one connection, and so many for all.
+	heldFrames    = 32
+	allHeldFrames = 16 << 10
 )
 
-var speakRelay = leg.Speak(append(hopProtocols[:], ControlProtocol, boardProtocol)...)
-
-// guest is one connection from a device.
+// guest is all that a relay keeps for one connection.
 type guest struct {
-	server *Server
-	conn   leg.Conn
-	device ids.Device
-	pace   *rate.Limiter
+	id hop.ConnID
+	hop.Identity
+	// bytes counts what has been forwarded from and to it, since that was last collected.
+	bytes atomic.Int64
+	// heard is when its latest packet came, and superseded is set from when a newer connection took its reservation
+	// until it is heard again.
+	heard      atomic.Int64
+	superseded atomic.Bool
 
-	circuits atomic.Int32 // that begin or end here
-	greeted  atomic.Bool
-	admitted chan struct{} // closed once the pass has been shown
-	gone     chan struct{}
-	instance uint64 // set before admitted is closed
+	mu     sync.Mutex
+	window window
+	at     datagram.Endpoint
+	// challenge is nonzero until it has come back from the address. Until then, credit is what may be sent there.
+	challenge uint64
+	credit    int
+	held      []hop.Frame
+	upload    rendezvous.Upload
 
-	// The registry guards these.
-	tenant   *tenant
-	reserved bool
-
-	mu       sync.Mutex // orders notices
-	control  leg.Stream
-	observed netip.AddrPort
+	// The registry's lock guards these.
+	standing hop.Standing
 }
 
-func (s *Server) serve(conn leg.Conn) {
-	select {
-	case <-s.ready:
-	case <-s.ctx.Done():
-	}
-	g := &guest{
-		server: s, conn: conn, device: conn.Peer(), pace: rate.NewLimiter(requestsPerSecond, requestBurst),
-		admitted: make(chan struct{}), gone: make(chan struct{}),
-	}
-	s.metrics.connected.Inc()
-	defer close(g.gone)
-	defer conn.Close(0)
-	defer s.registry.leave(g)
-	if excess := s.registry.enter(g); excess != nil {
-		go excess.conn.Close(codeTooMany)
-	}
-	defer time.AfterFunc(admissionTimeout, func() {
-		if !g.isAdmitted() {
-			conn.Close(codeWrongPass)
-		}
-	}).Stop()
-	for streams := 0; streams < maxUnadmittedStreams || g.awaitAdmission(time.Second); streams++ {
-		stream, err := conn.Accept()
-		if err != nil || g.pace.Wait(s.ctx) != nil {
-			return
-		}
-		go g.serveStream(stream)
-	}
+// window tells new packets from repeats, as in RFC 6479, with one word of history.
+type window struct {
+	highest uint64
+	seen    uint64
 }
 
-func (g *guest) isAdmitted() bool {
-	select {
-	case <-g.admitted:
-		return true
-	default:
-		return false
+func (w *window) admit(counter uint64) (fresh, newest bool) {
+	if counter > w.highest {
+		w.highest, w.seen = counter, w.seen<<(counter-w.highest)|1
+		return true, true
 	}
+	bit := uint64(1) << (w.highest - counter)
+	fresh = bit != 0 && w.seen&bit == 0
+	w.seen |= bit
+	return fresh, false
 }
 
-// awaitAdmission lets a request arrive ahead of the pass that was sent with it.
-func (g *guest) awaitAdmission(patience time.Duration) bool {
-	if !g.isAdmitted() {
-		select {
-		case <-g.admitted:
-		case <-g.gone:
-		case <-time.After(patience):
-		}
-	}
-	return g.isAdmitted()
-}
-
-func (g *guest) serveStream(s leg.Stream) {
-	setDeadline(s, time.Now().Add(exchangeTimeout))
-	protocol, err := speakRelay.Agree(s)
-	switch {
-	case err != nil:
-	case protocol == ControlProtocol:
-		err = g.serveControl(s)
-	case protocol == boardProtocol:
-		err = g.serveBoard(s)
-	default:
-		err = g.serveHop(s, shaper.Class(slices.Index(hopProtocols[:], protocol)))
-	}
-	if err != nil {
-		s.Reset()
-	}
-}
-
-func setDeadline(s leg.Stream, t time.Time) {
-	_ = s.SetReadDeadline(t)
-	_ = s.SetWriteDeadline(t)
-}
-
-// finish ends a stream whose answer has been written, without discarding that answer.
-func finish(s leg.Stream) error {
-	if err := s.CloseWrite(); err != nil {
-		return err
-	}
-	_, err := io.CopyN(io.Discard, s, maxBoardRequest)
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return errors.Join(err, errors.New("the stream went on after its request"))
-}
-
-func (g *guest) serveControl(s leg.Stream) error {
-	var request relaypb.Request
-	if err := leg.ReadMessage(s, &request, maxMessage); err != nil {
-		return err
-	}
-	if subtle.ConstantTimeCompare(request.GetPass(), g.server.address.Pass[:]) != 1 {
-		g.server.metrics.refused("pass")
-		g.conn.Close(codeWrongPass)
-		return ErrWrongPass
-	}
-	if g.greeted.Swap(true) {
-		return errors.New("a second control stream")
-	}
-	g.instance = request.GetInstance()
-	setDeadline(s, time.Time{})
-	g.mu.Lock()
-	g.control = s
-	g.mu.Unlock()
-	leg.Vouch(g.conn)
-	close(g.admitted)
-	for notice := (&relaypb.Notice{Instance: g.server.instance}); ; notice.Reset() {
-		notice.Sequence = request.GetSequence()
-		if !g.reserve(request.GetReserve()) && request.GetReserve() {
-			notice.RetryAfterMs = uint32((retryAfter + rand.N(retryAfter)).Milliseconds())
-		}
-		g.notify(notice)
-		// Admission lasts as long as the connection, so another kind of client may close this stream.
-		if err := errors.Join(leg.ReadMessage(s, &request, maxMessage), g.pace.Wait(g.server.ctx)); err != nil {
-			return err
-		}
-	}
-}
-
-func (g *guest) reserve(want bool) bool {
-	reserved, displaced := g.server.registry.reserve(g, want)
-	for _, other := range displaced {
-		go other.conn.Close(codeReplaced)
-	}
-	if want && !reserved {
-		g.server.metrics.refused("reservation")
-	}
-	return reserved
-}
-
-// notify tells the device its standing, in answer to a request or, given nil, unasked.
-func (g *guest) notify(notice *relaypb.Notice) {
+// arrive notes an authentic packet. Only one that is newer than all others moves the connection, so a replay can't.
+func (g *guest) arrive(p *datagram.Packet, counter uint64, now time.Time) (fresh, doubted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.control == nil {
-		return
+	fresh, newest := g.window.admit(counter)
+	if !fresh {
+		return false, false
 	}
-	if notice == nil {
-		notice = &relaypb.Notice{}
+	if newest && p.Peer != g.at {
+		g.at, g.challenge, g.credit = p.Peer, ids.Nonce(), 0
 	}
-	reserved, leaveWithin := g.server.registry.standing(g)
-	notice.Reserved, notice.LeaveWithinMs = reserved, uint32(leaveWithin.Milliseconds())
-	if remote := g.conn.Remote(); remote != g.observed {
-		g.observed = remote
-		notice.Observed, _ = remote.MarshalBinary()
+	if g.challenge != 0 && p.Peer == g.at {
+		g.credit += amplification * len(p.Data)
 	}
-	_ = leg.WriteMessage(g.control, notice) // the reader meets the same failure
+	g.heard.Store(now.UnixNano())
+	g.superseded.Store(false)
+	return true, g.challenge != 0
 }
 
-func (g *guest) serveBoard(s leg.Stream) error {
-	if !g.awaitAdmission(admissionTimeout) {
-		return ErrWrongPass
+// prove takes a ping's answer to the challenge, and returns the frames that were waiting for it.
+func (g *guest) prove(from datagram.Endpoint, answer uint64, allHeld *atomic.Int32) (proven bool, held []hop.Frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.challenge == answer && from == g.at {
+		g.challenge = 0
 	}
-	var request relaypb.BoardRequest
-	if err := errors.Join(g.pace.WaitN(g.server.ctx, boardRequestCost), leg.ReadMessage(s, &request, maxBoardRequest)); err != nil {
-		return err
+	if g.challenge != 0 {
+		return false, nil
 	}
-	if len(request.GetFind()) > maxTagsAsked {
-		return errors.New("too many tags")
-	}
-	reply, now := &relaypb.BoardReply{}, time.Now()
-	for _, f := range decodeFilings(request.GetFile()) {
-		if !g.server.board.File(g.device, f, now) {
-			g.server.metrics.refused("record")
-			reply.Refused++
-		}
-	}
-	for _, tag := range request.GetFind() {
-		if len(tag) == len(rendezvous.Tag{}) {
-			reply.Found = append(reply.Found, encodeFilings(g.server.board.Find(rendezvous.Tag(tag), now))...)
-		}
-	}
-	if err := g.server.shaper.Send(s, leg.AppendMessage(nil, reply), shaper.Flow{To: g.device}, nil); err != nil {
-		return err
-	}
-	return finish(s)
+	return true, g.takeHeld(allHeld)
 }
+
+func (g *guest) takeHeld(allHeld *atomic.Int32) (held []hop.Frame) {
+	if held, g.held = g.held, nil; len(held) > 0 {
+		allHeld.Add(-int32(len(held)))
+	}
+	return held
+}
+
+// spend returns where a frame goes, or false if it may not go yet. Its cost counts a packet of its own.
+func (g *guest) spend(f *hop.Frame, allHeld *atomic.Int32) (datagram.Endpoint, bool) {
+	// statusReserve is kept back for the challenge, without which the address could never be proved.
+	const statusReserve = 128
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.challenge == 0 {
+		return g.at, true
+	}
+	cost, floor := hop.DownHeader+f.Size()+hop.TagSize, statusReserve
+	if f.Type == hop.TypeStatus {
+		floor = 0
+	}
+	if g.credit-cost >= floor {
+		g.credit -= cost
+		return g.at, true
+	}
+	if f.Type != hop.TypeStatus && len(g.held) < heldFrames && allHeld.Load() < allHeldFrames {
+		held := *f
+		held.Body = bytes.Clone(f.Body)
+		g.held = append(g.held, held)
+		allHeld.Add(1)
+	}
+	return g.at, false
+}
+
+func (g *guest) silentFor(now time.Time) time.Duration { return now.Sub(time.Unix(0, g.heard.Load())) }

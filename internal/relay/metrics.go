@@ -3,15 +3,15 @@ package relay
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/strandline/strandline/internal/shaper"
+	"github.com/strandline/strandline/internal/hop"
 )
 
 type metrics struct {
-	refusals, cut     *prometheus.CounterVec
-	connected, opened prometheus.Counter
-	forwarded         [shaper.Classes]prometheus.Counter
-	all               []prometheus.Collector
-	registerer        prometheus.Registerer
+	refusals           map[hop.Reason]prometheus.Counter
+	connected, hellos  prometheus.Counter
+	forwarded, dropped [hop.Classes]prometheus.Counter
+	all                []prometheus.Collector
+	registerer         prometheus.Registerer
 }
 
 func newMetrics(s *Server) *metrics {
@@ -21,29 +21,29 @@ func newMetrics(s *Server) *metrics {
 	gauge := func(name, help string, value func() int) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts(counter(name, help)), func() float64 { return float64(value()) })
 	}
-	forwarded := prometheus.NewCounterVec(counter("forwarded_bytes_total", "Bytes forwarded on circuits."), []string{"class"})
+	refusals := prometheus.NewCounterVec(counter("refusals_total", "Packets refused, by why."), []string{"what"})
+	forwarded := prometheus.NewCounterVec(counter("forwarded_bytes_total", "Bytes forwarded between devices."), []string{"class"})
+	dropped := prometheus.NewCounterVec(counter("dropped_total", "Frames dropped for want of time or bandwidth."), []string{"class"})
 	m := &metrics{
-		refusals:  prometheus.NewCounterVec(counter("refusals_total", "Requests refused, by what was refused."), []string{"what"}),
-		opened:    prometheus.NewCounter(counter("circuits_total", "Circuits opened.")),
-		cut:       prometheus.NewCounterVec(counter("circuits_cut_total", "Circuits that ended because a connection did, by why."), []string{"cause"}),
-		connected: prometheus.NewCounter(counter("connections_total", "Connections taken.")),
+		refusals:  map[hop.Reason]prometheus.Counter{},
+		connected: prometheus.NewCounter(counter("connections_total", "Connections taken, by ticket or by hello.")),
+		hellos:    prometheus.NewCounter(counter("hellos_total", "Connections that needed public-key work.")),
 	}
-	m.cut.WithLabelValues(causeOf(nil))
-	for class := range shaper.Classes {
-		m.forwarded[class] = forwarded.WithLabelValues(class.String())
+	for reason, name := range reasonNames {
+		m.refusals[reason] = refusals.WithLabelValues(name)
+	}
+	for class := range hop.Classes {
+		m.forwarded[class], m.dropped[class] = forwarded.WithLabelValues(class.String()), dropped.WithLabelValues(class.String())
 	}
 	m.all = []prometheus.Collector{
-		m.refusals, m.connected, m.opened, m.cut, forwarded,
+		refusals, forwarded, dropped, m.connected, m.hellos,
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
 		gauge("max_reservations", "The limit on reservations.", func() int { return s.registry.maxReservations }),
-		gauge("circuits", "Open circuits.", func() int { return s.Load().Circuits }),
 		gauge("record_bytes", "Memory held by rendezvous records.", s.board.Bytes),
 	}
 	return m
 }
-
-func (m *metrics) refused(what string) { m.refusals.WithLabelValues(what).Inc() }
 
 // Describe implements [prometheus.Collector].
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {

@@ -19,7 +19,6 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/leg"
 	"github.com/strandline/strandline/internal/relay"
 )
 
@@ -83,7 +82,7 @@ func (e *evidence) holds(secret []byte) bool {
 	return slices.ContainsFunc(e.streams, func(b []byte) bool { return bytes.Contains(b, secret) })
 }
 
-// The evidence is every byte that the relay reads after TLS, which includes all that it keeps in memory,
+// The evidence is every byte that the relay reads once it has unsealed a packet, which includes all that it keeps in memory,
 // with its files, its log and its metrics.
 func TestRelayLearnsNothingOfAStrand(t *testing.T) {
 	t.Parallel()
@@ -92,10 +91,10 @@ func TestRelayLearnsNothingOfAStrand(t *testing.T) {
 	var seen evidence
 	dir, metrics := t.TempDir(), prometheus.NewRegistry()
 	log := slog.New(slog.NewTextHandler(seen.add(), &slog.HandlerOptions{Level: slog.LevelDebug}))
-	server := must(relay.Start(relay.Config{Dir: dir, Listen: "127.0.0.1:0", Logger: log, Metrics: metrics}))
+	server := must(relay.StartTapped(relay.Config{Dir: dir, Listen: "127.0.0.1:0", Logger: log, Metrics: metrics}, seen.add()))
 	defer server.Close()
 
-	founder := open(t, strandline.Config{Relays: []string{server.Tapped(t, seen.add)}})
+	founder := open(t, strandline.Config{Relays: []string{server.Address()}})
 	strand := must(founder.Create(ctx, "village-ledger", strandline.CreateOptions{As: "marguerite"}))
 	must(strand.Exec(ctx, "CREATE TABLE confessions (text)"))
 	must(strand.Exec(ctx, "INSERT INTO confessions VALUES ('copied at the join')"))
@@ -110,7 +109,8 @@ func TestRelayLearnsNothingOfAStrand(t *testing.T) {
 		must(seen.add().Write(must(os.ReadFile(file))))
 	}
 	// The relay does see who calls whom, which shows that the tap works.
-	if !seen.holds([]byte(leg.PeerID(must(ids.ParseDevice(founder.Device()))))) || server.RecordBytes() == 0 {
+	callee := must(ids.ParseDevice(founder.Device()))
+	if !seen.holds(callee[:]) || server.RecordBytes() == 0 {
 		t.Fatal("the tap saw no call, or the relay holds no record")
 	}
 	id, secret := must(ids.ParseStrand(strand.ID())), unused.Secret()

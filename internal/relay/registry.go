@@ -1,224 +1,129 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	circuitpb "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/pb"
-
+	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/timing"
 )
 
-// Quotas go by device, since hundreds of honest devices can share an IP address.
 const (
-	connectionsPerDevice = 4
-	// circuitsPerDevice allows for a server that stores thousands of strands.
-	circuitsPerDevice = leg.MaxStreams / 2
-	circuitsPerPair   = 16
-
 	// Devices also connect just to call, so the relay takes more connections than reservations.
 	connectionsPerReservation = 3
-	circuitsPerReservation    = 4
-	// smallestBasis keeps a relay with few reservations useful to their many callers.
-	smallestBasis = 1000
-
-	// turnedAwayMemory is how long after a refusal callers are told to look further. A refused device retries sooner.
-	turnedAwayMemory = 15 * time.Minute
+	// leastConnections keeps a relay with few reservations useful to their many callers.
+	leastConnections = 3000
 )
 
-// tenant is a device with at least one connection.
-type tenant struct {
-	guests   []*guest // oldest first
-	circuits int
-}
-
-// home is the connection on which the device is called, or nil.
-func (t *tenant) home() *guest {
-	if t != nil {
-		for _, g := range slices.Backward(t.guests) {
-			if g.reserved {
-				return g
-			}
-		}
-	}
-	return nil
-}
-
-type pair struct{ from, to ids.Device }
-
-// registry counts connections, reservations and circuits against their quotas. Each operation takes constant time.
+// registry finds connections by id, and reservations by device. Its limits go by key and not by IP address, since
+// hundreds of honest devices can share one.
 type registry struct {
-	maxReservations, maxConnections, maxCircuits int
+	maxReservations, maxConnections int
 
-	mu          sync.Mutex
-	tenants     map[ids.Device]*tenant
-	pairs       map[pair]int
-	now         Load
-	turnedAway  time.Time
-	drainSpread time.Duration // nonzero while draining
-	closed      bool
+	mu           sync.RWMutex
+	guests       map[hop.ConnID]*guest
+	reservations map[ids.Device]*guest
+	turnedAway   time.Time
 }
 
 func newRegistry(maxReservations int) *registry {
-	basis := min(max(maxReservations, smallestBasis), 1<<28)
 	return &registry{
 		maxReservations: maxReservations,
-		maxConnections:  basis * connectionsPerReservation,
-		maxCircuits:     basis * circuitsPerReservation,
-		tenants:         map[ids.Device]*tenant{},
-		pairs:           map[pair]int{},
+		maxConnections:  max(min(maxReservations, 1<<28)*connectionsPerReservation, leastConnections),
+		guests:          map[hop.ConnID]*guest{},
+		reservations:    map[ids.Device]*guest{},
 	}
 }
+
+// Load is what a relay carries.
+type Load struct{ Connections, Reservations int }
 
 func (r *registry) load() Load {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.now
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return Load{len(r.guests), len(r.reservations)}
 }
 
-func (r *registry) hasRoom() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.now.Connections < r.maxConnections
+func (r *registry) guest(id hop.ConnID) *guest {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.guests[id]
 }
 
-// enter adds a connection. It returns the one to close in order to stay within quota, if any.
-func (r *registry) enter(g *guest) (excess *guest) {
+func (r *registry) reservation(device ids.Device) *guest {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.reservations[device]
+}
+
+func (r *registry) all() []*guest {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.AppendSeq(make([]*guest, 0, len(r.guests)), maps.Values(r.guests))
+}
+
+// hasTurnedAway reports whether a device may be elsewhere because there was no room for it here.
+func (r *registry) hasTurnedAway(now time.Time) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return now.Sub(r.turnedAway) < timing.ConnIdle
+}
+
+// enter adds a connection, or returns the one that has its id already. It returns nil if there is no room.
+func (r *registry) enter(g *guest) *guest {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.closed {
-		return g
+	if r.guests[g.id] == nil && len(r.guests) < r.maxConnections {
+		r.guests[g.id] = g
 	}
-	t := r.tenants[g.device]
-	if t == nil {
-		t = &tenant{}
-		r.tenants[g.device] = t
-	}
-	t.guests, g.tenant = append(t.guests, g), t
-	r.now.Connections++
-	if len(t.guests) > connectionsPerDevice {
-		excess = t.guests[0]
-		if excess == t.home() {
-			excess = t.guests[1]
-		}
-		r.remove(excess)
-	}
-	return excess
+	return r.guests[g.id]
 }
 
 func (r *registry) leave(g *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.remove(g)
-}
-
-func (r *registry) remove(g *guest) {
-	t := g.tenant
-	if t == nil {
-		return
-	}
-	r.release(g)
-	g.tenant = nil
-	r.now.Connections--
-	if t.guests = slices.DeleteFunc(t.guests, func(other *guest) bool { return other == g }); len(t.guests) == 0 {
-		delete(r.tenants, g.device)
+	if r.guests[g.id] == g {
+		delete(r.guests, g.id)
+		r.release(g)
 	}
 }
 
 func (r *registry) release(g *guest) {
-	if g.reserved {
-		if g.reserved = false; g.tenant.home() == nil {
-			r.now.Reservations--
-		}
+	if r.reservations[g.Device] == g {
+		delete(r.reservations, g.Device)
 	}
+	g.standing = hop.Unreserved
 }
 
-// reserve takes or gives up g's reservation, and reports whether it now has one. The newest run of a device wins,
-// so that a restart is reachable at once: the connections that it displaced are returned, to be closed.
-func (r *registry) reserve(g *guest, want bool) (reserved bool, displaced []*guest) {
+// reserve takes or gives up a reservation. The connection that asks last wins, so that a restarted device is
+// reachable at once. One that has lost can't take it back from a live winner, so two copies don't evict each other.
+func (r *registry) reserve(g *guest, want bool, now time.Time) (displaced *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !want {
-		r.release(g)
-	}
-	if !want || g.reserved || g.tenant == nil {
-		return g.reserved, nil
-	}
-	if g.tenant.home() == nil {
-		if r.drainSpread > 0 || r.now.Reservations >= r.maxReservations {
-			r.turnedAway = time.Now()
-			return false, nil
-		}
-		r.now.Reservations++
-	}
-	g.reserved = true
-	for _, other := range slices.Clone(g.tenant.guests) {
-		if other.reserved && other.instance != g.instance {
-			r.remove(other)
-			displaced = append(displaced, other)
-		}
-	}
-	return true, displaced
-}
-
-// standing reports whether g has a reservation, and within what time it should leave if the relay is draining.
-func (r *registry) standing(g *guest) (reserved bool, leaveWithin time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return g.reserved, r.drainSpread
-}
-
-// connect counts a circuit in and returns the connection to call, with the function that counts it out.
-// The quota is the caller's, so that nobody can use up the allowance of the device that it calls.
-func (r *registry) connect(from *guest, to ids.Device) (callee *guest, done func(), status circuitpb.Status) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	caller, p := from.tenant, pair{from.device, to}
-	callee = r.tenants[to].home()
+	holder := r.reservations[g.Device]
 	switch {
-	case callee == nil && (r.drainSpread > 0 || time.Since(r.turnedAway) < turnedAwayMemory):
-		return nil, nil, circuitpb.Status_RESERVATION_REFUSED
-	case callee == nil || caller == nil:
-		return nil, nil, circuitpb.Status_NO_RESERVATION
-	case r.now.Circuits >= r.maxCircuits || caller.circuits >= circuitsPerDevice || r.pairs[p] >= circuitsPerPair:
-		return nil, nil, circuitpb.Status_RESOURCE_LIMIT_EXCEEDED
-	}
-	count := func(n int) {
-		r.now.Circuits += n
-		caller.circuits += n
-		if r.pairs[p] += n; r.pairs[p] == 0 {
-			delete(r.pairs, p)
+	case !want || r.guests[g.id] != g:
+		r.release(g)
+	case holder == g:
+	case holder == nil && len(r.reservations) >= r.maxReservations:
+		g.standing, r.turnedAway = hop.Full, now
+	case holder != nil && g.standing == hop.Displaced && holder.silentFor(now) < timing.RouteIdle:
+	default:
+		if holder != nil {
+			holder.standing = hop.Displaced
+			holder.superseded.Store(true)
 		}
+		r.reservations[g.Device], g.standing = g, hop.Reserved
+		return holder
 	}
-	count(1)
-	return callee, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		count(-1)
-	}, circuitpb.Status_OK
+	return nil
 }
 
-// drain refuses new reservations from now on, and returns every connection.
-func (r *registry) drain(spread time.Duration) []*guest {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.drainSpread = spread
-	return r.everyone()
-}
-
-// close refuses new connections from now on, and returns every connection.
-func (r *registry) close() []*guest {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.closed = true
-	return r.everyone()
-}
-
-func (r *registry) everyone() (all []*guest) {
-	for _, t := range r.tenants {
-		all = append(all, t.guests...)
-	}
-	return all
+func (r *registry) standing(g *guest) hop.Standing {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return g.standing
 }

@@ -1,41 +1,39 @@
-// Package relay forwards encrypted circuits between devices, and keeps their sealed rendezvous records.
-// It knows nothing of strands. A [Server] speaks libp2p's circuit v2 to those who hold its pass,
-// and a [Client] is a device's connection to one.
+// Package relay forwards sealed packets between devices, and keeps their sealed rendezvous records. It knows nothing
+// of strands. It keeps a small record for each connection and nothing for a circuit, and it never resends: the
+// devices at the ends do that. Package hop has the format, and package relayconn the device's side.
 package relay
 
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
-	"strconv"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/leg"
+	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/noisekey"
 	"github.com/strandline/strandline/internal/rendezvous"
-	"github.com/strandline/strandline/internal/shaper"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
-// DefaultMaxReservations suits a machine with 8 GB of memory.
+// DefaultMaxReservations suits a machine with 512 MB of memory.
 const DefaultMaxReservations = 50_000
 
-const (
-	// A drain gives each reservation this long to move, so that the other relays see about 2,000 handshakes a second in all.
-	drainPace      = 500 * time.Microsecond
-	maxDrainSpread = 7 * time.Second
-	// drainGrace is how long the last device to be told gets to move.
-	drainGrace = 2 * time.Second
-)
+// noticesTogether is how many devices are told of a drain at a time. One such group each 10 ms is a crowd that
+// the other relays can let in.
+const noticesTogether = 100
 
 // Config says how to run a relay.
 type Config struct {
@@ -49,28 +47,39 @@ type Config struct {
 	MaxReservations int
 	// Bandwidth caps what the relay sends, headers included, in bytes a second. Zero means no cap.
 	Bandwidth int64
+	// Successor retires the relay. It is the address of another, which devices use in this one's place.
+	Successor string
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
-	// Sockets is for simulations.
-	Sockets leg.Sockets
+	// Sockets is for simulations, which have no TCP.
+	Sockets datagram.Listener
 }
 
 // Server is a running relay.
 type Server struct {
-	address  Address
-	key      ed25519.PrivateKey
-	instance uint64
-	log      *slog.Logger
-	endpoint *leg.Endpoint
+	address   Address
+	successor string
+	log       *slog.Logger
+	metrics   *metrics
+
+	sockets  []datagram.Socket
+	listener net.Listener
+	checker  *hop.Checker
+	run      *hop.Run
+	hellos   chan datagram.Packet
 	registry *registry
 	board    rendezvous.Board
-	shaper   *shaper.Shaper
-	door     *door
-	metrics  *metrics
+	shaper   *shaper
+	usage    usage
+	bans     bans
+	// held counts the frames that wait for an address to be proved.
+	held       atomic.Int32
+	leaving    atomic.Bool
+	oldRelease rate.Sometimes
 
-	ready   chan struct{} // closed once the fields above are set
 	ctx     context.Context
 	stop    context.CancelFunc
+	running sync.WaitGroup
 	closing sync.Once
 }
 
@@ -83,145 +92,161 @@ func Start(c Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start relay: %w", err)
 	}
+	self := noisekey.New(key)
 	s := &Server{
-		address:  Address{Key: ids.DeviceOf(key), Pass: pass, Weight: 1},
-		key:      key,
-		instance: ids.Nonce(),
-		log:      cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
-		registry: newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
-		door:     newDoor(pass, c.Bandwidth),
-		ready:    make(chan struct{}),
+		address:    Address{Key: self.Device, Pass: pass, Weight: 1},
+		log:        cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		checker:    hop.NewChecker(self, pass),
+		run:        hop.NewRun(),
+		hellos:     make(chan datagram.Packet, helloQueue),
+		registry:   newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
+		oldRelease: rate.Sometimes{Interval: time.Hour},
 	}
+	s.metrics = newMetrics(s)
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	if err := s.listen(c); err != nil {
+	if err := s.start(c); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("start relay: %w", err)
 	}
-	close(s.ready)
-	go s.sweep()
 	return s, nil
 }
 
-func (s *Server) listen(c Config) error {
-	identity, err := leg.NewIdentity(s.key)
-	if err != nil {
+func (s *Server) start(c Config) (err error) {
+	if err := s.retire(c.Successor); err != nil {
 		return err
 	}
-	s.metrics = newMetrics(s)
-	port := leg.Port{Address: c.Listen, TCP: true, Sockets: c.Sockets}
+	if err := s.listen(c); err != nil {
+		return err
+	}
+	if s.address.HostPort, err = announced(c.Announce, s.sockets[0].Local()); err != nil {
+		return err
+	}
 	if c.Bandwidth > 0 {
-		port.Sent = new(atomic.Int64)
-		s.shaper = shaper.New(s.ctx, float64(c.Bandwidth), port.Sent)
+		s.shaper = newShaper(c.Bandwidth, func(class hop.Class) { s.metrics.dropped[class].Inc() })
+		s.running.Go(s.shape)
 	}
-	if s.endpoint, err = leg.Listen(identity, port, leg.Gate{Room: s.registry.hasRoom, Refused: s.noteNoRoom, Name: s.admit, Known: s.door.knows, Crowds: true, Accept: s.serve}); err != nil {
-		return err
+	if s.listener != nil {
+		acceptor, err := datagram.NewAcceptor()
+		if err != nil {
+			return err
+		}
+		s.running.Go(func() { s.acceptStreams(acceptor) })
 	}
-	if s.address.HostPort, err = announced(c.Announce, s.endpoint.Local()); err != nil {
-		return err
+	for _, socket := range s.sockets {
+		s.running.Go(func() { s.serve(socket) })
+		s.running.Go(s.checkHellos)
 	}
+	s.running.Go(s.sweep)
 	return s.metrics.register(c.Metrics)
 }
 
-// announced returns the HOST:PORT that goes in the relay's address.
-func announced(announce string, bound netip.AddrPort) (string, error) {
-	if announce == "" {
-		announce = ownHost(bound.Addr())
+func (s *Server) retire(successor string) error {
+	if successor == "" {
+		return nil
 	}
-	if _, _, err := net.SplitHostPort(announce); err != nil {
-		announce = net.JoinHostPort(strings.Trim(announce, "[]"), strconv.Itoa(int(bound.Port())))
+	a, err := ParseAddress(successor)
+	if err == nil && a.Key == s.address.Key {
+		err = errors.New("a relay can't succeed itself")
 	}
-	if err := checkHostPort(announce); err != nil {
-		return "", fmt.Errorf("can't announce %q: %w", announce, err)
-	}
-	return announce, nil
+	s.successor = a.String()
+	s.leaving.Store(true)
+	return err
 }
 
-// ownHost guesses how others reach this machine: by a public address if it has one, and IPv4 before IPv6.
-func ownHost(bound netip.Addr) string {
-	if !bound.IsUnspecified() {
-		return bound.String()
+// listen opens a socket for each core. TCP comes first, because only it fails if another relay has the port.
+func (s *Server) listen(c Config) (err error) {
+	if c.Sockets != nil {
+		socket, err := c.Sockets(c.Listen)
+		if err == nil {
+			s.sockets = []datagram.Socket{socket}
+		}
+		return err
 	}
-	best, bestScore := "127.0.0.1", -1
-	for _, a := range leg.InterfaceAddresses() {
-		score := 0
-		if !a.IsPrivate() {
-			score++
+	host, _, _ := net.SplitHostPort(c.Listen) // net.Listen reports a malformed one
+	for tries := 20; ; tries-- {
+		if s.listener, err = net.Listen("tcp", c.Listen); err != nil {
+			return err
 		}
-		if a.Is4() {
-			score += 2
+		_, port, _ := net.SplitHostPort(s.listener.Addr().String())
+		s.sockets, err = datagram.ListenShared(net.JoinHostPort(host, port), runtime.GOMAXPROCS(0))
+		// A port that the system chose was free for TCP, but may not be for UDP.
+		if err == nil || tries == 0 || !strings.HasSuffix(c.Listen, ":0") {
+			return err
 		}
-		if score > bestScore {
-			best, bestScore = a.String(), score
-		}
+		_ = s.listener.Close()
 	}
-	return best
 }
 
-func (s *Server) noteNoRoom() { s.metrics.refused("connection") }
-
-func (s *Server) admit(name string) bool {
-	if s.door.admit(name) {
-		return true
-	}
-	s.metrics.refused("handshake")
-	return false
-}
-
+// sweep forgets the connections that have fallen silent, and now and then the records that have expired.
 func (s *Server) sweep() {
-	ticker := time.NewTicker(time.Hour)
-	defer ticker.Stop()
-	for {
-		select {
-		case now := <-ticker.C:
-			s.board.Sweep(now)
-		case <-s.ctx.Done():
-			return
+	records := rate.Sometimes{Interval: time.Hour}
+	for task.Sleep(s.ctx, timing.Sweep) {
+		now := time.Now()
+		for _, g := range s.registry.all() {
+			if g.silentFor(now) > timing.ConnIdle {
+				s.remove(g)
+			}
 		}
+		records.Do(func() { s.board.Sweep(now) })
 	}
+}
+
+func (s *Server) remove(g *guest) {
+	s.registry.leave(g)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.takeHeld(&s.held)
 }
 
 // Address is what devices need to use this relay. It holds the pass.
 func (s *Server) Address() string { return s.address.String() }
 
-// Load is what a relay carries.
-type Load struct{ Connections, Reservations, Circuits int }
-
 // Load reports what the relay carries now.
 func (s *Server) Load() Load { return s.registry.load() }
 
-// Drain refuses new reservations and tells devices to move, a few at a time. Their circuits keep working meanwhile.
-// It returns when they have gone, when those left have had time enough and so have nowhere to go, or when ctx ends.
+// Drain tells devices to move, a few at a time, and goes on forwarding meanwhile. It returns when they have gone,
+// when those left have had time enough and so have nowhere to go, or when ctx ends.
 func (s *Server) Drain(ctx context.Context) error {
-	spread := min(time.Duration(s.Load().Reservations)*drainPace+time.Millisecond, maxDrainSpread)
-	s.log.Info("draining", "reservations", s.Load().Reservations, "within", spread)
-	for _, g := range s.registry.drain(spread) {
-		go g.notify(nil)
-	}
-	for end := time.Now().Add(spread + drainGrace); time.Now().Before(end); {
-		if load := s.Load(); load.Reservations == 0 && load.Circuits == 0 {
-			break
+	const step = 10 * timing.Granularity
+	s.log.Info("draining", "reservations", s.Load().Reservations)
+	s.leaving.Store(true)
+	// A notice may be lost, so those that remain are told again.
+	for range 2 {
+		for guests := range slices.Chunk(s.registry.all(), noticesTogether) {
+			s.tell(guests, func(t *turn, g *guest) { t.status(g, 0, false) })
+			task.Sleep(ctx, step)
 		}
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-ctx.Done():
-			return ctx.Err()
+		for end := time.Now().Add(timing.TryElsewhere); s.Load().Connections > 0 && time.Now().Before(end); {
+			if !task.Sleep(ctx, step) {
+				return ctx.Err()
+			}
 		}
 	}
 	return nil
+}
+
+func (s *Server) tell(guests []*guest, what func(*turn, *guest)) {
+	t := s.startTurn(s.sockets[0])
+	defer t.finish()
+	for _, g := range guests {
+		what(t, g)
+	}
 }
 
 // Close stops the relay at once, and tells every device so.
 func (s *Server) Close() error {
 	s.closing.Do(func() {
 		s.stop()
-		var farewells sync.WaitGroup
-		for _, g := range s.registry.close() {
-			farewells.Go(func() { g.conn.Close(codeShutdown) })
+		for guests := range slices.Chunk(s.registry.all(), noticesTogether) {
+			s.tell(guests, func(t *turn, g *guest) { t.send(g, &hop.Frame{Type: hop.TypeBye}) })
 		}
-		farewells.Wait()
-		if s.endpoint != nil {
-			s.endpoint.Close()
+		for _, socket := range s.sockets {
+			_ = socket.Close()
 		}
+		if s.listener != nil {
+			_ = s.listener.Close()
+		}
+		s.running.Wait()
 		s.metrics.unregister()
 	})
 	return nil

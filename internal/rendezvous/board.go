@@ -24,6 +24,8 @@ type entry struct {
 	publisher ids.Device
 	sealed    []byte
 	expires   int64
+	// serial is different for every filing.
+	serial uint64
 }
 
 func (e entry) cost() int { return len(e.sealed) + entryOverhead }
@@ -34,6 +36,7 @@ type Board struct {
 	entries map[Tag][]entry // oldest first
 	usage   map[ids.Device]int
 	bytes   int
+	filed   uint64
 }
 
 // File replaces what publisher has under f's tag, and reports whether that was within the quotas.
@@ -47,7 +50,8 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 	if len(f.Sealed) == 0 {
 		return true
 	}
-	fresh := entry{publisher, f.Sealed, now.Add(Lifetime).Unix()}
+	b.filed++
+	fresh := entry{publisher, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
 	if len(f.Sealed) > MaxSealed || b.bytes+fresh.cost() > boardBytes || b.usage[publisher]+fresh.cost() > publisherBytes {
 		return false
 	}
@@ -60,16 +64,18 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 	return true
 }
 
-// Find returns the records under tag.
-func (b *Board) Find(tag Tag, now time.Time) (found []Filing) {
+// find returns the records under some tags, and a number that changes whenever they do.
+func (b *Board) find(tags []Tag, now time.Time) (found []Filing, version uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, e := range b.entries[tag] {
-		if e.expires > now.Unix() {
-			found = append(found, Filing{tag, e.sealed})
+	for _, tag := range tags {
+		for _, e := range b.entries[tag] {
+			if e.expires > now.Unix() {
+				found, version = append(found, Filing{tag, e.sealed}), version*31+e.serial
+			}
 		}
 	}
-	return found
+	return found, version
 }
 
 // Sweep frees expired records.

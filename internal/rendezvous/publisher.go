@@ -93,7 +93,7 @@ func (s *shelf) owe(secret Secret) {
 func (p *Publisher[R]) Met(relay R, instance uint64, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.shelves[relay]; s != nil {
+	if s := p.shelves[relay]; s != nil && instance != 0 {
 		if s.instance != 0 && s.instance != instance {
 			p.renew(relay, s, now)
 		}

@@ -46,10 +46,9 @@ func (w *world) sync(now time.Time) {
 // search returns what a device whose clock is off by skew finds.
 func (w *world) search(now time.Time, skew time.Duration) (last string) {
 	s := NewSearch(secret)
-	for _, tag := range s.Tags(relay, now.Add(skew)) {
-		for _, r := range s.Sift(w.Find(tag, now)) {
-			last = string(r.Content)
-		}
+	found, _ := w.find(s.Tags(relay, now.Add(skew)), now)
+	for _, r := range s.Sift(found) {
+		last = string(r.Content)
 	}
 	return last
 }
@@ -149,7 +148,7 @@ func TestBoardQuotas(t *testing.T) {
 	for i := range 2 * MaxPerTag {
 		b.File(ids.Device{byte(i)}, Filing{Tag{1}, []byte{byte(i)}}, epoch)
 	}
-	if found := b.Find(Tag{1}, epoch); len(found) != MaxPerTag || found[0].Sealed[0] != MaxPerTag {
+	if found, _ := b.find([]Tag{{1}}, epoch); len(found) != MaxPerTag || found[0].Sealed[0] != MaxPerTag {
 		t.Errorf("%d records share a tag", len(found))
 	}
 	large, filed := make([]byte, MaxSealed), 0

@@ -23,7 +23,6 @@ import (
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/relay"
-	"github.com/strandline/strandline/internal/threads"
 )
 
 // atOnce is how many of a part's nodes work at once while strands are formed and audited.
@@ -190,7 +189,6 @@ func (p *Part) playRelay(ctx context.Context, listen string, script func(context
 	if err != nil {
 		return err
 	}
-	go threads.Fit(ctx)
 	if err := Report(ctx, p, "address", server.Address()); err != nil {
 		return err
 	}

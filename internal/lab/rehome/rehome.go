@@ -74,10 +74,10 @@ type Result struct {
 	MaxShare        float64 `json:"max_share"`
 	LostMemberships int     `json:"lost_memberships"`
 	// BusyResumedS is how long the unluckiest member of the busy strand went without an answer.
-	BusyResumedS    float64      `json:"busy_resumed_s"`
-	Before          load.Summary `json:"before"`
-	After           load.Summary `json:"after"`
-	DroppedCircuits int          `json:"dropped_circuits"`
+	BusyResumedS  float64      `json:"busy_resumed_s"`
+	Before        load.Summary `json:"before"`
+	After         load.Summary `json:"after"`
+	DroppedFrames int          `json:"dropped_frames"`
 	// SurvivorCores is the busiest survivor's use over its busiest five seconds.
 	SurvivorCores float64                       `json:"survivor_cores"`
 	IdleCosts     map[crowd.Role]crowd.RoleCost `json:"idle_costs"`
@@ -173,7 +173,7 @@ func (s Scenario) conduct(ctx context.Context, c *crowd.Conductor) (Result, erro
 	if r.Timeline, err = gatherTimeline(ctx, c, victims); err != nil {
 		return r, err
 	}
-	r.DroppedCircuits = droppedCircuits(r.Timeline)
+	r.DroppedFrames = droppedFrames(r.Timeline)
 	outcome, err := c.Finish(ctx)
 	if err != nil {
 		return r, err

@@ -90,10 +90,10 @@ func reportVitals(ctx context.Context, p *crowd.Part, start time.Time) error {
 	return crowd.Report(ctx, p, "vitals", all)
 }
 
-// cutCircuits starts the names of the counts of circuits that ended with their connections.
-const cutCircuits = "circuits_cut"
+// dropped starts the names of the counts of frames that a relay chose to drop.
+const dropped = "dropped"
 
-// relayCounts returns a relay's counters, but for bytes, under names such as "circuits" and "refusals.handshake".
+// relayCounts returns a relay's counters, but for bytes, under names such as "hellos" and "refusals.busy".
 func relayCounts(p *crowd.Part) map[string]int {
 	if p.Metrics == nil {
 		return nil
@@ -112,8 +112,8 @@ func relayCounts(p *crowd.Part) map[string]int {
 			}
 		}
 	}
-	if _, ok := counts[cutCircuits+".lost"]; !ok {
-		panic("the relay no longer counts cut circuits")
+	if _, ok := counts[dropped+".live"]; !ok {
+		panic("the relay no longer counts dropped frames")
 	}
 	return counts
 }
@@ -173,11 +173,11 @@ func gatherTimeline(ctx context.Context, c *crowd.Conductor, victims []Vitals) (
 	return steps, nil
 }
 
-// droppedCircuits sums the survivors' cuts. Every device is awake while the load runs, so there should be none.
-func droppedCircuits(timeline []Step) (total int) {
+// droppedFrames sums what the survivors dropped for want of time.
+func droppedFrames(timeline []Step) (total int) {
 	for _, s := range timeline {
 		for name, n := range s.Survivors.Counts {
-			if strings.HasPrefix(name, cutCircuits) {
+			if strings.HasPrefix(name, dropped) {
 				total += n
 			}
 		}

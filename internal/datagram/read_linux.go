@@ -1,0 +1,132 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// reading is the memory for one read. Sockets borrow it only while they have packets, so an idle one holds none.
+type reading struct {
+	headers   []header
+	envelopes []envelope
+	vectors   []unix.Iovec
+	buffers   [][]byte
+	packets   []Packet
+	// used is how many headers the kernel has changed.
+	used int
+}
+
+func readings(count, size int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return &reading{
+			headers: make([]header, count), envelopes: make([]envelope, count), vectors: make([]unix.Iovec, count),
+			buffers: slices.Collect(slices.Chunk(make([]byte, count*size), size)), used: count,
+		}
+	}}
+}
+
+// A socket starts with small buffers, and takes trains once it has seen a use for them.
+var (
+	smallReadings  = readings(64, MaxSize)
+	deviceReadings = readings(16, 1<<16)
+	serverReadings = readings(64, 1<<16)
+)
+
+func (s *batchSocket) Serve(handle func([]Packet)) {
+	pool := smallReadings
+	var r *reading
+	var errno unix.Errno
+	receive := func(fd uintptr) (done bool) {
+		r = pool.Get().(*reading)
+		if errno = r.receive(s, fd); errno != 0 {
+			pool.Put(r)
+		}
+		return errno != unix.EAGAIN
+	}
+	keepReading(func() error {
+		if err := s.raw.Read(receive); err != nil {
+			return err
+		} else if errno != 0 {
+			return errno
+		}
+		packets := r.unpack()
+		full, bulky := r.used == len(r.headers), pool == smallReadings && isBulky(packets)
+		handle(packets)
+		pool.Put(r)
+		if bulky && setOption(s.raw, unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
+			pool = deviceReadings
+			if s.server {
+				pool = serverReadings
+			}
+		}
+		if full {
+			runtime.Gosched() // nothing else would interrupt a reader that always finds more
+		}
+		return nil
+	})
+}
+
+// isBulky reports whether a batch looks like a train that the kernel has had to cut up.
+func isBulky(packets []Packet) bool {
+	return len(packets) >= minTrain && len(packets[0].Data) > MaxSize/2 && trainLength(packets) >= minTrain
+}
+
+func (r *reading) receive(s *batchSocket, fd uintptr) unix.Errno {
+	for i := range r.used {
+		e, v, h := &r.envelopes[i], &r.vectors[i], &r.headers[i]
+		v.Base = &r.buffers[i][0]
+		v.SetLen(len(r.buffers[i]))
+		h.Msghdr = unix.Msghdr{
+			Name: (*byte)(unsafe.Pointer(&e.address)), Namelen: unix.SizeofSockaddrInet6,
+			Iov: v, Iovlen: 1, Control: &e.controlBytes()[0],
+		}
+		h.SetControllen(len(e.controlBytes()))
+	}
+	r.used = 0
+	n, _, errno := s.call(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), 0, 0, 0)
+	if errno == 0 {
+		r.used = int(n)
+	}
+	return errno
+}
+
+func (r *reading) unpack() []Packet {
+	r.packets = r.packets[:0]
+	now := time.Now()
+	for i, h := range r.headers[:r.used] {
+		e := &r.envelopes[i]
+		p := Packet{Peer: Endpoint{Addr: e.sender()}}
+		segment := int(h.size)
+		for rest := e.controlBytes()[:h.Controllen]; len(rest) >= unix.SizeofCmsghdr; {
+			control, data, after, err := unix.ParseOneSocketControlMessage(rest)
+			if err != nil {
+				break
+			}
+			rest = after
+			switch [2]int32{control.Level, control.Type} {
+			case [2]int32{unix.SOL_UDP, unix.UDP_GRO}:
+				segment = int(binary.NativeEndian.Uint32(data))
+			case [2]int32{unix.SOL_SOCKET, unix.SO_TIMESTAMP}:
+				p.Waited = now.Sub(time.Unix((*unix.Timeval)(unsafe.Pointer(&data[0])).Unix()))
+			case [2]int32{unix.SOL_IPV6, unix.IPV6_PKTINFO}:
+				p.Peer.Local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr)
+			case [2]int32{unix.SOL_IP, unix.IP_PKTINFO}:
+				p.Peer.Local = netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Spec_dst)
+			}
+		}
+		if segment == 0 || segment > MaxSize || h.Flags&unix.MSG_TRUNC != 0 {
+			continue
+		}
+		for p.Data = range slices.Chunk(r.buffers[i][:h.size], segment) {
+			r.packets = append(r.packets, p)
+		}
+	}
+	return r.packets
+}

@@ -1,0 +1,109 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// minTrain is above a session's smallest window, so a path that drops every train still carries traffic.
+	minTrain = 10
+	// maxTrain keeps a train within the 64 KB of one UDP packet.
+	maxTrain = 52
+	// writeBatch is how many packets go in one system call.
+	writeBatch = 256
+)
+
+// writing is the memory for one write.
+type writing struct {
+	headers   [writeBatch]header
+	envelopes [writeBatch]envelope
+	vectors   [writeBatch]unix.Iovec
+}
+
+var writings = sync.Pool{New: func() any { return new(writing) }}
+
+func (s *batchSocket) Write(packets []Packet) {
+	w := writings.Get().(*writing)
+	defer writings.Put(w)
+	_ = s.raw.Control(func(fd uintptr) { // a closed socket loses them
+		for len(packets) > 0 {
+			n := min(len(packets), writeBatch)
+			s.send(fd, w.pack(s, packets[:n]))
+			packets = packets[n:]
+		}
+	})
+}
+
+func (s *batchSocket) send(fd uintptr, headers []header) {
+	for len(headers) > 0 {
+		n, _, errno := s.call(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		if errno != 0 {
+			// The first one can't be sent. For a train, EIO means that the network card can't cut it up.
+			if errno == unix.EIO && headers[0].Iovlen > 1 {
+				s.sendTrains.Store(false)
+			}
+			n = 1
+		}
+		headers = headers[n:]
+	}
+}
+
+// trainLength counts the leading packets that can travel as one: to one peer, and of one size but for a shorter last.
+func trainLength(packets []Packet) int {
+	first, n := &packets[0], 1
+	for n < min(len(packets), maxTrain) && len(packets[n-1].Data) == len(first.Data) {
+		if next := &packets[n]; next.Peer != first.Peer || len(next.Data) > len(first.Data) {
+			break
+		}
+		n++
+	}
+	return n
+}
+
+func (w *writing) pack(s *batchSocket, packets []Packet) []header {
+	for i, p := range packets {
+		w.vectors[i].Base = unsafe.SliceData(p.Data)
+		w.vectors[i].SetLen(len(p.Data))
+	}
+	count := 0
+	for i := 0; i < len(packets); count++ {
+		p, e, h := &packets[i], &w.envelopes[count], &w.headers[count]
+		control := e.controlBytes()[:0]
+		length := trainLength(packets[i:])
+		if length >= minTrain && s.sendTrains.Load() {
+			var size [2]byte
+			binary.NativeEndian.PutUint16(size[:], uint16(len(p.Data)))
+			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, size)
+		} else {
+			length = 1
+		}
+		if local := p.Peer.Local; local.Is6() {
+			control = appendControl(control, unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: local.As16()})
+		} else if local.Is4() {
+			control = appendControl(control, unix.SOL_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: local.As4()})
+		}
+		h.Msghdr = unix.Msghdr{
+			Name: (*byte)(unsafe.Pointer(&e.address)), Namelen: e.setReceiver(p.Peer.Addr, s.ipv6),
+			Iov: &w.vectors[i], Control: unsafe.SliceData(control),
+		}
+		h.SetIovlen(length)
+		h.SetControllen(len(control))
+		i += length
+	}
+	return w.headers[:count]
+}
+
+// appendControl adds a control message within the capacity of b.
+func appendControl[T any](b []byte, level, kind int32, value T) []byte {
+	start, size := len(b), int(unsafe.Sizeof(value))
+	b = b[:start+unix.CmsgSpace(size)]
+	h := (*unix.Cmsghdr)(unsafe.Pointer(&b[start]))
+	h.Level, h.Type = level, kind
+	h.SetLen(unix.CmsgLen(size))
+	*(*T)(unsafe.Pointer(&b[start+unix.CmsgLen(0)])) = value
+	return b
+}

@@ -1,0 +1,84 @@
+package mesh
+
+import (
+	"container/heap"
+	"time"
+)
+
+// schedule says which peers have something to do now, and when the others will.
+type schedule struct {
+	ready  []*peer
+	timers timers
+}
+
+// turn is a peer's place in the schedule.
+type turn struct {
+	ready bool
+	at    time.Time
+	// timer is one more than its index among the timers, or zero.
+	timer int
+}
+
+func (s *schedule) now(p *peer) {
+	if !p.turn.ready {
+		p.turn.ready, s.ready = true, append(s.ready, p)
+	}
+}
+
+// at replaces a peer's timer. The zero time removes it.
+func (s *schedule) at(p *peer, at time.Time) {
+	if p.turn.timer > 0 && at.Equal(p.turn.at) {
+		return
+	}
+	if p.turn.timer > 0 {
+		heap.Remove(&s.timers, p.turn.timer-1)
+	}
+	if p.turn.at = at; !at.IsZero() {
+		heap.Push(&s.timers, p)
+	}
+}
+
+// next returns a peer to serve, or nil. They take turns.
+func (s *schedule) next(now time.Time) *peer {
+	for len(s.timers) > 0 && !now.Before(s.timers[0].turn.at) {
+		s.now(heap.Pop(&s.timers).(*peer))
+	}
+	if len(s.ready) == 0 {
+		return nil
+	}
+	p := s.ready[0]
+	s.ready[0], p.turn.ready = nil, false
+	s.ready = s.ready[1:]
+	return p
+}
+
+func (s *schedule) due() time.Time {
+	if len(s.timers) == 0 {
+		return time.Time{}
+	}
+	return s.timers[0].turn.at
+}
+
+// timers is a heap whose top is due first.
+type timers []*peer
+
+func (t timers) Len() int           { return len(t) }
+func (t timers) Less(i, j int) bool { return t[i].turn.at.Before(t[j].turn.at) }
+
+func (t timers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].turn.timer, t[j].turn.timer = i+1, j+1
+}
+
+func (t *timers) Push(x any) {
+	*t = append(*t, x.(*peer))
+	x.(*peer).turn.timer = len(*t)
+}
+
+func (t *timers) Pop() any {
+	last := len(*t) - 1
+	p := (*t)[last]
+	(*t)[last], p.turn.timer = nil, 0
+	*t = (*t)[:last]
+	return p
+}

@@ -1,0 +1,203 @@
+package mesh
+
+import (
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/relayconn"
+	"github.com/strandline/strandline/internal/session"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// likelyRelays is how many working relays of each pool a device is sought at.
+const likelyRelays = 3
+
+const (
+	problemOffline  = "it is not at its relays, so it is offline or asleep"
+	problemNoRelays = "no relay is known through which to reach it"
+	problemSilent   = "it doesn't answer"
+)
+
+// search is the hunt for a peer that has no route. Each round goes from relay to relay for as long as they say that
+// the peer is absent. Hearing from the peer ends it.
+type search struct {
+	asked []*relayconn.Conn
+	// denials leaves out the relays that have turned devices away, which may have sent this one further.
+	denials int
+	rounds  int
+	// since is when a round first failed for the messages that are waiting, and retryAt when the next may begin.
+	since, retryAt time.Time
+	problem        string
+}
+
+// candidates returns the relays at which the peer may be, likeliest first, and how many denials settle that it is not.
+func (p *peer) candidates() (relays []*relayconn.Conn, enough int) {
+	m, order := p.mesh, p.id
+	// A hub is at every relay. So a device calls it through its own home, and a pair of hubs has an order of its own.
+	if p.flags&session.Hub != 0 {
+		if order = m.key.Device; m.hub {
+			subtle.XORBytes(order[:], order[:], p.id[:])
+		}
+	}
+	addresses, pools := m.directory.whereabouts(p.id, order)
+	return m.relays.Conns(addresses), pools * likelyRelays
+}
+
+// isSleeper reports whether the peer stores nothing. Such a device comes and goes all day, and calls when it is back.
+func (p *peer) isSleeper() bool { return !p.heardAt.IsZero() && p.flags&session.Storage == 0 }
+
+// firstWorking returns the usual relay if it works, or else the first that does, or else any.
+func firstWorking(relays []*relayconn.Conn, usual *relayconn.Conn) *relayconn.Conn {
+	if usual != nil && !usual.Down() {
+		return usual
+	}
+	if i := slices.IndexFunc(relays, func(c *relayconn.Conn) bool { return !c.Down() }); i >= 0 {
+		return relays[i]
+	}
+	if usual == nil {
+		return relays[0]
+	}
+	return usual
+}
+
+// findRoute returns the next way to try. When there is none left it ends the round, and may give up.
+func (p *peer) findRoute(now time.Time) (route, bool) {
+	s := &p.search
+	if now.Before(s.retryAt) {
+		return route{}, false
+	}
+	relays, enough := p.candidates()
+	var suspect, down *relayconn.Conn
+	for _, c := range relays {
+		switch {
+		case s.denials >= enough || slices.Contains(s.asked, c):
+		case c.Down():
+			if needed := len(s.asked) > 0; c.Retry(now, needed) && needed {
+				return route{relay: c}, true
+			}
+			if down == nil {
+				down = c
+			}
+		case !c.Suspect():
+			return route{relay: c}, true
+		case suspect == nil:
+			suspect = c
+		}
+	}
+	if suspect != nil {
+		return route{relay: suspect}, true
+	}
+	// If every relay is down, it may be this device that was cut off. One that is only leaving still forwards.
+	if down != nil && (len(s.asked) == 0 || down.Leaving()) {
+		return route{relay: down}, true
+	}
+	p.endRound(now, len(relays) > 0)
+	return route{}, false
+}
+
+func (p *peer) endRound(now time.Time, hasRelays bool) {
+	s := &p.search
+	if s.rounds++; s.since.IsZero() {
+		s.since = now
+	}
+	s.asked, s.denials, s.problem = nil, 0, problemNoRelays
+	if hasRelays {
+		s.problem = problemOffline
+	}
+	s.retryAt = now.Add(task.Backoff(s.rounds, timing.FirstSearchGap, timing.MaxResendGap))
+	if p.isSleeper() {
+		s.retryAt = now.Add(task.Backoff(s.rounds, timing.MaxResendGap, timing.MaxSearchGap))
+	}
+	if p.isSleeper() || now.Sub(s.since) >= timing.AwaitPeer {
+		s.since = time.Time{}
+		p.giveUp(now)
+	}
+}
+
+// absent takes a relay's word that a packet could not be passed on.
+func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
+	way := route{relay: at, conn: f.Conn}
+	p := m.peers.byRoute[way]
+	if f.Device != (ids.Device{}) {
+		p = m.peers.byID[f.Device]
+	}
+	if p == nil {
+		return
+	}
+	for _, c := range p.circuits {
+		if c.route != way {
+			continue
+		}
+		if c.leaveRoute(); c == p.current && f.Conn == 0 {
+			p.search.asked = append(p.search.asked, at)
+			if !slices.Equal(f.Body, []byte{1}) {
+				p.search.denials++
+			}
+			p.flags &^= session.Hub // if it still is one, its next packet will say so
+		}
+		m.schedule.now(p)
+	}
+}
+
+// timedOut is called when the peer has missed an acknowledgement, and reports whether to go on.
+//
+// A slow peer must not send its callers to other relays, or slowness would breed work. So the relay is asked first,
+// in the same packet as the resend. Another is tried only if it is late too, or after a long silence.
+func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
+	p, at := c.peer, c.route.relay
+	delay := p.delay
+	if at != nil && !pinged {
+		at.Check(now)
+		c.judgeAt = at.AnswerDue()
+	}
+	if at != nil {
+		delay = max(delay, at.RoundTrip())
+	}
+	silence := c.Silence(now)
+	if silence > timing.GiveUp+4*delay {
+		if c != p.current {
+			c.abandon()
+			return false
+		}
+		p.search = search{problem: problemSilent}
+		p.giveUp(now)
+		return false
+	}
+	if c.probedAt.Before(now.Add(-silence)) {
+		c.probes = 0
+	}
+	routeInDoubt := at == nil || at.Suspect() || silence > timing.TryElsewhere+2*delay
+	if c == p.current && routeInDoubt && now.Sub(c.probedAt) >= timing.PingGap/2 {
+		c.probeElsewhere(now)
+	}
+	return true
+}
+
+// probeElsewhere tests one other way. The circuit moves only if the peer answers there first.
+func (c *circuit) probeElsewhere(now time.Time) {
+	p := c.peer
+	relays, enough := p.candidates()
+	others := slices.DeleteFunc(slices.Clone(relays), func(other *relayconn.Conn) bool {
+		return other.Suspect() || route{relay: other} == c.route
+	})
+	if len(others) == 0 {
+		others = relays
+	}
+	if others = others[:min(len(others), max(enough, likelyRelays))]; len(others) == 0 {
+		return
+	}
+	way := route{relay: others[c.probes%len(others)]}
+	if c.probes++; c.probes == 1 {
+		p.mesh.counts.stalls++
+	}
+	c.probedAt = now
+	if c.Established() {
+		c.probe(now, way)
+	} else if way != c.route {
+		p.mesh.send(now, p, way, hop.Live, c.CallPacket())
+	}
+}

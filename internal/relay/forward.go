@@ -1,0 +1,219 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// turn is one goroutine's work on one batch of packets. Frames for one connection share a packet, and all the
+// packets share a system call. Nothing in a turn waits for anything.
+type turn struct {
+	*Server
+	socket datagram.Socket
+	// shedder is nil but for a socket's reader.
+	shedder *shedder
+	now     time.Time
+
+	batch *datagram.Batch
+	// owners holds the connection of each packet in the batch, or nil for a refusal. open indexes the latest of each.
+	owners []*guest
+	open   map[*guest]int
+
+	forwarded [hop.Classes]int
+	nonce     hop.Nonce
+	scratch   [hop.MaxBody]byte
+}
+
+var turns = sync.Pool{New: func() any { return &turn{open: map[*guest]int{}} }}
+
+func (s *Server) startTurn(socket datagram.Socket) *turn {
+	t := turns.Get().(*turn)
+	t.Server, t.socket, t.now, t.batch = s, socket, time.Now(), datagram.NewBatch()
+	return t
+}
+
+// finish seals and sends.
+func (t *turn) finish() {
+	bytes := 0
+	for i, g := range t.owners {
+		p := &t.batch.Packets[i]
+		if g != nil {
+			p.Data = g.Key.SealDown(p.Data)
+		}
+		bytes += len(p.Data) + datagram.Overhead
+	}
+	t.batch.Send(t.socket)
+	t.usage.add(bytes)
+	for class, n := range t.forwarded {
+		if n > 0 {
+			t.metrics.forwarded[class].Add(float64(n))
+		}
+	}
+	clear(t.owners)
+	clear(t.open)
+	t.Server, t.socket, t.shedder, t.batch, t.owners, t.forwarded = nil, nil, nil, nil, t.owners[:0], [hop.Classes]int{}
+	turns.Put(t)
+}
+
+// serve forwards what comes to one socket, until that is closed.
+func (s *Server) serve(socket datagram.Socket) {
+	shedder := new(shedder)
+	socket.Serve(func(packets []datagram.Packet) {
+		t := s.startTurn(socket)
+		t.shedder = shedder
+		for i := range packets {
+			shedder.observe(t.now, packets[i].Waited)
+			t.take(&packets[i])
+		}
+		t.finish()
+	})
+}
+
+// take handles one packet, and reports whether it was authentic.
+func (t *turn) take(p *datagram.Packet) bool {
+	up, ok := hop.ParseUp(p.Data)
+	if !ok {
+		t.refuseOtherVersion(p)
+		return false
+	}
+	if g := t.registry.guest(up.Conn); g != nil {
+		frames, ok := g.Key.OpenUp(up, &t.nonce)
+		if ok {
+			t.read(g, up, p, frames)
+		}
+		return ok
+	}
+	return t.admit(up, p)
+}
+
+// read acts on the frames of an authentic packet.
+func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) {
+	fresh, owesStatus := g.arrive(p, up.Counter, t.now)
+	if !fresh {
+		return
+	}
+	var stamp uint64
+	for f := range hop.Frames(frames) {
+		switch f.Type {
+		case hop.TypeSend, hop.TypeCall:
+			t.forward(g, &f, p.Waited)
+		case hop.TypePing:
+			if ping, ok := hop.ParsePing(f.Body); ok {
+				t.ping(g, ping, p.Peer)
+				stamp, owesStatus = ping.Stamp, true
+			}
+		case hop.TypeRequest:
+			t.request(g, f.Body)
+		case hop.TypeBye:
+			t.remove(g)
+			return
+		}
+	}
+	if owesStatus {
+		t.status(g, stamp, up.Kind == hop.KindHello)
+	}
+}
+
+func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
+	var to *guest
+	if f.Type == hop.TypeCall {
+		to = t.registry.reservation(f.Device)
+	} else {
+		to = t.registry.guest(f.Conn)
+	}
+	if to == nil || to.superseded.Load() {
+		f.Type, f.Body = hop.TypeAbsent, append(t.scratch[:0], 0)
+		if t.registry.hasTurnedAway(t.now) || t.leaving.Load() {
+			f.Body[0] = 1
+		}
+		t.send(from, f)
+		return
+	}
+	if t.shedder != nil && t.shedder.sheds(f.Class, pairOf(from, to), waited) {
+		t.metrics.dropped[f.Class].Inc()
+		return
+	}
+	if f.Conn = from.id; f.Type == hop.TypeCall {
+		f.Type, f.Device = hop.TypeCalled, from.Device
+	}
+	from.bytes.Add(int64(len(f.Body)))
+	t.offer(from, to, f)
+}
+
+// offer sends a frame that counts against the bandwidth cap, now or in its turn.
+func (t *turn) offer(from, to *guest, f *hop.Frame) {
+	if t.shaper == nil || t.shaper.pass(t.now, from, to, f) {
+		t.deliver(to, f)
+	}
+}
+
+func (t *turn) deliver(to *guest, f *hop.Frame) {
+	if f.Type != hop.TypeStatus {
+		to.bytes.Add(int64(len(f.Body)))
+		t.forwarded[f.Class] += len(f.Body)
+	}
+	t.send(to, f)
+}
+
+// send adds a frame to the connection's packet.
+func (t *turn) send(g *guest, f *hop.Frame) {
+	at, ok := g.spend(f, &t.held)
+	if !ok {
+		return
+	}
+	i, ok := t.open[g]
+	if !ok || len(t.batch.Packets[i].Data)+f.Size() > hop.MaxUnsealed || t.batch.Packets[i].Peer != at {
+		i = t.batch.Add(at)
+		t.open[g], t.owners = i, append(t.owners, g)
+		t.batch.Packets[i].Data = t.run.AppendHeader(t.batch.Packets[i].Data, g.id)
+	}
+	t.batch.Packets[i].Data = f.Append(t.batch.Packets[i].Data)
+}
+
+// ping changes a reservation only once the address is proved, which a replayed packet can't do.
+func (t *turn) ping(g *guest, ping hop.Ping, from datagram.Endpoint) {
+	proven, held := g.prove(from, ping.Challenge, &t.held)
+	if !proven {
+		return
+	}
+	if displaced := t.registry.reserve(g, ping.Reserve, t.now); displaced != nil {
+		t.status(displaced, 0, false)
+	}
+	for i := range held {
+		t.send(g, &held[i])
+	}
+}
+
+func (t *turn) status(g *guest, stamp uint64, withTicket bool) {
+	s := hop.Status{Standing: t.registry.standing(g), Leaving: t.leaving.Load(), Stamp: stamp}
+	g.mu.Lock()
+	if s.Challenge = g.challenge; g.at.Stream == nil {
+		s.Observed = g.at.Addr
+	}
+	g.mu.Unlock()
+	if s.Challenge == 0 {
+		s.Successor = t.successor
+	}
+	if withTicket {
+		s.Ticket = t.checker.Ticket(g.id, g.Identity, t.now.Add(timing.TicketLife))
+	}
+	// It waits its turn like any live frame, so that a relay which can carry none is not taken for one that works.
+	f := s.Frame()
+	f.Class = hop.Live
+	t.offer(g, g, &f)
+}
+
+func (t *turn) request(g *guest, body []byte) {
+	const idSize = 4
+	if len(body) < idSize {
+		return
+	}
+	g.mu.Lock()
+	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, &g.upload, body[idSize:], t.now)
+	g.mu.Unlock()
+	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: hop.Live, Body: reply})
+}

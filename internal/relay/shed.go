@@ -1,0 +1,52 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+const (
+	// flows is how many buckets the pairs of connections are hashed into.
+	flows = 1024
+	// A pair is heavy if it sends more than one frame in heavyShare.
+	heavyShare = 16
+)
+
+// pairOf hashes a sender and a receiver. Their ids are hashes already.
+func pairOf(from, to *guest) int { return int((from.id>>1*31 + to.id>>1) % flows) }
+
+// shedder chooses what to drop when the processor can't keep up with one socket. Dropping a frame costs a fraction of
+// forwarding it, and it leaves the socket's buffer free for what matters, where the kernel would drop at random.
+// As in CoDel (RFC 8289), only a queue that never empties counts, so a pause or a burst costs nothing.
+type shedder struct {
+	// standing is the shortest wait of the last interval, and least that of this one so far.
+	standing, least time.Duration
+	intervalEnd     time.Time
+	frames          int
+	byPair          [flows]int32
+}
+
+func (s *shedder) observe(now time.Time, waited time.Duration) {
+	if now.Before(s.intervalEnd) {
+		s.least = min(s.least, waited)
+		return
+	}
+	s.standing, s.least, s.intervalEnd = min(s.least, waited), waited, now.Add(timing.ShedAfter)
+	if s.frames > 0 {
+		s.frames, s.byPair = 0, [flows]int32{}
+	}
+}
+
+func (s *shedder) sheds(class hop.Class, pair int, waited time.Duration) bool {
+	if min(s.standing, waited) <= time.Duration(hop.Classes-class)*timing.ShedStep {
+		return false
+	}
+	if class > hop.Live {
+		return true
+	}
+	s.frames++
+	s.byPair[pair]++
+	return s.byPair[pair] > heavyShare && int(s.byPair[pair])*heavyShare > s.frames
+}

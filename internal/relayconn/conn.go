@@ -1,0 +1,227 @@
+package relayconn
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// maxHeld bounds the frames that wait for a name's lookup, or for a hello to be answered.
+const maxHeld = 64
+
+// Conn is this device's connection to one relay, under any of its addresses. It outlasts sleep.
+type Conn struct {
+	set *Set
+	reach
+	health
+
+	hello   *hop.Hello
+	helloAt time.Time // by the wall clock
+	counter uint64
+	ticket  []byte
+	// active is set from the first packet until the goodbye. While confirmed, packets need no credential.
+	active, confirmed bool
+	challenge         uint64
+	// packet is one more than the index, in the set's batch, of the packet that frames are being added to.
+	packet int
+	held   []hop.Frame
+
+	// wanted says that the device would like a reservation here, and needed that it has no other in some pool.
+	wanted, needed bool
+	standing       hop.Standing
+	successor      *Conn
+	observed       netip.AddrPort
+	run            uint64
+
+	sentAt, heardAt, usedAt time.Time
+}
+
+// Address is the address in use.
+func (c *Conn) Address() relay.Address { return c.addresses[c.address] }
+
+// Observed is where the relay sees this device's UDP packets come from, if it has said.
+func (c *Conn) Observed() netip.AddrPort { return c.observed }
+
+// Run names the run of the relay that spoke last, or is zero.
+func (c *Conn) Run() uint64 { return c.run }
+
+// Active reports whether the connection is in use.
+func (c *Conn) Active() bool { return c.active }
+
+// Send adds a frame to the set's batch, and opens the connection if need be. The frame may be lost.
+func (c *Conn) Send(now time.Time, f hop.Frame) {
+	c.usedAt = now
+	// Only the wall clock runs on while a laptop sleeps, and the relay forgets it meanwhile.
+	if c.confirmed && now.Round(0).Sub(c.heardAt) > timing.RouteIdle {
+		c.confirmed = false
+	}
+	if !c.confirmed {
+		c.Check(now)
+	}
+	if !now.Before(c.busyUntil) {
+		c.write(now, &f)
+	}
+}
+
+// open prepares the connection's key, and reports whether there is anywhere to send to.
+func (c *Conn) open(now time.Time) bool {
+	if !c.active {
+		c.active = true
+		c.set.tend(c)
+		c.set.Counts.Opened++
+		if now.Round(0).Sub(c.helloAt) > timing.TicketLife/2 {
+			c.forgetKey()
+		}
+	}
+	if c.hello == nil {
+		hello, err := hop.NewHello(c.set.Key, c.Address().Key)
+		if err != nil {
+			c.problem = "its address holds no valid key"
+			return false
+		}
+		c.hello, c.helloAt, c.counter = hello, now.Round(0), 0
+		c.set.byID[hello.Conn] = c
+	}
+	return c.resolve()
+}
+
+func (c *Conn) forgetKey() {
+	c.seal()
+	if c.hello != nil {
+		delete(c.set.byID, c.hello.Conn)
+	}
+	c.hello, c.ticket, c.confirmed = nil, nil, false
+}
+
+func (c *Conn) write(now time.Time, f *hop.Frame) {
+	if !c.open(now) {
+		c.hold(f)
+		return
+	}
+	batch := c.set.Batch()
+	if c.packet > 0 && len(batch.Packets[c.packet-1].Data)+f.Size() > hop.MaxUnsealed {
+		c.seal()
+	}
+	if c.packet == 0 && !c.startPacket(batch, f) {
+		return
+	}
+	p := &batch.Packets[c.packet-1]
+	p.Data, c.sentAt = f.Append(p.Data), now
+}
+
+func (c *Conn) startPacket(batch *datagram.Batch, first *hop.Frame) bool {
+	kind, credential := hop.KindUp, []byte(nil)
+	switch roomForCredential := len(first.Body) <= hop.MaxFirstBody; {
+	case len(batch.Packets) >= maxBatch:
+		return false
+	case c.confirmed:
+	case c.ticket != nil && roomForCredential:
+		kind, credential = hop.KindTicket, c.ticket
+	case c.ticket != nil: // the ping just before it has carried the ticket
+	case roomForCredential:
+		kind, credential = hop.KindHello, c.hello.Credential(c.Address().Pass)
+	default: // a hello waits its turn at the relay, so this packet would overtake it
+		c.hold(first)
+		return false
+	}
+	c.packet = batch.Add(c.endpoint()) + 1
+	c.counter++
+	p := &batch.Packets[c.packet-1]
+	p.Data = hop.AppendUpHeader(p.Data, kind, c.hello.Conn, c.counter, credential)
+	c.set.unsealed = append(c.set.unsealed, c)
+	return true
+}
+
+func (c *Conn) seal() {
+	if c.packet > 0 {
+		p := &c.set.batch.Packets[c.packet-1]
+		p.Data, c.packet = c.hello.Key.SealUp(p.Data, &c.set.nonce), 0
+	}
+}
+
+func (c *Conn) hold(f *hop.Frame) {
+	if len(c.held) < maxHeld && f.Type != hop.TypePing {
+		held := *f
+		held.Body = bytes.Clone(f.Body)
+		c.held = append(c.held, held)
+	}
+}
+
+func (c *Conn) release(now time.Time) {
+	held := c.held
+	c.held = nil
+	for i := range held {
+		c.write(now, &held[i])
+	}
+}
+
+// close says goodbye, so that the relay can tell callers at once that the device has gone.
+func (c *Conn) close(now time.Time) {
+	if c.active && c.hello != nil && c.hasEndpoint() && !c.heardAt.IsZero() {
+		c.confirmed = true
+		c.write(now, &hop.Frame{Type: hop.TypeBye})
+	}
+	c.seal()
+	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
+	c.dropStream()
+}
+
+// receive takes a packet of [hop.KindDown], and passes on the frames that aren't the connection's own business.
+func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
+	frames, run, ok := c.hello.Key.OpenDown(p.Data)
+	if !ok || !c.active {
+		return
+	}
+	c.heardAt, c.confirmed = now, true
+	if run != c.run {
+		c.run, c.set.Restarted = run, append(c.set.Restarted, c)
+	}
+	for f := range hop.Frames(frames) {
+		switch f.Type {
+		case hop.TypeStatus:
+			if status, ok := hop.ParseStatus(f.Body); ok {
+				c.heardBy(p.Peer)
+				c.noteStatus(now, status)
+			}
+		case hop.TypeBye:
+			c.fail(now, "it has stopped")
+			return
+		default:
+			c.usedAt = now
+			handle(c, f)
+		}
+	}
+	if c.held != nil {
+		c.release(now)
+	}
+}
+
+func (c *Conn) noteStatus(now time.Time, s hop.Status) {
+	if len(s.Ticket) > 0 {
+		c.ticket, c.passWorks = bytes.Clone(s.Ticket), true
+	}
+	if s.Observed.IsValid() {
+		c.observed = s.Observed
+	}
+	if s.Standing != c.standing {
+		c.standing, c.set.rehome = s.Standing, true
+		if s.Standing == hop.Displaced {
+			c.set.Log.Warn("another copy of this device is running; stop one of them", "relay", c.Address().HostPort)
+		}
+	}
+	c.successor = nil
+	if a, err := relay.ParseAddress(s.Successor); err == nil && a.Key != c.Address().Key {
+		c.successor = c.set.Conn(a)
+	}
+	c.answered(now, s)
+	// Each packet from an address that the relay doubts draws the challenge, but one answer at a time is enough.
+	if s.Challenge != 0 && (s.Challenge != c.challenge || c.pings == 0) {
+		c.challenge, c.pings = s.Challenge, 0
+		c.ping(now)
+	}
+}

@@ -1,0 +1,230 @@
+package relayconn
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// maxAddresses bounds the addresses that are kept for one relay's key.
+const maxAddresses = 4
+
+// reach is where a relay's packets go: to which of its addresses, to which IP address of that, and by UDP or TCP.
+type reach struct {
+	addresses []relay.Address
+	address   int
+	ips       []netip.AddrPort
+	ip        int
+	// stale says that the name should be looked up again. The old IP addresses serve until then.
+	stale, resolving bool
+	lookupError      error
+	// passWorks says that the relay has taken a hello with the pass of the address in use.
+	passWorks bool
+
+	stream  *datagram.Stream
+	dialing bool
+}
+
+func (c *Conn) hasEndpoint() bool { return c.stream != nil || len(c.ips) > 0 }
+
+func (c *Conn) endpoint() datagram.Endpoint {
+	if c.stream != nil {
+		return datagram.Endpoint{Stream: c.stream}
+	}
+	return datagram.Endpoint{Addr: c.ips[c.ip]}
+}
+
+// learn adds an address. A relay that works where it is stays there, so a wrong hint does no harm.
+func (c *Conn) learn(a relay.Address) {
+	a.Weight = 1
+	if slices.Contains(c.addresses, a) {
+		return
+	}
+	if len(c.addresses) == maxAddresses {
+		c.addresses[(c.address+1)%maxAddresses] = a
+	} else {
+		c.addresses = append(c.addresses, a)
+	}
+	if c.down {
+		c.useAddress(slices.Index(c.addresses, a))
+		c.failedAt, c.troubleSince, c.set.rehome = time.Time{}, time.Time{}, true
+	}
+}
+
+func (c *Conn) useAddress(i int) {
+	c.seal()
+	if c.addresses[i].Pass != c.Address().Pass {
+		c.forgetKey() // so that any answer is to the new pass
+		c.passWorks = false
+	}
+	c.address, c.ips, c.ip = i, nil, 0
+}
+
+func (c *Conn) nextAddress() (changed bool) {
+	if len(c.addresses) > 1 {
+		c.useAddress((c.address + 1) % len(c.addresses))
+	}
+	return len(c.addresses) > 1
+}
+
+func (c *Conn) nextEndpoint() {
+	if c.resolving || c.stream != nil {
+		return
+	}
+	c.seal()
+	if c.ip++; c.ip >= len(c.ips) {
+		c.ip = 0
+		c.nextAddress()
+	}
+}
+
+// heardBy settles on the way by which the relay has answered. On a slow link that may be one tried earlier.
+func (c *Conn) heardBy(from datagram.Endpoint) {
+	if from.Stream != nil {
+		c.set.udpBlocked = !c.set.udpWorks
+		return
+	}
+	c.set.udpWorks, c.set.udpBlocked = true, false
+	if i := slices.Index(c.ips, from.Addr); i >= 0 {
+		c.ip = i
+	}
+}
+
+// resolve reports whether there is an IP address to send to. A name is looked up in the background.
+func (c *Conn) resolve() bool {
+	if len(c.ips) > 0 && !c.stale || c.resolving {
+		return c.hasEndpoint()
+	}
+	c.stale = false
+	hostPort := c.Address().HostPort
+	if ip, err := netip.ParseAddrPort(hostPort); err == nil {
+		c.ips = []netip.AddrPort{netip.AddrPortFrom(ip.Addr().Unmap(), ip.Port())}
+		return true
+	}
+	c.resolving = true
+	c.set.Go(func(ctx context.Context) func(time.Time) {
+		ips, err := lookUp(ctx, hostPort)
+		return func(now time.Time) {
+			c.resolving, c.lookupError = false, err
+			if err != nil || hostPort != c.Address().HostPort {
+				return
+			}
+			waited := len(c.ips) == 0
+			c.seal()
+			if c.ips, c.ip = ips, c.ip%len(ips); waited && c.active {
+				c.pings = 0
+				c.ping(now)
+				c.release(now)
+			}
+		}
+	})
+	return c.hasEndpoint()
+}
+
+// lookUp returns a host's addresses with the families in turn, so that one that is broken costs one ping (RFC 8305).
+func lookUp(ctx context.Context, hostPort string) (all []netip.AddrPort, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Dial)
+	defer cancel()
+	host, portText, _ := net.SplitHostPort(hostPort) // the address has been parsed
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	for len(ips) > 0 {
+		i := 0
+		if len(all) > 0 {
+			i = max(0, slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() != all[len(all)-1].Addr().Is4() }))
+		}
+		all, ips = append(all, netip.AddrPortFrom(ips[i].Unmap(), uint16(port))), slices.Delete(ips, i, i+1)
+	}
+	return all, err
+}
+
+// silence explains why nothing has come from the relay.
+func (c *Conn) silence() string {
+	switch {
+	case c.lookupError != nil:
+		return "its name can't be looked up: " + c.lookupError.Error()
+	case c.heardAt.IsZero():
+		return "it doesn't answer; it may be down, blocked, or of an older release"
+	default:
+		return "it has stopped answering in time"
+	}
+}
+
+// considerStream tries TCP when UDP has never worked on this network, or has already failed with this relay.
+func (c *Conn) considerStream() {
+	s := c.set
+	udpFails := c.pings > 1 && (!s.udpWorks || c.down && c.heardAt.Before(c.failedAt))
+	if s.Serve == nil || c.stream != nil || c.dialing || !udpFails && !s.udpBlocked {
+		return
+	}
+	c.dialing = true
+	hostPort, began := c.Address().HostPort, time.Now()
+	s.Go(func(ctx context.Context) func(time.Time) {
+		ctx, cancel := context.WithTimeout(ctx, timing.Dial)
+		defer cancel()
+		stream, err := datagram.Dial(ctx, hostPort)
+		return func(now time.Time) {
+			if c.dialing = false; err != nil {
+				return
+			}
+			if !c.active || c.heardAt.After(began) {
+				stream.Close()
+				return
+			}
+			c.useStream(now, stream)
+		}
+	})
+}
+
+func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
+	c.seal()
+	c.stream, c.confirmed, c.pings, c.observed = stream, false, 0, netip.AddrPort{}
+	c.set.Go(func(ctx context.Context) func(time.Time) {
+		defer context.AfterFunc(ctx, stream.Close)()
+		stream.Serve(c.set.Serve)
+		return func(now time.Time) {
+			if c.stream == stream {
+				c.leaveStream(now)
+			}
+		}
+	})
+	c.ping(now)
+}
+
+func (c *Conn) leaveStream(now time.Time) {
+	c.dropStream()
+	if c.confirmed = false; c.active && now.Sub(c.answeredAt) > timing.PingGap {
+		c.Check(now)
+	}
+	c.set.wakeAt(now.Add(timing.PingGap))
+}
+
+func (c *Conn) dropStream() {
+	if c.stream != nil {
+		c.seal()
+		c.stream.Close()
+		c.stream = nil
+	}
+}
+
+// testUDP sends, beside a stream, a packet for a connection that can't exist. A refusal shows that UDP works again.
+func (c *Conn) testUDP() {
+	if c.stream == nil || len(c.ips) == 0 {
+		return
+	}
+	batch := c.set.Batch()
+	i := batch.Add(datagram.Endpoint{Addr: c.ips[c.ip]})
+	p := &batch.Packets[i]
+	p.Data = append(hop.AppendUpHeader(p.Data, hop.KindUp, c.hello.Conn^testBit, 0, nil), make([]byte, hop.TagSize)...)
+}
+
+// testBit is set in every real connection's id.
+const testBit = 1

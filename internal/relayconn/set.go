@@ -1,0 +1,260 @@
+// Package relayconn is a device's side of its connections to relays: it opens them, keeps reservations, and judges
+// which relays work. It knows nothing of peers. Packets and the time go in, and a batch of packets comes out.
+// Nothing in it is safe for concurrent use, so its owner calls it under one lock.
+package relayconn
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/noisekey"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// maxBatch bounds the packets that wait for the socket.
+const maxBatch = 1024
+
+// Options is what a set needs from its owner.
+type Options struct {
+	Key *noisekey.Key
+	Log *slog.Logger
+	// Go runs work that blocks, outside the lock, and then what that returns, under it.
+	Go func(work func(context.Context) (then func(now time.Time)))
+	// Serve takes the packets of a TCP stream, as it does the socket's. Nil forbids TCP.
+	Serve func([]datagram.Packet)
+}
+
+// Need is a number of reservations to hold, among relays in order of preference.
+type Need struct {
+	Relays []relay.Address
+	Count  int
+}
+
+// Set is all of a device's connections.
+type Set struct {
+	Options
+	// Counts are totals, for metrics.
+	Counts struct{ Opened, Failed int64 }
+	// Restarted lists the connections whose relay has a new run, until the owner empties it.
+	Restarted []*Conn
+
+	began time.Time
+	conns map[ids.Device]*Conn
+	byID  map[hop.ConnID]*Conn
+	// tended are the connections that are active or wanted.
+	tended []*Conn
+	due    time.Time
+
+	needs     []Need
+	keepalive time.Duration
+	// phase is the part of the usual wait after which the next keepalive comes. The first is at random, so that devices
+	// that started together don't find a relay dead together.
+	phase  float64
+	rehome bool
+	// Since the network last changed, a relay has answered by UDP, or only by TCP.
+	udpWorks, udpBlocked bool
+
+	batch    *datagram.Batch
+	unsealed []*Conn
+	nonce    hop.Nonce
+}
+
+// NewSet returns a set with no connection.
+func NewSet(o Options) *Set {
+	return &Set{
+		Options: o, began: time.Now(), conns: map[ids.Device]*Conn{}, byID: map[hop.ConnID]*Conn{},
+		keepalive: timing.Keepalive, phase: rand.Float64(),
+	}
+}
+
+// Conn returns the connection to a relay, which sends nothing until it is used.
+func (s *Set) Conn(a relay.Address) *Conn {
+	c := s.conns[a.Key]
+	if c == nil {
+		c = &Conn{set: s}
+		s.conns[a.Key] = c
+	}
+	c.learn(a)
+	return c
+}
+
+// Conns returns the connections to some relays, in order. A retired relay's successor comes straight after it,
+// so that all devices rank that alike.
+func (s *Set) Conns(relays []relay.Address) (conns []*Conn) {
+	for _, a := range relays {
+		for c := s.Conn(a); c != nil && !slices.Contains(conns, c); c = c.successor {
+			conns = append(conns, c)
+		}
+	}
+	return conns
+}
+
+// SetNeeds says where the device should be reachable.
+func (s *Set) SetNeeds(needs []Need, hub bool) {
+	s.needs, s.rehome, s.keepalive = needs, true, timing.Keepalive
+	if hub {
+		s.keepalive = timing.HubKeepalive
+	}
+}
+
+// Batch returns the packets that are waiting to leave. The owner may add its own.
+func (s *Set) Batch() *datagram.Batch {
+	if s.batch == nil {
+		s.batch = datagram.NewBatch()
+	}
+	return s.batch
+}
+
+// Waiting counts those packets.
+func (s *Set) Waiting() int {
+	if s.batch == nil {
+		return 0
+	}
+	return len(s.batch.Packets)
+}
+
+// Take hands over the batch, or returns nil if there is none.
+func (s *Set) Take() *datagram.Batch {
+	for _, c := range s.unsealed {
+		c.seal()
+	}
+	batch := s.batch
+	s.batch, s.unsealed = nil, s.unsealed[:0]
+	return batch
+}
+
+// Receive takes a packet from a relay, and passes the frames that are about peers or records to handle.
+func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
+	c := s.byID[prefix.Conn|testBit]
+	refusal, refused := hop.ParseRefusal(p.Data)
+	switch {
+	case c == nil || !c.active:
+	case prefix.Kind == hop.KindDown && prefix.Version == hop.Version:
+		c.receive(now, p, handle)
+	case prefix.Kind != hop.KindRefusal || !refused:
+	case prefix.Conn&testBit != 0:
+		c.refused(now, prefix.Version, refusal)
+	case c.stream != nil:
+		s.udpWorks, s.udpBlocked = true, false
+		c.leaveStream(now)
+	}
+}
+
+// Changed says that the device is on another network, so that what it knew of each relay may no longer hold.
+func (s *Set) Changed(now time.Time) {
+	s.udpWorks, s.udpBlocked, s.rehome = false, false, true
+	for _, c := range s.conns {
+		c.failedAt, c.troubleSince, c.stale, c.trip = time.Time{}, time.Time{}, true, 0
+		if c.active {
+			c.dropStream()
+			c.confirmed, c.pings = false, 0
+			c.Check(now)
+		}
+	}
+}
+
+// Close says goodbye to every relay. The keys, and what is known of each relay, serve again after the next [Set.Tend].
+func (s *Set) Close(now time.Time) {
+	for _, c := range s.tended {
+		c.close(now)
+		c.wanted = false
+	}
+	s.tended, s.rehome, s.due, s.phase = nil, true, time.Time{}, rand.Float64()
+}
+
+func (s *Set) stamp(now time.Time) uint64 { return uint64(now.Sub(s.began)) + 1 }
+
+func (s *Set) wakeAt(at time.Time) { s.due = timing.Earlier(s.due, at) }
+
+func (s *Set) tend(c *Conn) {
+	if !slices.Contains(s.tended, c) {
+		s.tended = append(s.tended, c)
+	}
+}
+
+// HasNews reports whether something has happened that [Set.Tend], or the owner, has yet to act on.
+func (s *Set) HasNews() bool { return s.rehome || len(s.Restarted) > 0 }
+
+// Due is when [Set.Tend] has something to do next, or the zero time.
+func (s *Set) Due() time.Time { return s.due }
+
+// Tend sends the pings that are due, and moves reservations.
+func (s *Set) Tend(now time.Time) {
+	for s.rehome || !s.due.IsZero() && !now.Before(s.due) {
+		if s.rehome {
+			s.rehome = false
+			s.chooseHomes(now)
+		}
+		// Keepalives leave together, so that a phone's radio wakes once for them all.
+		together := slices.ContainsFunc(s.tended, func(c *Conn) bool { return c.confirmed && !c.down && !now.Before(c.keepaliveAt()) })
+		s.due = time.Time{}
+		for _, c := range s.tended {
+			s.wakeAt(c.tend(now, together))
+		}
+		if together {
+			s.phase = 1
+		}
+		s.tended = slices.DeleteFunc(s.tended, func(c *Conn) bool { return !c.active && !c.wanted })
+	}
+}
+
+func (c *Conn) keepaliveAt() time.Time {
+	return timing.Earlier(c.sentAt, c.heardAt).Add(max(timing.TryElsewhere, time.Duration(c.set.phase*float64(c.set.keepalive))))
+}
+
+// tend does what is due, and returns when to look again. That is zero if a ping is under way, or nothing is to come.
+func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
+	if c.pings > 0 {
+		if at := c.pingAt.Add(c.pingGap()); now.Before(at) {
+			return at
+		}
+		c.missed(now)
+		return time.Time{}
+	}
+	if now.Before(c.busyUntil) {
+		return c.busyUntil
+	}
+	closeAt := c.closeAt()
+	if !closeAt.IsZero() && !now.Before(closeAt) {
+		c.close(now)
+		closeAt = time.Time{}
+	}
+	var pingAt time.Time
+	switch {
+	case c.down && c.wanted:
+		pingAt = c.retryAt(c.needed)
+	case c.down || !c.active && !c.wanted:
+		return closeAt
+	case !c.confirmed:
+		pingAt = now
+	default:
+		if pingAt = c.keepaliveAt(); keepalives && pingAt.Sub(now) < c.set.keepalive/2 {
+			pingAt = now
+		}
+	}
+	if now.Before(pingAt) {
+		return timing.Earlier(pingAt, closeAt)
+	}
+	c.testUDP()
+	c.ping(now)
+	return time.Time{}
+}
+
+// closeAt is when the connection will have been unused for too long, or the zero time if it is to stay.
+func (c *Conn) closeAt() time.Time {
+	switch {
+	case c.active && c.leaving && !c.needed:
+		return c.usedAt.Add(timing.TryElsewhere)
+	case c.active && !c.wanted:
+		return c.usedAt.Add(timing.ConnIdle)
+	default:
+		return time.Time{}
+	}
+}

@@ -1,0 +1,114 @@
+package session
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/strandline/strandline/internal/link"
+)
+
+// Next builds the next packet that may leave now in b, which must be empty with room for [MaxPacket] bytes.
+// It returns nil if there is none. New messages come from q, unless that is nil.
+func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet []byte, c Channel) {
+	if s.flight.due {
+		s.flight.due = false
+		return append(b, s.flight.packet...), Urgent
+	}
+	if !s.Established() || s.Spent() {
+		return nil, 0
+	}
+	if s.moved {
+		flags |= Follow
+	}
+	// An acknowledgement that is due goes before a backlog, and never in bulk, which relays drop first.
+	for c := range channels {
+		if c == Bulk && s.ackIsDue(now) {
+			b = s.appendHeader(b, Urgent, s.senders[Urgent].next, flags)
+			s.senders[Urgent].next++
+			return s.sealPacket(s.appendAcks(b, now)), Urgent
+		}
+		if s.wantsPacket(now, c, q) && s.sender(c).maySend(now) {
+			return s.sealPacket(s.fill(now, b, c, q, flags)), c
+		}
+	}
+	return nil, 0
+}
+
+func (q *Queue) lane(l link.Lane) *fifo {
+	if q == nil {
+		return nil
+	}
+	return &q.lanes[l]
+}
+
+func (s *Session) wantsPacket(now time.Time, c Channel, q *Queue) (wanted bool) {
+	if out := s.senders[c]; out != nil {
+		wanted, out.pacedUntil = out.probing, time.Time{}
+	}
+	for _, lane := range channelLanes[c] {
+		wanted = s.out[lane].wantsPacket(now, q.lane(lane)) || wanted
+	}
+	return wanted
+}
+
+func (s *Session) ackIsDue(now time.Time) bool {
+	for c := range channels {
+		if due := s.receivers[c].ackDue; !due.IsZero() && !now.Before(due) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Session) appendAcks(b []byte, now time.Time) []byte {
+	for c := range channels {
+		if r := &s.receivers[c]; !r.ackDue.IsZero() {
+			b = r.appendAck(b, c, now)
+		}
+	}
+	return b
+}
+
+// fill builds a packet that wants an acknowledgement.
+func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags) []byte {
+	out := s.senders[c]
+	if out.probing {
+		flags |= Follow // the peer may be answering by a way that has failed
+	}
+	p := sentPacket{number: out.next, at: now}
+	out.next++
+	b = s.appendHeader(b, c, p.number, flags|out.ackFlags())
+	if c != Bulk {
+		b = s.appendAcks(b, now)
+	}
+	for _, lane := range channelLanes[c] {
+		l := &s.out[lane]
+		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= maxPlain {
+			b = binary.AppendUvarint(append(b, frameFloor|byte(lane)), l.floor())
+			l.floorOwed, l.floorDue, p.floors = false, false, append(p.floors, l)
+		}
+		for next := l.take(now, q.lane(lane), maxPlain-len(b)); next != nil; next = l.take(now, q.lane(lane), maxPlain-len(b)) {
+			b, p.chunks = next.append(b), append(p.chunks, next)
+		}
+	}
+	p.size = int32(len(b) + tagSize)
+	s.track(out, p)
+	return b
+}
+
+func (s *Session) track(out *sender, p sentPacket) {
+	out.sent(p)
+	if s.waiting.IsZero() {
+		s.waiting = p.at
+	}
+}
+
+// Signal builds a packet that is neither acknowledged nor resent, or returns nil if it can't.
+// Signals test paths, which must not disturb the channels' measurements.
+func (s *Session) Signal(b, body []byte, flags Flags) []byte {
+	if !s.Established() || s.Spent() {
+		return nil
+	}
+	s.signalled++
+	return s.sealPacket(append(s.appendHeader(b, signals, s.signalled, flags), body...))
+}

@@ -1,0 +1,208 @@
+package session
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// sentPacket is a packet that wants an acknowledgement and has had none.
+type sentPacket struct {
+	number uint32
+	size   int32
+	at     time.Time
+	chunks []*chunk
+	// floors are the lanes whose floors it carried.
+	floors []*outLane
+}
+
+func (p *sentPacket) lose() {
+	for _, c := range p.chunks {
+		c.lose()
+	}
+	for _, l := range p.floors {
+		l.floorOwed, l.floorDue = true, true
+	}
+}
+
+// roundTrip is the estimator of RFC 9002, section 5.
+type roundTrip struct {
+	smoothed, variation, latest time.Duration
+	measured                    bool
+}
+
+func (t *roundTrip) add(sample time.Duration) {
+	t.latest = sample
+	if !t.measured {
+		// The RFC starts the variation at a half. That would make a woken phone wait three round trips for a lost packet.
+		t.smoothed, t.variation, t.measured = sample, sample/16, true
+		return
+	}
+	t.variation += ((t.smoothed - sample).Abs() - t.variation) / 4
+	t.smoothed += (sample - t.smoothed) / 8
+}
+
+// timeout is how long an acknowledgement may take.
+func (t *roundTrip) timeout() time.Duration {
+	if t.smoothed == 0 {
+		return timing.FirstResend
+	}
+	return t.smoothed + max(4*t.variation, 5*timing.Granularity) + timing.AckDelay
+}
+
+// sender tracks one channel's packets in flight, and finds those that were lost.
+type sender struct {
+	channel Channel
+	next    uint32
+	flying  []sentPacket // oldest first
+	bytes   int
+	trip    roundTrip
+	window  window
+	// ackedTo and sampledTo are one more than the highest number acknowledged, and the highest that was timed.
+	ackedTo, sampledTo uint32
+
+	// timerFrom is the latest acknowledgement or timeout, and timeouts counts those since an acknowledgement.
+	timerFrom time.Time
+	timeouts  int
+	// probing lets one packet pass the window, after a timeout.
+	probing bool
+	// unasked is how many bytes have left since an immediate acknowledgement was asked for.
+	unasked    int
+	pacedUntil time.Time
+}
+
+func newSender(c Channel, guess roundTrip) *sender {
+	return &sender{channel: c, trip: guess, window: newWindow(c)}
+}
+
+// maySend reports whether the window and the pace allow a packet now.
+func (s *sender) maySend(now time.Time) bool {
+	if s.probing {
+		return true
+	}
+	if s.bytes >= s.window.size {
+		return false
+	}
+	s.pacedUntil = s.window.paceUntil(now, s.trip.smoothed)
+	return s.pacedUntil.IsZero()
+}
+
+// ackFlags asks for an acknowledgement at once if waiting for it could leave the window full.
+func (s *sender) ackFlags() Flags {
+	if s.probing || 2*s.bytes >= s.window.size && 4*s.unasked >= s.window.size {
+		s.unasked = 0
+		return wantsAck | wantsAckNow
+	}
+	return wantsAck
+}
+
+func (s *sender) sent(p sentPacket) {
+	s.flying = append(s.flying, p)
+	s.bytes += int(p.size)
+	s.unasked += int(p.size)
+	s.probing = false
+	s.window.sent(int(p.size), s.bytes)
+}
+
+// acknowledge reports whether the acknowledgement had any news.
+func (s *sender) acknowledge(now time.Time, a *ack) bool {
+	highest := a.spans[0].high
+	if highest >= s.next || highest < s.ackedTo && (len(s.flying) == 0 || highest < s.flying[0].number) {
+		return false
+	}
+	s.ackedTo = max(s.ackedTo, highest+1)
+	end := 0
+	for end < len(s.flying) && s.flying[end].number <= highest {
+		end++
+	}
+	// Going backwards, the packets that stay close up behind those that the acknowledgement doesn't reach.
+	keptFrom, acked, newestAt := end, 0, time.Time{}
+	for i := end - 1; i >= 0; i-- {
+		p := s.flying[i]
+		if !a.covers(p.number) {
+			keptFrom--
+			s.flying[keptFrom] = p
+			continue
+		}
+		if p.number >= s.sampledTo {
+			s.sampledTo, newestAt = p.number+1, p.at
+		}
+		acked += int(p.size)
+		for _, c := range p.chunks {
+			c.acknowledge()
+		}
+	}
+	s.flying, s.bytes = dropFront(s.flying, keptFrom), s.bytes-acked
+	s.timerFrom, s.timeouts = now, 0
+	s.window.acknowledged(acked, keptFrom)
+	if !newestAt.IsZero() {
+		sample := now.Sub(newestAt)
+		if a.held < sample {
+			sample -= a.held
+		}
+		s.trip.add(max(sample, time.Microsecond))
+		s.window.measured(now, newestAt, s.trip.latest)
+	}
+	s.findLosses(now)
+	return true
+}
+
+// lossTime is when the oldest packet counts as lost, if a later one has been acknowledged.
+func (s *sender) lossTime() (at time.Time, overtaken bool) {
+	if len(s.flying) == 0 || s.flying[0].number >= s.ackedTo {
+		return time.Time{}, false
+	}
+	return s.flying[0].at.Add(max(s.trip.smoothed, s.trip.latest)*9/8 + timing.Granularity), true
+}
+
+func (s *sender) findLosses(now time.Time) {
+	for at, overtaken := s.lossTime(); overtaken && !now.Before(at); at, overtaken = s.lossTime() {
+		s.flying[0].lose()
+		s.bytes -= int(s.flying[0].size)
+		s.flying = dropFront(s.flying, 1)
+		s.window.lost++
+	}
+}
+
+// deadline is the next loss or timeout. A timeout runs from the oldest packet, not the newest as in the RFC, or a
+// trickle of small messages into a dead path would put it off for ever.
+func (s *sender) deadline() time.Time {
+	if at, overtaken := s.lossTime(); overtaken || len(s.flying) == 0 {
+		return at
+	}
+	from, wait := s.flying[0].at, s.trip.timeout()
+	if s.timerFrom.After(from) {
+		from = s.timerFrom
+	}
+	return from.Add(max(wait, min(wait<<min(s.timeouts, 8), timing.MaxResendGap)))
+}
+
+func (s *sender) expire(now time.Time) (timedOut bool) {
+	s.findLosses(now)
+	if at := s.deadline(); at.IsZero() || now.Before(at) {
+		return false
+	}
+	s.timerFrom, s.probing = now, true
+	if s.timeouts++; s.timeouts == 3 {
+		s.window.collapse()
+	}
+	return true
+}
+
+// restart takes everything in flight for lost, through no fault of the new path.
+func (s *sender) restart(now time.Time) {
+	for i := range s.flying {
+		s.flying[i].lose()
+	}
+	s.probing = len(s.flying) > 0
+	s.flying, s.bytes, s.timerFrom, s.timeouts, s.window = nil, 0, now, 0, newWindow(s.channel)
+}
+
+func (s *sender) abandon() {
+	for _, p := range s.flying {
+		for _, l := range p.floors {
+			l.floorOwed = true
+		}
+	}
+	s.flying, s.bytes, s.probing, s.pacedUntil = nil, 0, false, time.Time{}
+}

@@ -1,0 +1,146 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/timing"
+)
+
+const (
+	firstWindow = 32 * MaxPacket
+	maxWindow   = LaneWindow / 2 * MaxPacket
+	// A round that loses more than one packet in lossTolerance, and more than a few, has overflowed a queue.
+	lossTolerance = 20
+	fewLosses     = 2
+)
+
+var channelLimits = [channels]struct {
+	// queue is the queueing delay at which the window stops growing.
+	queue     time.Duration
+	minWindow int
+	// burst is how much may leave back to back. A fast flow may send what two timer ticks earn.
+	burst int
+}{
+	Urgent: {timing.UrgentQueue, 8 * MaxPacket, 16 * MaxPacket},
+	Steady: {timing.SteadyQueue, 8 * MaxPacket, 16 * MaxPacket},
+	Bulk:   {timing.BulkQueue, 4 * MaxPacket, 2 * MaxPacket},
+}
+
+// window limits a channel's bytes in flight, and paces them. It goes by queueing delay, as LEDBAT (RFC 6817) does,
+// and by loss only when that is heavy. So queues stay short, and a radio's random loss costs no speed.
+type window struct {
+	channel Channel
+	size    int
+	// slowStart doubles the size in each round trip, until the first sign of a queue.
+	slowStart bool
+	// base is the path's round trip with no queue, and recent the latest samples.
+	base    time.Duration
+	recent  [4]time.Duration
+	samples uint8
+
+	// A round ends when a packet that was sent after its start is acknowledged.
+	roundStart  time.Time
+	roundMin    time.Duration
+	acked, lost int
+	// used says that the window was at least half full in this round, and wasUsed in the one before.
+	used, wasUsed bool
+	// calm counts the rounds in a row with no queue, and pinnedSince is since when the size has been at its least.
+	calm        int
+	pinnedSince time.Time
+
+	// credit is how many bytes the pace allowed as of creditAt.
+	credit   float64
+	creditAt time.Time
+}
+
+func newWindow(c Channel) window { return window{channel: c, size: firstWindow, slowStart: true} }
+
+func (w *window) resize(size int) {
+	w.size = min(max(size, channelLimits[w.channel].minWindow), maxWindow)
+}
+
+// collapse starts again from the least, after several timeouts in a row.
+func (w *window) collapse() {
+	w.resize(0)
+	w.slowStart = true
+}
+
+func (w *window) sent(bytes, inFlight int) {
+	w.credit -= float64(bytes)
+	w.used = w.used || 2*inFlight >= w.size
+}
+
+func (w *window) acknowledged(bytes, packets int) {
+	w.acked += packets
+	if w.slowStart && (w.used || w.wasUsed) {
+		w.resize(w.size + bytes)
+	}
+}
+
+func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
+	if w.base == 0 || sample < w.base {
+		w.base = sample
+	}
+	if w.roundMin == 0 || sample < w.roundMin {
+		w.roundMin = sample
+	}
+	w.recent[int(w.samples)%len(w.recent)] = sample
+	w.samples++
+	if w.slowStart && slices.Min(w.recent[:])-w.base > channelLimits[w.channel].queue {
+		// The samples are a round trip old, and the window has doubled since.
+		w.slowStart = false
+		w.resize(w.size / 2)
+	}
+	if !sentAt.Before(w.roundStart) {
+		w.endRound(now)
+	}
+}
+
+func (w *window) endRound(now time.Time) {
+	limits, queue := channelLimits[w.channel], w.roundMin-w.base
+	calm := 0
+	switch {
+	case w.lost > fewLosses && w.lost*lossTolerance > w.acked+w.lost:
+		w.slowStart = false
+		w.resize(w.size / 10 * 7)
+	case queue > limits.queue:
+		// This leaves about half of the allowed queue.
+		w.slowStart = false
+		w.resize(int(float64(w.size) * max(0.5, float64(w.base+limits.queue/2)/float64(w.roundMin))))
+	case w.slowStart || !w.used:
+	case queue < limits.queue/2:
+		calm = min(w.calm+1, 8)
+		w.resize(w.size + MaxPacket + w.size/64*calm)
+	default:
+		w.resize(w.size + MaxPacket)
+	}
+	switch {
+	case w.size > limits.minWindow:
+		w.pinnedSince = time.Time{}
+	case w.pinnedSince.IsZero():
+		w.pinnedSince = now
+	case now.Sub(w.pinnedSince) > timing.StandingDelay:
+		// The path has got longer, or others keep its queue full. Either way, yielding doesn't help.
+		w.base, w.pinnedSince = w.roundMin, time.Time{}
+	}
+	w.roundStart, w.roundMin, w.acked, w.lost, w.calm = now, 0, 0, 0, calm
+	w.used, w.wasUsed = false, w.used
+}
+
+// paceUntil returns the zero time if a packet may leave now, and otherwise when to ask again.
+func (w *window) paceUntil(now time.Time, trip time.Duration) time.Time {
+	if trip == 0 {
+		return time.Time{}
+	}
+	rate := 1.25 * float64(w.size) / trip.Seconds()
+	if w.slowStart {
+		rate *= 2
+	}
+	burst := max(float64(channelLimits[w.channel].burst), rate*(2*timing.Granularity).Seconds())
+	w.credit, w.creditAt = min(burst, w.credit+rate*now.Sub(w.creditAt).Seconds()), now
+	if w.credit > 0 {
+		return time.Time{}
+	}
+	return now.Add(max(timing.Granularity, time.Duration((float64(MaxPacket)-w.credit)/rate*float64(time.Second))))
+}

@@ -1,0 +1,89 @@
+// Package timing is the one table of the transport's durations. Its test says how they relate.
+package timing
+
+import "time"
+
+// Sessions between devices.
+const (
+	// AckDelay is how long an acknowledgement may wait for a packet that is leaving anyway.
+	AckDelay = 25 * time.Millisecond
+	// Granularity is the shortest wait that is worth a timer.
+	Granularity = time.Millisecond
+	// FirstResend is how long a packet may go unanswered before any round trip has been measured.
+	FirstResend = 150 * time.Millisecond
+	// MaxResendGap caps the doubling wait between resends, so that traffic resumes soon after an outage.
+	MaxResendGap = time.Second
+	// GiveUp is how long a peer may acknowledge nothing before the messages for it are dropped.
+	GiveUp = 10 * time.Second
+
+	// UrgentQueue, SteadyQueue and BulkQueue are the queueing delays at which each kind of traffic stops speeding up.
+	// Bulk stops first, which is how it yields at a bottleneck that knows nothing of lanes.
+	UrgentQueue = 50 * time.Millisecond
+	SteadyQueue = 25 * time.Millisecond
+	BulkQueue   = 3 * time.Millisecond
+	// StandingDelay is how long a delay must survive the smallest window to be taken for the path's own.
+	StandingDelay = 2 * time.Second
+
+	// Renewal is the age at which a session in use is replaced, with new keys.
+	Renewal = time.Hour
+	// SessionIdle is how long an unused session is kept, and BriefIdle the same for a stranger's or a replaced one.
+	SessionIdle = 2 * time.Hour
+	BriefIdle   = 2 * time.Minute
+)
+
+// The choice of path.
+const (
+	// TryElsewhere is how long a peer may be silent behind a working relay before other relays are tried.
+	TryElsewhere = time.Second
+	// FirstSearchGap and MaxSearchGap bound the doubling wait between searches for a peer that is at no relay.
+	FirstSearchGap = 100 * time.Millisecond
+	MaxSearchGap   = 8 * time.Second
+	// AwaitPeer is how long messages wait for a peer that is at no relay, in case it is just starting.
+	AwaitPeer = 2 * time.Second
+	// RouteIdle is how long an unused route is trusted. NATs may forget a flow after 30 s.
+	RouteIdle = 20 * time.Second
+	// PunchGap separates the tries of one hole punch, and MaxPunchGap caps the doubling wait between failed punches.
+	PunchGap    = 200 * time.Millisecond
+	MaxPunchGap = 10 * time.Minute
+	// Linger is how long a device that is stopping waits for its last messages to be acknowledged.
+	Linger = 250 * time.Millisecond
+)
+
+// Between a device and a relay.
+const (
+	// Keepalive is how long a connection may be quiet before a ping. It keeps NATs open, and finds a dead relay.
+	Keepalive = 15 * time.Second
+	// HubKeepalive replaces it on a server, where a few more packets cost no battery.
+	HubKeepalive = 3 * time.Second
+	// PingGap is the least time that a relay gets to answer one ping.
+	PingGap = 150 * time.Millisecond
+	// ConnIdle is how long a device keeps a connection that it doesn't use, and a relay one that is silent.
+	ConnIdle = time.Minute
+	// MinRelayRest and MaxRelayRest bound how long a device that has another home leaves a failed relay alone.
+	MinRelayRest = 5 * time.Second
+	MaxRelayRest = 10 * time.Minute
+	// TicketLife is how long a relay honours a ticket.
+	TicketLife = 24 * time.Hour
+	// Dial bounds a name's lookup, and the start of a TCP connection.
+	Dial = 10 * time.Second
+)
+
+// Inside a relay.
+const (
+	// ShedAfter is how long a queue must stand before a relay drops anything to clear it.
+	ShedAfter = 100 * time.Millisecond
+	// ShedStep is the wait at which bulk is then dropped. Each class above it gets a step more.
+	ShedStep = 8 * time.Millisecond
+	// CappedQueue is the longest that a packet waits for its share of a bandwidth cap.
+	CappedQueue = 100 * time.Millisecond
+	// Sweep is how often a relay forgets silent connections.
+	Sweep = 5 * time.Second
+)
+
+// Earlier returns the earlier of two deadlines, where the zero time is none.
+func Earlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
