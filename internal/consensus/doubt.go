@@ -16,7 +16,7 @@ const abstained = raft.LocalAppendThread
 // Abstain readies the log of a member that may have forgotten its votes, so that it casts none up to the given term.
 // No group may be open on the log.
 func Abstain(log Log, term uint64) error {
-	if saved := log.State(); saved.GetTerm() > term || saved.GetTerm() == term && saved.GetVote() != raft.None {
+	if saved := log.State(); saved.GetTerm() > term || saved.GetTerm() == term && saved.GetVote() != none {
 		return nil
 	}
 	if err := log.Append(nil, &raftpb.HardState{Term: &term, Vote: new(abstained)}); err != nil {

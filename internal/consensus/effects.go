@@ -13,8 +13,8 @@ import (
 
 // effects are what the group has decided under its lock, and has yet to tell its host.
 type effects struct {
-	queued []effect
-	// emitting says that some goroutine is working through queued. Only one does, which keeps their order.
+	untold []effect
+	// emitting says that some goroutine is working through untold. Only one does, which keeps their order.
 	emitting bool
 	emitted  sync.Cond
 }
@@ -28,10 +28,10 @@ type effect struct {
 }
 
 func (g *Group) post(to ids.Device, lane link.Lane, m *wire.Peer) {
-	g.queued = append(g.queued, effect{to: to, lane: lane, message: m})
+	g.untold = append(g.untold, effect{to: to, lane: lane, message: m})
 }
 
-func (g *Group) later(call func()) { g.queued = append(g.queued, effect{call: call}) }
+func (g *Group) later(call func()) { g.untold = append(g.untold, effect{call: call}) }
 
 // do runs fn under the lock, and then carries out what Raft asks. It reports false if the group has halted.
 func (g *Group) do(fn func()) bool {
@@ -53,9 +53,9 @@ func (g *Group) emit() {
 		return
 	}
 	g.emitting = true
-	for len(g.queued) > 0 {
-		batch := g.queued
-		g.queued = nil
+	for len(g.untold) > 0 {
+		batch := g.untold
+		g.untold = nil
 		g.mu.Unlock()
 		var err error
 		for _, e := range batch {
@@ -106,7 +106,8 @@ func (g *Group) halt(why Trouble, err error) {
 
 func (g *Group) stop() {
 	g.halted = true
-	g.sleep()
+	g.stopClock()
+	g.endCandidacy()
 	g.endTenure()
 }
 

@@ -1,7 +1,8 @@
 // Package consensus runs one strand's Raft group on one storage member. It knows nothing of SQL.
 //
-// A Group has no loop of its own. Each message, proposal or tick is stepped under a mutex, and what Raft wants done is
-// sent at once or handed to two workers, one for the disk and one for applying. An idle group has no timer.
+// A Group has no loop of its own. Each message or proposal is stepped under a mutex, and what Raft wants done is
+// sent once that is released, or handed to two workers, one for the disk and one for applying. An idle group has no timer.
+// The groups of one node share a [Liveness], which judges other nodes, and [Elections], which paces their candidacies.
 package consensus
 
 import (
@@ -24,6 +25,9 @@ import (
 
 // ErrNotLeading means that this member doesn't lead, or no longer in the tenure that the caller named.
 var ErrNotLeading = errors.New("not the leader")
+
+// none is no seat.
+const none = raft.None
 
 // Log is the group's durable log.
 type Log interface {
@@ -54,9 +58,8 @@ type Host interface {
 
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
-	// Heard returns when another storage member was last heard from, in any strand. On a congested path it counts
-	// as heard for a while longer, so the time may be yet to come.
-	Heard(ids.Device) time.Time
+	// Cramped reports whether the strand has filled the room that a member has for it. Such a member would lead badly.
+	Cramped(ids.Device) bool
 	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
 	Distance() time.Duration
 }
@@ -92,10 +95,13 @@ type Options struct {
 	Config  *wire.Config
 	// Floor is the end of the best log that any voter had when this one was last in doubt. It stands in for whatever
 	// this member may have forgotten: no candidate with less gets its vote, not even itself.
-	Floor  Position
-	Log    Log
-	Host   Host
-	Logger *slog.Logger
+	Floor Position
+	Log   Log
+	Host  Host
+	// Liveness and Elections are the same for all the groups of a node.
+	Liveness  *Liveness
+	Elections *Elections
+	Logger    *slog.Logger
 }
 
 // Group is one member's part in a Raft group. It is safe for concurrent use.
@@ -125,7 +131,10 @@ type Group struct {
 	barrier uint64 // a tenure begins once this index is applied
 
 	effects
-	pulse
+	clock
+	following
+	candidacy
+	leadership
 	seating
 }
 
@@ -146,8 +155,8 @@ func Open(o Options) (*Group, error) {
 	err := guarded(func() (err error) {
 		g.node, err = raft.NewRawNode(&raft.Config{
 			ID:                        o.Seat,
-			ElectionTick:              electionTicks,
-			HeartbeatTick:             heartbeatTicks,
+			ElectionTick:              2, // it is never ticked, but checks these
+			HeartbeatTick:             1,
 			Storage:                   storage{g},
 			Applied:                   o.Applied,
 			AsyncStorageWrites:        true,
@@ -155,7 +164,6 @@ func Open(o Options) (*Group, error) {
 			MaxCommittedSizePerReady:  8 << 20,
 			MaxInflightMsgs:           512,
 			MaxInflightBytes:          8 << 20,
-			CheckQuorum:               true,
 			PreVote:                   true,
 			StepDownOnRemoval:         true,
 			DisableProposalForwarding: true,
@@ -190,12 +198,20 @@ func (g *Group) flush() {
 }
 
 func (g *Group) changeRole(role raft.SoftState) {
-	if role.Lead != g.role.Lead && role.Lead != raft.None {
+	if role.Lead != g.role.Lead && role.Lead != none {
 		g.Logger.Info("new leader", "leader", g.devices[role.Lead].Short(), "term", g.term)
 	}
-	g.role = role
+	led := g.isLeader()
+	g.role, g.leadership = role, leadership{}
 	g.endTenure()
-	g.roleChanged()
+	switch {
+	case g.isLeader():
+		g.endCandidacy()
+		g.stir()
+	case led && g.awake():
+		g.wanted = time.Now()
+		g.lookIn(0)
+	}
 }
 
 func (g *Group) isLeader() bool { return g.role.RaftState == raft.StateLeader }
@@ -209,7 +225,7 @@ func (g *Group) endTenure() {
 }
 
 func (g *Group) maybeBeginTenure() {
-	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.node.BasicStatus().LeadTransferee != raft.None {
+	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.handingOver() {
 		return
 	}
 	g.leading, g.tenure = true, Tenure{Term: g.term, serial: g.tenure.serial + 1}
@@ -227,21 +243,24 @@ func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 		}
 		if g.node.Propose(data) != nil {
 			g.endTenure()
-			g.wake()
+			g.lookIn(0)
 			return
 		}
-		index, err = g.last+1, nil
+		index, err, g.abandoned = g.last+1, nil, 0
 		g.stir()
+		g.proposed = g.active
 	})
 	return index, err
 }
 
-// Abandon ends a tenure whose proposer can't go on. Another begins once the log has been applied.
+// Abandon ends a tenure whose proposer can't go on. Another begins once the log has been applied, here or,
+// if that one fails too, on another voter.
 func (g *Group) Abandon(t Tenure) {
 	g.do(func() {
-		if g.tenure == t {
+		if g.leading && g.tenure == t {
+			g.abandoned++
 			g.endTenure()
-			g.wake()
+			g.lookIn(0)
 		}
 	})
 }
@@ -257,22 +276,26 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 	g.do(func() {
 		switch {
 		case message != nil:
-			g.step(from, message, m.GetRestAt())
-			if message.GetType() == raftpb.MsgHeartbeatResp {
+			g.step(from, message)
+			if m.GetDistanceMs() > 0 && g.isLeader() && g.devices[message.GetFrom()] == from {
 				g.compareDistance(message.GetFrom(), time.Duration(m.GetDistanceMs())*time.Millisecond)
 			}
 		case m.GetEndorse() != nil:
 			g.endorse(from, m.GetEndorse())
-		case m.GetNudge():
-			g.nudged(from)
-		case m.GetNotLeading() && from == g.devices[g.role.Lead]:
-			_ = g.node.ForgetLeader() // it can't fail
+		case m.GetPing():
+			g.pinged(from)
+		case m.GetNotLeading() && g.role.Lead != none && from == g.devices[g.role.Lead]:
+			g.loseLeader()
+			g.look()
+		}
+		if g.isLeader() && !g.halted {
+			g.arrangeSeats()
 		}
 	})
 }
 
 func acceptable(m *raftpb.Message) bool {
-	if m.GetTerm() == 0 || m.GetFrom() == raft.None || raft.IsLocalMsgTarget(m.GetFrom()) {
+	if m.GetTerm() == 0 || m.GetFrom() == none || raft.IsLocalMsgTarget(m.GetFrom()) {
 		return false
 	}
 	switch m.GetType() {
@@ -286,7 +309,7 @@ func acceptable(m *raftpb.Message) bool {
 	}
 }
 
-func (g *Group) step(from ids.Device, m *raftpb.Message, restAt uint64) {
+func (g *Group) step(from ids.Device, m *raftpb.Message) {
 	if owner, known := g.devices[m.GetFrom()]; m.GetTo() != g.Seat || known && owner != from {
 		return
 	}
@@ -298,21 +321,36 @@ func (g *Group) step(from ids.Device, m *raftpb.Message, restAt uint64) {
 			g.halt(Behind, errors.New("the leader's log starts after this member's ends"))
 		}
 		return
-	case kind == raftpb.MsgHeartbeat && m.GetCommit() > g.last:
+	case kind == raftpb.MsgHeartbeat && m.GetTerm() >= g.term && m.GetCommit() > g.last:
 		g.halt(Forgetful, fmt.Errorf("this member acknowledged entry %d but its log ends at %d", m.GetCommit(), g.last))
 		return
 	case kind == raftpb.MsgApp && g.contradicts(m):
 		g.halt(Diverged, errors.New("the leader's log lacks commits that this member has applied"))
 		return
+	case g.isLeader() && m.GetTerm() == g.term && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
+		g.stepDown() // a voter that was rolled back has voted twice, and Raft's two leaders would ignore each other
+		return
 	case g.belowFloor(m):
 		return
-	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (g.Host.DiskFull() || len(g.toAppend) > maxQueuedAppends):
+	case kind == raftpb.MsgPreVote && g.vetoes(m), kind == raftpb.MsgPreVoteResp && g.yielded && !m.GetReject():
 		return
+	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (g.Host.DiskFull() || len(g.toAppend) > maxQueuedAppends):
+		// The leader sends them again when it next calls.
+	default:
+		_ = g.node.Step(m) // fails only for a response from outside the configuration
+		g.flush()
 	}
-	g.beforeStep(m)
-	_ = g.node.Step(m) // fails only for a response from outside the configuration
-	g.flush()
-	g.afterStep(m, restAt)
+	switch {
+	case g.halted:
+	case g.isLeader():
+		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == g.last {
+			g.Liveness.answered(from, g.proposed)
+		}
+	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:
+		g.heardLeader(m)
+	case g.role.Lead == none && time.Since(g.wanted) < patience:
+		g.lookIn(beat)
+	}
 }
 
 func (g *Group) route(m *raftpb.Message) {
@@ -338,9 +376,9 @@ func (g *Group) send(m *raftpb.Message) {
 	out, lane := &wire.Peer{Raft: wire.Append(nil, m)}, link.Urgent
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		out.RestAt, lane = g.restAt(), link.Steady
+		lane = link.Steady
 	case raftpb.MsgHeartbeat:
-		out.RestAt, lane = g.restAt(), link.Early
+		lane = link.Early
 	case raftpb.MsgAppResp:
 		// Raft answers the news of each commit with the acknowledgement that it has already sent.
 		// If that one was lost, the leader sends a heartbeat. One of no index is something else: it deposes an outdated leader.
@@ -350,11 +388,15 @@ func (g *Group) send(m *raftpb.Message) {
 		if g.acknowledged = (Position{}); !m.GetReject() {
 			g.acknowledged = Position{m.GetTerm(), m.GetIndex()}
 		}
+		if g.heat >= steadyHeat {
+			out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
+		}
 	case raftpb.MsgHeartbeatResp:
 		g.acknowledged = Position{}
-		out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.answeredCandidate(m)
 	case raftpb.MsgPreVote:
-		lane = link.Early
+		g.claim, lane = Position{m.GetLogTerm(), m.GetIndex()}, link.Early
 	case raftpb.MsgSnap:
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // go on probing until the member is back
 	default:
@@ -377,5 +419,8 @@ type Status struct {
 func (g *Group) Status() Status {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return Status{Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake, Commit: g.commit, Seats: g.Config.GetSeats()}
+	return Status{Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats()}
 }
+
+// awake reports whether the strand is in use.
+func (g *Group) awake() bool { return time.Since(g.active) < 2*overdue }

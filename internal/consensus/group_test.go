@@ -19,17 +19,28 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// member is a Group's log and host, in memory.
+// member is a Group's host in a trio.
 type member struct {
 	*trio
+	*memoryLog
 	group  *Group
 	device ids.Device
-	hung   atomic.Bool
+	heard  sync.Map // times, by device
+}
+
+// memoryLog starts after entry 1.
+type memoryLog struct {
+	hung atomic.Bool
+	// syncTime is how long each sync takes.
+	syncTime time.Duration
 
 	mu      sync.Mutex
-	heard   map[ids.Device]time.Time
 	hard    *raftpb.HardState
 	entries []*raftpb.Entry // from index 1
+}
+
+func newMemoryLog() *memoryLog {
+	return &memoryLog{entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
 }
 
 type trio struct {
@@ -49,14 +60,17 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 		var devices []ids.Device
 		for seat := range uint64(3) {
 			_, key, _ := ed25519.GenerateKey(nil)
-			m := &member{trio: c, device: ids.DeviceOf(key), heard: map[ids.Device]time.Time{}, entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
+			m := &member{trio: c, device: ids.DeviceOf(key), memoryLog: newMemoryLog()}
 			c.members, keys, devices = append(c.members, m), append(keys, key), append(devices, m.device)
 			c.config.Seats = append(c.config.Seats, &wire.Seat{Id: seat + 1, Device: m.device[:], Voting: true})
 		}
 		c.config.Councils = []*wire.Council{council.New(0, 0, devices...)}
 		for i, m := range c.members {
 			var err error
-			m.group, err = Open(Options{Key: keys[i], Seat: uint64(i + 1), Applied: 1, Config: c.config, Log: m, Host: m, Logger: slog.New(slog.DiscardHandler)})
+			m.group, err = Open(Options{
+				Key: keys[i], Seat: uint64(i + 1), Applied: 1, Config: c.config, Log: m, Host: m,
+				Liveness: NewLiveness(m), Elections: new(Elections), Logger: slog.New(slog.DiscardHandler),
+			})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -73,25 +87,25 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 	})
 }
 
-func (m *member) State() *wire.LogState {
+func (m *memoryLog) State() *wire.LogState {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	last := m.entries[len(m.entries)-1]
 	return &wire.LogState{Term: m.hard.GetTerm(), Vote: m.hard.GetVote(), BaseIndex: 1, BaseTerm: 1, LastIndex: last.GetIndex(), LastTerm: last.GetTerm()}
 }
 
-func (m *member) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
+func (m *memoryLog) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clone(m.entries[lo-1 : hi-1]), nil
 }
 
-func (m *member) Term(index uint64) (uint64, error) {
+func (m *memoryLog) Term(index uint64) (uint64, error) {
 	entries, err := m.Entries(index, index+1, 0)
 	return entries[0].GetTerm(), err
 }
 
-func (m *member) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
+func (m *memoryLog) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.hard = hard; len(entries) > 0 {
@@ -100,9 +114,9 @@ func (m *member) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
 	return nil
 }
 
-func (m *member) Sync() error {
-	for m.hung.Load() {
-		time.Sleep(tickEvery)
+func (m *memoryLog) Sync() error {
+	for time.Sleep(m.syncTime); m.hung.Load(); {
+		time.Sleep(grid)
 	}
 	return nil
 }
@@ -123,17 +137,15 @@ func (m *member) Send(to ids.Device, _ link.Lane, p *wire.Peer) {
 	}
 }
 
-func (m *member) hear(from ids.Device) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.heard[from] = time.Now()
-}
+func (m *member) hear(from ids.Device) { m.heard.Store(from, time.Now()) }
 
 func (m *member) Heard(d ids.Device) time.Time {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.heard[d]
+	at, _ := m.heard.Load(d)
+	heard, _ := at.(time.Time)
+	return heard
 }
+
+func (m *member) Delay(ids.Device) time.Duration { return 2 * time.Millisecond }
 
 func (m *member) Apply([]*raftpb.Entry) (*wire.Config, error) { return m.config, nil }
 
@@ -142,6 +154,7 @@ func (*member) Yield()                    {}
 func (*member) Lonely()                   {}
 func (*member) Halt(_ Trouble, err error) { panic(err) }
 func (*member) DiskFull() bool            { return false }
+func (*member) Cramped(ids.Device) bool   { return false }
 func (*member) Distance() time.Duration   { return 0 }
 
 func (m *member) tenure() (t Tenure) {

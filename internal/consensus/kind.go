@@ -9,8 +9,8 @@ import (
 
 // Kind names a message for metrics. It reads only the Raft message's first field, which is its type.
 func Kind(m *wire.Peer) string {
-	if m.GetNudge() {
-		return "nudge"
+	if m.GetPing() || m.GetNotLeading() {
+		return "ping"
 	}
 	_, _, tag := protowire.ConsumeTag(m.GetRaft())
 	kind, _ := protowire.ConsumeVarint(m.GetRaft()[max(tag, 0):])

@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // pass lets time go by, while the members' nodes hear one another in other strands. So does a node whose group is closed.
 func (c *trio) pass(d time.Duration, each func(), talking ...*member) {
-	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(tickEvery) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(grid) {
 		for _, from := range talking {
 			for _, to := range c.members {
 				to.hear(from.device)
@@ -87,13 +86,13 @@ func TestALeaderIsReplacedWhetherOrNotItsNodeTalksOn(t *testing.T) {
 	}
 }
 
-func TestAFormerLeaderSaysSoWhenNudged(t *testing.T) {
+func TestAFormerLeaderSaysSoWhenAsked(t *testing.T) {
 	runTrio(t, func(t *testing.T, c *trio) {
 		former, follower := c.members[0], c.members[1]
 		c.pass(3*time.Second, func() {}, c.members...)
-		former.group.do(func() { former.group.role.RaftState = raft.StateFollower }) // as after a restart
+		former.group.do(func() { former.group.stepLocal(raftpb.MsgCheckQuorum); former.group.stepLocal(raftpb.MsgCheckQuorum) }) // as after a restart
 		follower.group.Wake()
-		if c.pass(time.Second+4*tickEvery, func() {}, c.members...); follower.group.Status().Leader == former.device {
+		if c.pass(time.Second+4*grid, func() {}, c.members...); follower.group.Status().Leader == former.device {
 			t.Error("the follower still believes in it")
 		}
 	})
@@ -124,9 +123,10 @@ func TestAVoterInALaterTermKeepsTellingTheLeader(t *testing.T) {
 		ahead.group.do(func() { // as after an election of its own that nobody heard of
 			_ = ahead.group.node.Step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), Term: new(term + 1)})
 		})
-		time.Sleep(4 * heartbeatTicks * tickEvery)
+		propose := func() { _, _ = leader.group.Propose(leader.tenure(), []byte("x")) } // it fails once the leader has heard
+		c.pass(300*time.Millisecond, propose)
 		c.lose.Store(0)
-		if time.Sleep(4 * heartbeatTicks * tickEvery); leader.group.Status().Term == term {
+		if c.pass(300*time.Millisecond, propose); leader.group.Status().Term == term {
 			t.Error("the leader never hears of the later term")
 		}
 	})

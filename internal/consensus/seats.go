@@ -15,9 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// askAgainAfter paces requests for signatures.
-const askAgainAfter = 300 * time.Millisecond
-
 // seating is the leader's work of making Raft's configuration match the roster, one seat at a time.
 type seating struct {
 	wantedSeats map[ids.Device]uint64
@@ -25,7 +22,8 @@ type seating struct {
 	endorsing   *wire.Council
 	askedAt     time.Time
 	lastCommit  uint64 // as of the second before
-	thisCommit  uint64
+	thisCommit  uint64 // as of notedCommit
+	notedCommit time.Time
 }
 
 // SetStorage gives the storage devices and the seat that each has announced, or 0 if none yet.
@@ -33,7 +31,7 @@ func (g *Group) SetStorage(seats map[ids.Device]uint64) {
 	g.do(func() {
 		changed := !maps.Equal(seats, g.wantedSeats)
 		if g.wantedSeats = seats; changed && g.isLeader() {
-			g.wake()
+			g.stir()
 		}
 	})
 }
@@ -59,6 +57,44 @@ func (g *Group) council() *wire.Council {
 }
 
 func (g *Group) voters() int { return len(g.council().GetDevices()) }
+
+func (g *Group) countVoters(counts func(seat uint64) bool) (n int) {
+	for _, seat := range g.Config.GetSeats() {
+		if seat.GetVoting() && counts(seat.GetId()) {
+			n++
+		}
+	}
+	return n
+}
+
+func (g *Group) votes(seat uint64) bool {
+	return g.countVoters(func(other uint64) bool { return other == seat }) > 0
+}
+
+// present reports whether a member has spoken in this group lately.
+func (g *Group) present(seat uint64) bool {
+	return seat == g.Seat || time.Since(g.heard[seat]) < g.overdueFrom(seat)
+}
+
+func (g *Group) presentVoters(except uint64) int {
+	return g.countVoters(func(seat uint64) bool { return seat != except && g.present(seat) })
+}
+
+// unsettled reports whether the seats are not yet those that are wanted.
+func (g *Group) unsettled() bool {
+	if g.wantedSeats == nil {
+		return false
+	}
+	announced := 0
+	for _, seat := range g.wantedSeats {
+		if seat != none {
+			announced++
+		}
+	}
+	return announced != len(g.Config.GetSeats()) || slices.ContainsFunc(g.Config.GetSeats(), func(seat *wire.Seat) bool {
+		return g.wantedSeats[g.devices[seat.GetId()]] != seat.GetId() || !seat.GetVoting() && g.voters() < council.MaxVoters
+	})
+}
 
 // caughtUp reports whether a learner is here and within a second or two of the leader.
 func (g *Group) caughtUp(seat uint64) (is bool) {
@@ -96,7 +132,7 @@ func (g *Group) nextChange() *seatChange {
 		}
 	}
 	for _, device := range slices.SortedFunc(maps.Keys(g.wantedSeats), ids.Device.Compare) {
-		if seat := g.wantedSeats[device]; seat != raft.None && !seated[seat] && !raft.IsLocalMsgTarget(seat) {
+		if seat := g.wantedSeats[device]; seat != none && !seated[seat] && !raft.IsLocalMsgTarget(seat) {
 			return &seatChange{raftpb.ConfChangeAddLearnerNode, seat, device, nil}
 		}
 	}
@@ -104,10 +140,13 @@ func (g *Group) nextChange() *seatChange {
 }
 
 func (g *Group) arrangeSeats() {
-	if g.ticks%ticksPerSecond == 1 {
-		g.lastCommit, g.thisCommit = g.thisCommit, g.commit
+	if since := time.Since(g.notedCommit); since >= overdue {
+		if g.lastCommit = g.thisCommit; since >= 2*overdue {
+			g.lastCommit = g.commit
+		}
+		g.thisCommit, g.notedCommit = g.commit, time.Now()
 	}
-	if !g.leading || g.wantedSeats == nil || g.changeIndex > g.Applied {
+	if !g.leading || g.changeIndex > g.Applied || !g.unsettled() {
 		return
 	}
 	change := g.nextChange()
@@ -125,7 +164,7 @@ func (g *Group) arrangeSeats() {
 		}
 	}
 	g.Logger.Info("changing the storage members", "change", change.kind, "device", change.device.Short())
-	g.wake()
+	g.stir()
 	if g.node.ProposeConfChange(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.seat, Context: wire.Marshal(detail)}) == nil {
 		g.changeIndex, g.endorsing = g.last+1, nil
 	}
@@ -143,7 +182,7 @@ func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 	if len(g.endorsing.GetSignatures()) >= council.Majority(current) {
 		return g.endorsing
 	}
-	if time.Since(g.askedAt) > askAgainAfter {
+	if time.Since(g.askedAt) >= overdue {
 		g.askedAt = time.Now()
 		for _, d := range council.Devices(current) {
 			if d != g.devices[g.Seat] {

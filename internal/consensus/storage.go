@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +16,7 @@ const (
 	// maxQueuedAppends bounds what waits for a slow disk. Raft resends whatever is dropped.
 	maxQueuedAppends = 4096
 	// A write is taken to have hung after hungAfter, plus the time that a slow disk needs for its bytes.
-	hungAfter         = 1500 * time.Millisecond
+	hungAfter         = 3 * overdue / 2
 	slowDiskBytesPerS = 10 << 20
 )
 
@@ -29,7 +28,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote()), Commit: new(max(saved.GetCommit(), s.g.Applied))}
 	if saved.GetLastTerm() > saved.GetTerm() {
 		// The log came from a feed or a copy, so this seat has cast no vote in its last term.
-		hard.Term, hard.Vote = new(saved.GetLastTerm()), new(raft.None)
+		hard.Term, hard.Vote = new(saved.GetLastTerm()), new(none)
 	}
 	return hard, s.confState(), nil
 }
@@ -147,6 +146,7 @@ func (g *Group) applyQueued() {
 		g.deliver(queued)
 		g.flush()
 		g.maybeBeginTenure()
+		g.arrangeSeats()
 	})
 }
 
@@ -166,7 +166,9 @@ func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
 			g.node.ApplyConfChange(change)
 		}
 	}
-	g.wake() // a new voter must be ready to campaign, and a leader to go on with the next change
+	if g.isLeader() {
+		g.stir() // to go on with the next change
+	}
 	return nil
 }
 

@@ -174,24 +174,39 @@ func TestOneRelayThatStayedUpStopsARolledBackVoter(t *testing.T) {
 }
 
 func TestARollbackThatNobodySawLeavesNoStrandStuck(t *testing.T) {
-	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
-		c.devices[0].useRealFolder()
-		c.rollBackUnwitnessed(func() {
-			for i := range r.addresses {
-				r.restart(i, false)
-			}
+	for _, forgetsVote := range []bool{false, true} { // if it does, two leaders share a term
+		t.Run(fmt.Sprint("it forgets a vote: ", forgetsVote), func(t *testing.T) {
+			runRelayed(t, 3, nil, func(c *cluster, r *relays) {
+				for _, d := range c.devices {
+					d.useRealFolder()
+				}
+				if !forgetsVote {
+					c.devices[0].mustExec("UPDATE t SET pad = 1")
+					time.Sleep(time.Second)
+				}
+				c.rollBackUnwitnessed(func() {
+					for i := range r.addresses {
+						r.restart(i, false)
+					}
+				})
+				c.devices[2].awaitCount(0)
+				c.devices[2].mustExec("UPDATE t SET n = n + 10")
+				c.devices[0].start()
+				time.Sleep(time.Minute)
+				c.devices[0].mustExec(increment)
+				// Either history may win an election if their terms are the same. The other must be kept, and given up.
+				want, loser := int64(11), c.devices[0]
+				if n, _ := c.devices[0].count(strand.Fresh); n == 2 && forgetsVote {
+					want, loser = n, c.devices[2]
+				}
+				c.converge(want, c.devices...)
+				if len(loser.abandoned()) == 0 {
+					c.Fatal("the lost commit was not kept")
+				}
+				c.awaitVoters(3, c.devices...)
+			})
 		})
-		c.devices[2].awaitCount(0)
-		c.devices[2].mustExec("UPDATE t SET n = n + 10")
-		c.devices[0].start()
-		time.Sleep(time.Minute)
-		c.devices[0].mustExec(increment)
-		c.converge(11, c.devices...)
-		if len(c.devices[0].abandoned()) != 1 {
-			c.Fatal("the lost commit was not kept")
-		}
-		c.awaitVoters(3, c.devices...)
-	})
+	}
 }
 
 func TestAnOrdinaryRestartNeedsNoRelayAndOnlyAMajority(t *testing.T) {

@@ -2,15 +2,18 @@ package node_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -25,6 +28,21 @@ func proposesChangeOfSeats(message []byte) bool {
 func TestLastOfTwoVotersGoesOnAfterForgettingThatTheOtherLeft(t *testing.T) {
 	run(t, 2, 0, func(c *cluster) {
 		heir, leaver := c.devices[0], c.devices[1]
+		var dying atomic.Bool
+		heir.adapt = func(config *node.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				for dying.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+					time.Sleep(time.Millisecond)
+				}
+				return nil
+			}))
+		}
+		heir.stop()
+		heir.start()
+		for c.leader() != heir {
+			leaver.strand().Resign()
+			time.Sleep(time.Second)
+		}
 		proposed := make(chan struct{}, 1)
 		time.Sleep(time.Second)
 		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
@@ -37,8 +55,11 @@ func TestLastOfTwoVotersGoesOnAfterForgettingThatTheOtherLeft(t *testing.T) {
 		<-proposed
 		// The power fails when the commit has been sent, and not yet synced.
 		time.Sleep(2*oneWay - time.Millisecond)
+		dying.Store(true)
 		synced := heir.fs.CrashClone(vfs.CrashCloneCfg{})
 		time.Sleep(2 * time.Millisecond)
+		c.net.Unplug(heir.id)
+		dying.Store(false)
 		heir.crash()
 		heir.fs = synced
 		time.Sleep(time.Second)

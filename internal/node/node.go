@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -121,6 +122,7 @@ func (n *Node) start() (err error) {
 	if d.Network, err = n.config.Connect(d.Key, n); err != nil {
 		return err
 	}
+	d.Liveness = consensus.NewLiveness(d.Network)
 	for id, s := range n.slots {
 		if d.Disk.Rebuilt() {
 			s.membership.SalvagedMs = d.Now().UnixMilli()

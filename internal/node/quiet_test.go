@@ -61,14 +61,15 @@ func TestAnOccasionalCommitCostsNoHeartbeats(t *testing.T) {
 	})
 }
 
-func TestAFollowerThatMissesTheWordToRestCallsNoElection(t *testing.T) {
+func TestAFollowerThatMissesTheNewsOfACommitCallsNoElection(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		leader, lost := c.leader(), 0
 		time.Sleep(time.Minute)
 		leader.mustExec(increment)
 		time.Sleep(500 * time.Millisecond)
 		sent := c.overhear(func(e *wire.Envelope) bool {
-			if e.GetPeer().GetRestAt() == 0 {
+			m := new(raftpb.Message)
+			if c.must(proto.Unmarshal(e.GetPeer().GetRaft(), m)); m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0 {
 				return false
 			}
 			lost++

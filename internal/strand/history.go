@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -209,6 +210,12 @@ func (s *Strand) leaveHistory(ctx context.Context) error {
 	}
 	if !state.Diverged {
 		return nil
+	}
+	// The seat may have acknowledged entries that are about to go. A later term makes its leader forget that.
+	if log := s.replica.Log(); s.membership.Load().GetSeat() != 0 {
+		if err := consensus.Abstain(log, log.State().GetTerm()+1); err != nil {
+			return err
+		}
 	}
 	return s.replica.Abandon(func(last replica.Snapshot) error {
 		path, err := s.copies().Keep(ctx, last, last.Position, last.Checksum)

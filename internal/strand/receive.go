@@ -84,11 +84,10 @@ func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 		return
 	}
 	if v := s.voter.Load(); v != nil {
-		v.hearRoom(from, m)
-		v.group.Receive(from, m)
+		v.receive(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.need(0) // the feed has the entry that gives this device its seat, or takes it away
-	} else if m.GetNudge() {
+	} else if m.GetPing() {
 		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.device.Witness.Stamp()}}})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
@@ -53,6 +54,10 @@ type Device struct {
 	RemoteReads *task.Turns[ids.Device]
 	// Call sends one request and waits for its reply. Only a remote read is promised anything.
 	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
+
+	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
+	Liveness  *consensus.Liveness
+	elections consensus.Elections
 
 	backlogs backlogs
 	retries  courier.Budget

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -88,6 +89,7 @@ func (s *Strand) vote(seat uint64) {
 		Strand: s.id, Key: s.device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
 		Floor: consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()},
 		Log:   witnessedLog{s.replica.Log(), s.device.Witness}, Host: v, Logger: s.log,
+		Liveness: s.device.Liveness, Elections: &s.device.elections,
 	})
 	if err != nil {
 		s.pauseVoting(err)
@@ -157,8 +159,21 @@ func (v *voter) Halt(why consensus.Trouble, err error) { v.stop(halt{trouble: wh
 // Send implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
 func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
 	v.tellRoom(to, m)
+	if state := v.replica.State(); lane == link.Steady && state.Usable() {
+		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
+	}
 	if m.Stamp = v.device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && to != v.device.Self {
 		v.send(to, lane, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}})
+	}
+}
+
+// receive takes another storage member's message. Raft compares only terms, which a voter that was rolled back
+// unnoticed can have given to two leaders. So a follower also compares its pages with its leader's.
+func (v *voter) receive(from ids.Device, m *wire.Peer) {
+	v.hearRoom(from, m)
+	v.group.Receive(from, m)
+	if m.GetApplied() != 0 && v.group.Status().Leader == from {
+		v.replica.Expect(m.GetApplied(), pages.Checksum(m.GetChecksum()))
 	}
 }
 
@@ -228,8 +243,8 @@ func (v *voter) Distance() time.Duration {
 // DiskFull implements [consensus.Host].
 func (v *voter) DiskFull() bool { return v.replica.Full() }
 
-// Heard implements [consensus.Host].
-func (v *voter) Heard(d ids.Device) time.Time { return v.device.Witness.Heard(d) }
+// Cramped implements [consensus.Host].
+func (v *voter) Cramped(d ids.Device) bool { return v.rooms.Of(d) <= v.replica.Pages().Count() }
 
 func (s *Strand) votersTime() (earliest, latest time.Time) {
 	return s.device.Witness.Time(s.otherVoters())

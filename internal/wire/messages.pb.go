@@ -1782,16 +1782,17 @@ type Peer struct {
 	Stamp *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// A raftpb.Message.
 	Raft []byte `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
-	// The leader has no clock running, and everything up to this index is committed.
-	RestAt uint64 `protobuf:"varint,3,opt,name=rest_at,json=restAt,proto3" json:"rest_at,omitempty"`
-	// Asks an idle leader to show that it is alive.
-	Nudge bool `protobuf:"varint,4,opt,name=nudge,proto3" json:"nudge,omitempty"`
+	// Asks a member to show that it lives. A leader answers with a heartbeat.
+	Ping bool `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The leader asks for a signature on the next council, and gets it back with one.
 	Endorse *Council `protobuf:"bytes,5,opt,name=endorse,proto3" json:"endorse,omitempty"`
 	// The sender's round trip to its relay, by which the best-connected voter is found. 0 if unknown.
 	DistanceMs uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
-	// Answers a nudge: the sender doesn't lead, whatever else it is heard to do.
+	// Answers a ping: the sender doesn't lead, whatever else it is heard to do.
 	NotLeading bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
+	// With entries: the index that the leader has applied, and the checksum of its pages there.
+	Applied  uint64 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The size to which the sender's disk and quota let the strand grow. 0 if they set no limit.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	// Asks for a message in return, for the sake of its room_pages.
@@ -1846,16 +1847,9 @@ func (x *Peer) GetRaft() []byte {
 	return nil
 }
 
-func (x *Peer) GetRestAt() uint64 {
+func (x *Peer) GetPing() bool {
 	if x != nil {
-		return x.RestAt
-	}
-	return 0
-}
-
-func (x *Peer) GetNudge() bool {
-	if x != nil {
-		return x.Nudge
+		return x.Ping
 	}
 	return false
 }
@@ -1879,6 +1873,20 @@ func (x *Peer) GetNotLeading() bool {
 		return x.NotLeading
 	}
 	return false
+}
+
+func (x *Peer) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Peer) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 func (x *Peer) GetRoomPages() uint32 {
@@ -2971,17 +2979,18 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xcf\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xea\x02\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
-	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x17\n" +
-	"\arest_at\x18\x03 \x01(\x04R\x06restAt\x12\x14\n" +
-	"\x05nudge\x18\x04 \x01(\bR\x05nudge\x122\n" +
+	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\x122\n" +
 	"\aendorse\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\aendorse\x12\x1f\n" +
 	"\vdistance_ms\x18\x06 \x01(\rR\n" +
 	"distanceMs\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\x12\x1d\n" +
+	"notLeading\x12\x18\n" +
+	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x1a\n" +
+	"\bchecksum\x18\t \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x19\n" +
 	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12\x1b\n" +

@@ -42,7 +42,6 @@ type peer struct {
 	stamp *wire.Stamp // the highest seen from its present disk
 	clock time.Time   // what its clock said
 	at    time.Time   // when, by this node's monotonic clock
-	queue queue
 }
 
 // Witness is one node's record. It is safe for concurrent use.
@@ -216,11 +215,6 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 		w.counter.Kick()
 	}
 	p.clock = time.UnixMilli(stamp.GetTimeMs())
-	if behind := w.now().Sub(p.clock); p.at.IsZero() {
-		p.queue.least = behind
-	} else {
-		p.queue.note(behind, time.Since(p.at))
-	}
 	p.at = time.Now()
 	return finding
 }
@@ -241,17 +235,6 @@ func (w *Witness) peer(d ids.Device, disk uint64) *peer {
 		w.peers[d] = &peer{stamp: seen}
 	}
 	return w.peers[d]
-}
-
-// Heard returns when a peer's latest stamp came, or zero. While its stamps come late that is put off by a round trip
-// through such queues, since no shorter silence says anything.
-func (w *Witness) Heard(d ids.Device) time.Time {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if p := w.peers[d]; p != nil {
-		return p.at.Add(2 * p.queue.wait)
-	}
-	return time.Time{}
 }
 
 // Time returns bounds on the time that no single wrong clock can move. Both are the median of this node's clock and the

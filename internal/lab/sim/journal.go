@@ -110,7 +110,7 @@ func (e event) describe() string {
 	m := decode(e.message)
 	if r := raftOf(m); r != nil {
 		text := raft.DescribeMessage(r, func([]byte) string { return "" })
-		return fmt.Sprintf("%.200s rest:%d", strings.Join(strings.Fields(text), " "), m.GetPeer().GetRestAt())
+		return fmt.Sprintf("%.200s", strings.Join(strings.Fields(text), " "))
 	}
 	m.Strand = nil
 	return fmt.Sprintf("%.200v", m.String())

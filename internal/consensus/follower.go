@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A follower keeps its leader for as long as the leader's node is heard and says that it leads. It asks only while the
+// strand is busy or someone is waiting, so a dead leader of an idle strand is noticed when the strand is next needed.
+const (
+	// busyHeat is about how many appends a second make a strand busy. With steadyHeat they come every few seconds,
+	// which is worth finding the best leader for.
+	busyHeat, steadyHeat = 6, 1.05
+	// missedQuestions is how many times in a row a leader whose node is heard may fail to say whether it leads.
+	missedQuestions = 4
+)
+
+// following is a follower's watch on its leader.
+type following struct {
+	wanted time.Time // when someone last needed a leader
+	// waitingSince is when someone first did, since the leader's last word.
+	waitingSince time.Time
+	word         time.Time // when the leader last spoke in this group
+	// questions counts those that the leader has not answered, of which the last was at questioned.
+	questions  int
+	questioned time.Time
+	// watching says that appends have been coming so quickly that a pause is worth a ping.
+	watching bool
+	// heat counts appends, each of which fades within a few seconds. It was last brought up to date at heated.
+	heat   float64
+	heated time.Time
+}
+
+// waiting reports whether someone has needed a leader lately, and none has spoken since.
+func (g *Group) waiting() bool { return g.wanted.After(g.word) && time.Since(g.wanted) < patience }
+
+func (g *Group) heatNow() float64 { return g.heat * math.Exp(-time.Since(g.heated).Seconds()) }
+
+// heardLeader follows a message from the present leader.
+func (g *Group) heardLeader(m *raftpb.Message) {
+	now := time.Now()
+	if len(m.GetEntries()) == 0 && m.GetType() == raftpb.MsgApp && g.commit == g.last {
+		g.Liveness.answered(g.devices[m.GetFrom()], g.heated) // the news of the commit answers the acknowledgement
+	}
+	g.word, g.questions = now, 0
+	g.endCandidacy()
+	if len(m.GetEntries()) > 0 {
+		g.heat, g.heated, g.active = g.heatNow()+1, now, now
+		g.watching = g.heat >= busyHeat
+	} else if m.GetType() == raftpb.MsgHeartbeat && g.commit == g.last {
+		g.watching = false // the leader lives, and has nothing to send
+	}
+	switch {
+	case g.watching:
+		g.lookIn(beat)
+	case g.commit < g.last:
+		g.lookIn(overdue)
+	default:
+		g.stopClock()
+	}
+}
+
+func (g *Group) lookAsFollower() {
+	if g.role.Lead != none {
+		g.watchLeader()
+	}
+	if g.role.Lead == none {
+		g.seekLeader()
+	}
+}
+
+func (g *Group) watchLeader() {
+	leader := g.role.Lead
+	waiting := g.waiting() || g.commit < g.last && time.Since(g.word) < patience
+	if g.watching = g.watching && time.Since(g.word) < g.overdueFrom(leader); !waiting && !g.watching {
+		return
+	}
+	node := g.check(leader, beat)
+	if node.dead {
+		g.loseLeader()
+		return
+	}
+	g.lookAt(node.next)
+	// The other followers are needed for an election. A busy strand's also witness one another's disks.
+	for _, seat := range g.Config.GetSeats() {
+		switch id := seat.GetId(); {
+		case id == g.Seat || id == leader:
+		case !node.heard:
+			g.check(id, beat)
+		case g.watching:
+			g.check(id, overdue)
+		}
+	}
+	if waiting {
+		g.question(leader, node.ping)
+	}
+}
+
+// question asks a leader whose node lives whether it still leads, and gives it up if it never says.
+func (g *Group) question(leader uint64, justPinged bool) {
+	if time.Since(g.questioned) > patience {
+		g.questions = 0
+	}
+	since := g.waitingSince
+	if g.commit < g.last {
+		since = g.word
+	}
+	if g.questioned.After(since) {
+		since = g.questioned
+	}
+	if due := since.Add(g.overdueFrom(leader)); time.Now().Before(due) {
+		g.lookAt(due)
+		return
+	}
+	if g.Liveness.working(g.devices[leader], since) {
+		return
+	}
+	if g.questions >= missedQuestions {
+		g.loseLeader()
+		return
+	}
+	g.questions, g.questioned = g.questions+1, time.Now()
+	if !justPinged {
+		g.ping(leader)
+	}
+}
+
+// loseLeader forgets the leader, and wants another if anyone was relying on this one.
+func (g *Group) loseLeader() {
+	if g.watching || g.commit < g.last {
+		g.wanted = time.Now()
+	}
+	g.former, g.watching, g.questions = g.role.Lead, false, 0
+	_ = g.node.ForgetLeader() // it can't fail
+	g.flush()
+}
+
+// check judges a member's node, and pings it if that falls to this group.
+func (g *Group) check(seat uint64, within time.Duration) verdict {
+	v := g.Liveness.judge(g.devices[seat], within)
+	if v.ping {
+		g.ping(seat)
+	}
+	return v
+}
+
+// ping sends a member something that it answers. A leader's is a heartbeat, which also mends any loss.
+func (g *Group) ping(seat uint64) {
+	if g.isLeader() {
+		g.heartbeat(seat)
+	} else {
+		g.post(g.devices[seat], link.Early, &wire.Peer{Ping: true})
+	}
+}
+
+func (g *Group) overdueFrom(seat uint64) time.Duration {
+	return overdue + 2*g.Liveness.roundTrip(g.devices[seat])
+}

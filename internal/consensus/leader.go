@@ -1,0 +1,289 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A leader sends entries, and then the news of their commit. It looks back a beat later, and does more only if something
+// is unfinished: it pings a node that is silent, and calls a member whose answer is overdue.
+
+// leadership is what a leader keeps for as long as its Raft role lasts.
+type leadership struct {
+	laggards map[uint64]*laggard // by seat
+	// committing and applying tell how long the commit index and the replica have stood still with work to do.
+	committing, applying stall
+	proposed             time.Time // when the last entry was
+	// abandoned counts the tenures in a row that ended with nothing proposed.
+	abandoned int
+	// heir is the voter that was last asked to take over, at handedOver.
+	heir       uint64
+	handedOver time.Time
+	// rival is a voter that has been much better connected than this leader since rivalSince.
+	rival      uint64
+	rivalSince time.Time
+}
+
+// laggard is a member that lacks something, and when it was last called.
+type laggard struct {
+	stall
+	called time.Time
+}
+
+// stall measures how long an index has not moved.
+type stall struct {
+	index uint64
+	since time.Time
+}
+
+// lasted returns how long index has been short of goal without moving, as far as the calls so far have shown.
+func (s *stall) lasted(index, goal uint64) time.Duration {
+	if index >= goal {
+		*s = stall{}
+		return 0
+	}
+	if s.since.IsZero() || s.index != index {
+		*s = stall{index, time.Now()}
+	}
+	return time.Since(s.since)
+}
+
+// stir follows work that a leader has given to Raft.
+func (g *Group) stir() {
+	g.active = time.Now()
+	g.lookAt(g.active.Add(beat))
+}
+
+// prepare readies a leader for work. It looks at once at any trouble that it had put off.
+func (g *Group) prepare(writing bool) {
+	if g.active = time.Now(); !g.leading || g.laggards != nil || g.Host.DiskFull() {
+		g.look()
+	}
+	if !writing {
+		return
+	}
+	// A ping opens the path to a follower and fetches its clock, unless other strands' work has.
+	for _, seat := range g.Config.GetSeats() {
+		if seat.GetId() != g.Seat {
+			g.check(seat.GetId(), overdue)
+		}
+	}
+}
+
+func (g *Group) lookAsLeader() {
+	if g.cutOff() {
+		g.stepDown()
+		return
+	}
+	g.checkFitness()
+	g.maybeBeginTenure()
+	g.arrangeSeats()
+	g.callMembers()
+}
+
+// cutOff reports whether work is overdue because most voters' nodes are dead. They may still hear this one, and wait for it.
+func (g *Group) cutOff() bool {
+	stalled := g.committing.lasted(g.commit, g.last)
+	if g.commit == g.last || time.Since(g.active) >= patience {
+		return false
+	}
+	g.lookIn(beat)
+	return stalled > 0 && !g.majorityLives() && stalled >= 2*overdue
+}
+
+func (g *Group) stepDown() {
+	// The first check makes Raft forget who has answered, and the second finds that nobody has.
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.flush()
+	for _, seat := range g.Config.GetSeats() {
+		if seat.GetId() != g.Seat {
+			g.post(g.devices[seat.GetId()], link.Urgent, &wire.Peer{NotLeading: true})
+		}
+	}
+}
+
+func (g *Group) stepLocal(kind raftpb.MessageType) {
+	_ = g.node.Step(&raftpb.Message{Type: &kind, From: new(raft.LocalAppendThread)}) // a local message can't fail
+}
+
+// callMembers sends a heartbeat to each member that is overdue, which has Raft send whatever it lacks.
+func (g *Group) callMembers() {
+	goal := g.last
+	if g.unsettled() {
+		goal++ // every member's word is needed
+	}
+	waiting := map[uint64]*laggard{}
+	for seat, match := range g.matches() {
+		if seat == g.Seat || match >= goal {
+			continue
+		}
+		m := g.laggards[seat]
+		if m == nil {
+			m = &laggard{called: time.Now()}
+		}
+		waiting[seat] = m
+		g.callMember(seat, m, m.lasted(match, goal))
+	}
+	if g.laggards = waiting; len(waiting) == 0 {
+		g.laggards = nil
+	}
+}
+
+func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
+	first := g.overdueFrom(seat)
+	if stalled < first {
+		g.lookAt(g.check(seat, beat).next)
+		return
+	}
+	if g.Liveness.working(g.devices[seat], m.since) {
+		g.lookIn(overdue / 2)
+		return
+	}
+	// The pause doubles for as long as both the member and the strand stand still.
+	next := func() time.Time {
+		idle := min(m.called.Sub(m.since), m.called.Sub(g.active))
+		return m.called.Add(min(max(first, idle), lastRecall))
+	}
+	if !time.Now().Before(next()) {
+		m.called = time.Now()
+		g.call(seat)
+	}
+	g.lookAt(next())
+}
+
+// call sends a member a heartbeat, unless its node is dead.
+func (g *Group) call(seat uint64) {
+	if node := g.check(seat, beat); !node.ping && !node.dead {
+		g.heartbeat(seat)
+	}
+}
+
+// matches returns how far each member's log is known to be the same as the leader's.
+func (g *Group) matches() map[uint64]uint64 {
+	matches := map[uint64]uint64{}
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matches[id] = p.Match })
+	return matches
+}
+
+// heartbeat sends one member what Raft would send all on a tick, and reports whether the seat is in the group.
+func (g *Group) heartbeat(seat uint64) (sent bool) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == seat {
+			sent = true
+			g.send(&raftpb.Message{
+				Type: raftpb.MsgHeartbeat.Enum(), To: &seat, From: new(g.Seat), Term: new(g.term), Commit: new(min(p.Match, g.commit)),
+			})
+		}
+	})
+	return sent
+}
+
+// pinged answers another member, which wants to know whether this one lives and leads.
+func (g *Group) pinged(from ids.Device) {
+	answered := false
+	if g.isLeader() {
+		for _, seat := range g.Config.GetSeats() {
+			if g.devices[seat.GetId()] == from && g.heartbeat(seat.GetId()) {
+				answered = true
+			}
+		}
+	}
+	if !answered {
+		g.post(from, link.Urgent, &wire.Peer{NotLeading: true})
+	}
+}
+
+// checkFitness passes the lead on if this member can't do the work, and takes it back from an heir that didn't come.
+func (g *Group) checkFitness() {
+	if g.handingOver() {
+		if due := g.handedOver.Add(g.overdueFrom(g.heir) / 2); time.Now().Before(due) {
+			g.lookAt(due)
+			return
+		}
+		g.node.TransferLeader(g.Seat)
+	}
+	if time.Since(g.active) >= patience {
+		return
+	}
+	hung := !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline)
+	stuck := g.applying.lasted(g.Applied, g.commit) > missedQuestions*overdue
+	if hung || stuck || g.abandoned > 1 || g.Host.DiskFull() {
+		if g.handOver() {
+			g.abandoned = 0
+		} else {
+			g.lookIn(overdue / 4)
+		}
+	}
+	if !g.appendDeadline.IsZero() || g.Applied < g.commit {
+		g.lookIn(beat)
+	}
+}
+
+func (g *Group) handingOver() bool { return g.node.BasicStatus().LeadTransferee != none }
+
+// handOver asks the voter that is furthest along to lead, and reports whether there was one.
+// The one that was asked before may be unable to, so only those that are short of room come after it.
+func (g *Group) handOver() bool {
+	var heir, best uint64
+	for _, seat := range g.Config.GetSeats() {
+		id := seat.GetId()
+		if id == g.Seat || !seat.GetVoting() || !g.present(id) {
+			continue
+		}
+		merit := g.matches()[id] + 3
+		if id == g.heir {
+			merit = 2
+		} else if g.Host.Cramped(g.devices[id]) {
+			merit = 1
+		}
+		if merit > best {
+			heir, best = id, merit
+		}
+	}
+	if heir == none {
+		for _, seat := range g.Config.GetSeats() {
+			if seat.GetVoting() && seat.GetId() != g.Seat {
+				g.call(seat.GetId()) // the answers show the next try who is here
+			}
+		}
+		return false
+	}
+	g.transfer(heir)
+	return true
+}
+
+// compareDistance passes leadership to a voter that has been much better connected for a while.
+func (g *Group) compareDistance(seat uint64, theirs time.Duration) {
+	switch better := 2*theirs+nearerBy < g.Host.Distance() && council.Has(g.council(), g.devices[seat]); {
+	case !g.leading || !better && seat == g.rival:
+		g.rival = none
+	case !better:
+	case g.rival == none || time.Since(g.heard[g.rival]) > patience:
+		g.rival, g.rivalSince = seat, time.Now()
+	case seat == g.rival && time.Since(g.rivalSince) > nearerFor && g.caughtUp(seat):
+		g.rival = none
+		g.transfer(seat)
+	}
+}
+
+func (g *Group) transfer(heir uint64) {
+	g.heir, g.handedOver = heir, time.Now()
+	g.node.TransferLeader(heir)
+	g.endTenure()
+	g.lookAt(g.handedOver.Add(g.overdueFrom(heir) / 2))
+}
+
+// Resign passes on the leadership of a strand that is in use, and reports whether it has begun to.
+func (g *Group) Resign() (begun bool) {
+	g.do(func() { begun = g.isLeader() && g.awake() && g.handOver() })
+	return begun
+}
