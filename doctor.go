@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -60,6 +61,9 @@ func worstFirst(findings []Finding) []Finding {
 	return findings
 }
 
+// tolerableClockError is well above any network's delay.
+const tolerableClockError = time.Minute
+
 // examine makes a fresh read, which needs all that a commit does, or only calls the voters' roll.
 // Then it looks at what the attempt left behind.
 func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
@@ -76,6 +80,13 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		return findings
 	}
 	findings = append(findings, relayFindings(status.Strand, status.Relays)...)
+	if off := s.strand().ClockError(); err == nil && wake && off.Abs() > tolerableClockError {
+		direction := map[bool]string{true: "ahead of", false: "behind"}[off > 0]
+		findings = append(findings, Finding{
+			Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("This device's clock is %v %s the strand's time.", off.Abs().Round(time.Second), direction),
+			Advice: "Have it set automatically. If it is right, ask the owners of the storage devices to check theirs.",
+		})
+	}
 	for _, device := range status.Storage {
 		if path := status.Paths[device]; path.Kind == "none" && path.Problem != "" {
 			findings = append(findings, Finding{
@@ -133,8 +144,8 @@ func relayFindings(strand string, relays []RelayState) (findings []Finding) {
 // describeDevice shortens a device's id, and adds its owner's name if that is known.
 func (s *Strand) describeDevice(id string) string {
 	device, _ := ids.ParseDevice(id) // it came from Status
-	if r, err := s.strand().Roster(); err == nil && r.Devices[device].Member != "" {
-		return fmt.Sprintf("%s (%s)", device.Short(), r.Members[r.Devices[device].Member].Name)
+	if r, err := s.strand().Roster(); err == nil {
+		return r.Describe(device)
 	}
 	return device.Short()
 }

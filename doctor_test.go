@@ -1,7 +1,9 @@
 package strandline_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,4 +35,16 @@ func TestTheDoctorLetsIdleStrandsSleep(t *testing.T) {
 		}
 		b.silenced.Store(nil)
 	})
+}
+
+func TestDoctorNamesAWrongClock(t *testing.T) {
+	n := newNetwork(t)
+	slow := n.open(strandline.Config{Now: func() time.Time { return time.Now().Add(-time.Hour) }})
+	slow.Strand = must(slow.node.Join(n.ctx, must(n.root.Invite(n.ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{}))
+	if findings := fmt.Sprint(slow.Doctor(n.ctx)); !strings.Contains(findings, "behind the strand's time") {
+		t.Error("the slow device's findings are", findings)
+	}
+	if findings := fmt.Sprint(n.root.Doctor(n.ctx)); strings.Contains(findings, "clock") {
+		t.Error("the right device's findings are", findings)
+	}
 }

@@ -40,6 +40,8 @@ type Invitation struct {
 	For  string `json:"for,omitempty"`
 	// Issuer is the id of the member who made it.
 	Issuer string `json:"issuer,omitempty"`
+	// Replaces is set only for a recovery key. It is the id of the device that made it, and that its use would remove.
+	Replaces string `json:"replaces,omitempty"`
 }
 
 // Invite commits a single-use invitation. The link works while the inviter is offline. Nobody can grant more than they hold.
@@ -64,32 +66,53 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 // linkRelays bounds the relays in a link, so that it fits a QR code.
 const linkRelays = 4
 
-func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {
+// link returns a link to the strand as it is now, which the strand knows nothing of yet.
+func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) {
 	r, err := s.strand().Roster()
+	if err != nil {
+		return invite.Link{}, err
+	}
+	if len(r.Relays) == 0 {
+		return invite.Link{}, failure.New(ErrInvalid, "nobody could find the strand, as it has no relay: add one with `strandline relays %s add ADDRESS`", s.Name())
+	}
+	relays := relay.Hints(r.Relays, s.strand().Status().Storage, linkRelays)
+	return invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: relays, View: s.strand().View()}, nil
+}
+
+func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return l, issued, err
 	}
-	if len(r.Relays) == 0 {
-		return l, issued, failure.New(ErrInvalid, "nobody could find the strand, as it has no relay: add one with `strandline relays %s add ADDRESS`", s.Name())
-	}
-	if offer.Key, l.Key, err = ed25519.GenerateKey(nil); err != nil {
+	return s.issueWith(ctx, key, offer)
+}
+
+func (s *Strand) issueWith(ctx context.Context, key ed25519.PrivateKey, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {
+	if l, err = s.link(key); err != nil {
 		return l, issued, err
 	}
+	offer.Key = l.PublicKey()
 	receipt, err := s.change(ctx, roster.Invite(offer))
 	if err != nil {
 		return l, issued, err
 	}
-	issued, err = roster.Issued(receipt.Results)
-	l.Strand, l.Name, l.Caps, l.Expires, l.View = s.strand().ID(), r.Name, issued.Caps.String(), issued.Expires, s.strand().View()
-	l.Relays = relay.Hints(r.Relays, s.strand().Status().Storage, linkRelays)
+	if issued, err = roster.Issued(receipt.Results); err != nil {
+		return l, issued, err
+	}
+	l, err = s.link(key) // the commit may have brought news of the voters and relays
+	l.Caps, l.Expires = issued.Caps.String(), issued.Expires
 	return l, issued, err
 }
 
 func invitationOf(v roster.Invitation) Invitation {
-	return Invitation{ID: v.ID, Can: v.Caps.String(), Expires: v.Expires, Name: v.Name, For: v.Member, Issuer: v.Issuer}
+	i := Invitation{ID: v.ID, Can: v.Caps.String(), Expires: v.Expires, Name: v.Name, For: v.Member, Issuer: v.Issuer}
+	if v.Kind == roster.Recovery {
+		i.Replaces = v.IssuerDevice.String()
+	}
+	return i
 }
 
-// Invitations lists the invitations that can still be redeemed. It is fresh unless given [Stale].
+// Invitations lists the invitations and recovery keys that can still be redeemed. It is fresh unless given [Stale].
 func (s *Strand) Invitations(ctx context.Context, opts ...Option) ([]Invitation, error) {
 	r, err := s.roster(ctx, opts)
 	if err != nil {

@@ -28,10 +28,12 @@ type Member struct {
 
 // Device is one of a member's devices.
 type Device struct {
-	ID      string `json:"id"`
-	Storage bool   `json:"storage"`
-	Host    bool   `json:"host,omitempty"`
-	Removed bool   `json:"removed,omitempty"`
+	ID      string    `json:"id"`
+	Name    string    `json:"name,omitempty"`
+	Joined  time.Time `json:"joined"`
+	Storage bool      `json:"storage"`
+	Host    bool      `json:"host,omitempty"`
+	Removed bool      `json:"removed,omitempty"`
 	// AddedBy is the member who invited the device. An admin who replaces a lost device shows here.
 	AddedBy string `json:"added_by,omitempty"`
 }
@@ -45,7 +47,9 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 	devices := map[string][]Device{}
 	for _, id := range slices.SortedFunc(maps.Keys(r.Devices), ids.Device.Compare) {
 		d := r.Devices[id]
-		devices[d.Member] = append(devices[d.Member], Device{ID: id.String(), Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy})
+		devices[d.Member] = append(devices[d.Member], Device{
+			ID: id.String(), Name: d.Name, Joined: d.Joined, Storage: d.Storage, Host: d.Host, Removed: d.Removed, AddedBy: d.AddedBy,
+		})
 	}
 	members := make([]Member, 0, len(r.Members))
 	for _, m := range r.Members {
@@ -78,7 +82,8 @@ func (s *Strand) change(ctx context.Context, op []byte) (strand.Receipt, error) 
 
 func positionOf(r strand.Receipt, err error) (Position, error) { return r.Position, err }
 
-// Grant replaces the capabilities of who, which is a member's name or id, a device's id, or a unique prefix of an id.
+// Grant replaces the capabilities of who, which is a member's name or id, a device's id, a unique prefix of an id,
+// or a device's name as MEMBER/DEVICE.
 //
 // can is a comma-separated list of read, write, insert:TABLE, update:TABLE, delete:TABLE, schema, invite, devices,
 // storage and admin. Storage belongs to a device and the rest to its member. "storage" alone adds storage and changes
@@ -89,6 +94,22 @@ func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) {
 		return 0, err
 	}
 	return positionOf(s.change(ctx, roster.Grant(who, set)))
+}
+
+// NameDevice names the device who, or this one if who is empty. Only an admin may name another member's.
+func (s *Strand) NameDevice(ctx context.Context, who, name string) (Position, error) {
+	return positionOf(s.change(ctx, roster.NameDevice(who, name)))
+}
+
+// nameNewDevice names this device after it has created or joined the strand, unless name is empty.
+func (s *Strand) nameNewDevice(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	if _, err := s.NameDevice(ctx, roster.Self, name); err != nil {
+		return failure.New(failure.From(err).Code, "this device is in strand %q, but could not be named: %v", s.Name(), err)
+	}
+	return nil
 }
 
 // Remove removes a member with all its devices, or one device, and cancels their unused invitations.

@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 )
@@ -158,6 +159,8 @@ func (n *Node) wrap(inner *node.Node, s *strand.Strand) *Strand {
 type CreateOptions struct {
 	// As is the founding member's name. The default is "founder".
 	As string `json:"as,omitempty"`
+	// DeviceName helps people to tell this device from the member's others.
+	DeviceName string `json:"device_name,omitempty"`
 	// From is the path of a SQLite database or SQL script to start from.
 	From string `json:"from,omitempty"`
 	// DefaultCan is what an invitation grants when it names no capabilities. The default is "write".
@@ -166,11 +169,15 @@ type CreateOptions struct {
 	Hosts []string `json:"hosts,omitempty"`
 }
 
-// Create starts a strand, with this device as its admin and only storage device.
+// Create starts a strand, with this device as its admin and only storage device. The device stops voting
+// while three hosts do, unless it is granted storage.
 // If a host can't be added, it returns the strand as well as the error.
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Strand, error) {
 	defaults, err := caps.Parse(o.DefaultCan)
 	if err != nil {
+		return nil, err
+	}
+	if err := roster.CheckName(o.DeviceName); err != nil {
 		return nil, err
 	}
 	for _, host := range o.Hosts {
@@ -192,6 +199,9 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		return nil, err
 	}
 	s := n.wrap(inner, created)
+	if err := s.nameNewDevice(ctx, o.DeviceName); err != nil {
+		return s, err
+	}
 	for _, host := range o.Hosts {
 		if err := s.AddHost(ctx, host); err != nil {
 			return s, failure.New(failure.From(err).Code, "strand %q was created, but a host could not be added: %v", name, err)
@@ -204,6 +214,11 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 type JoinOptions struct {
 	// As is the new member's name, unless the invitation fixes one.
 	As string `json:"as,omitempty"`
+	// DeviceName helps people to tell this device from the member's others.
+	DeviceName string `json:"device_name,omitempty"`
+	// RecoveryKey, from [Strand.NewRecoveryKey], admits this device and removes the one that made the key.
+	// The link is then the strand's [Strand.Address], or any link to it, used or expired.
+	RecoveryKey string `json:"recovery_key,omitempty"`
 	// NoWait returns once the invitation is redeemed. One-shot writes and remote reads work from then on.
 	NoWait bool `json:"no_wait,omitempty"`
 	// Progress is called now and then while the database is copied.
@@ -213,7 +228,10 @@ type JoinOptions struct {
 // Join redeems an invitation and waits for a copy of the strand. If it is interrupted, call it again with the same link.
 func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, error) {
 	l, err := invite.Parse(link)
-	if err != nil {
+	if o.RecoveryKey != "" {
+		l, err = invite.Recover(o.RecoveryKey, link)
+	}
+	if err := cmp.Or(err, roster.CheckName(o.DeviceName)); err != nil {
 		return nil, err
 	}
 	inner := n.node()
@@ -222,6 +240,12 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 		return nil, err
 	}
 	s := n.wrap(inner, joined)
+	if o.RecoveryKey != "" {
+		err = s.removeLost(ctx, l.PublicKey())
+	}
+	if err := cmp.Or(err, s.nameNewDevice(ctx, o.DeviceName)); err != nil {
+		return nil, err
+	}
 	if !o.NoWait {
 		if err := s.WaitReady(ctx, o.Progress); err != nil {
 			return nil, err

@@ -105,6 +105,9 @@ func (s *Strand) status() Status {
 	if r, err := s.strand().Roster(); err == nil && !known.Removed {
 		_, can, _ := r.Authority(self) // none until the replica has reached this device's joining
 		status.Can = can.String()
+		if !r.Devices[self].Host { // whose operator can do nothing about them
+			status.Warnings = append(status.Warnings, setupWarnings(status.Strand, r)...)
+		}
 	}
 	for _, d := range known.Storage {
 		if d != self {

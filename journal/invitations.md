@@ -57,6 +57,9 @@ The first link is then 30 h old and the second brand new. Only someone who watch
 The mark is in a private table, as it takes no position. It is in the entry that carries a refusal, or an earlier one, so a link that was once called expired stays so under any later leader.
 What is left: a leader that restarts or sleeps loses count. If it also judges nothing between the real expiry and the catching up, the link lasts until the expiry that it shows.
 
+That timing first covered only links made during a standstill. A sole voter whose clock fell back an hour after issuing a 4 s link, or was a year fast at the time, still admitted a device 8 s later.
+The leader now times every link from when it first sees it, which is less code too (`TestALinkEndsAfterItsLifetimeWhateverTheOnlyVotersClockDoes`).
+
 ## Links from before a recovery
 
 A link names the voters, and its holder takes a recovery only from one of them. After a recovery by an admin that didn't vote, a join failed with "0 of 1 storage members answered", which sends people looking for an outage.

@@ -46,18 +46,60 @@ func (s *Strand) Invite(o *InviteOptions) (*Invitation, error) {
 	})
 }
 
-// Revoke cancels an unused invitation, and returns the commit's position.
+// InvitationsJSON lists the invitations and recovery keys that can still be redeemed.
+func (s *Strand) InvitationsJSON(level string) (string, error) {
+	return listJSON(s, level, s.strand.Invitations)
+}
+
+// listJSON reads a list at a level.
+func listJSON[T any](s *Strand, level string, read func(context.Context, ...strandline.Option) ([]T, error)) (string, error) {
+	opts, err := readOptions(level)
+	if err != nil {
+		return "", err
+	}
+	return call(s, func(ctx context.Context) (string, error) { return toJSON(read(ctx, opts...)) })
+}
+
+// RecoveryKey lets an admin replace a lost device.
+type RecoveryKey struct {
+	ID string
+	// Key is the secret to write down. Whoever has it can become the admin.
+	Key string
+	// Address is the strand's, as [Strand.Address] returns it.
+	Address string
+}
+
+// NewRecoveryKey commits a key for [Node.JoinWithRecoveryKey], which an admin keeps on paper. It works once, and doesn't expire.
+// It ends when this device makes another, or is removed.
+func (s *Strand) NewRecoveryKey() (*RecoveryKey, error) {
+	return call(s, func(ctx context.Context) (*RecoveryKey, error) {
+		k, err := s.strand.NewRecoveryKey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &RecoveryKey{ID: k.ID, Key: k.Key, Address: k.Address}, nil
+	})
+}
+
+// Address says where the strand can be found, for use with a recovery key. It needs no network, and admits nobody.
+func (s *Strand) Address() (string, error) {
+	address, err := s.strand.Address()
+	return address, coded(err)
+}
+
+// NameDevice names the device who, or this one if who is empty, and returns the commit's position.
+func (s *Strand) NameDevice(who, name string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.NameDevice(ctx, who, name)) })
+}
+
+// Revoke cancels an unused invitation or recovery key, and returns the commit's position.
 func (s *Strand) Revoke(id string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Revoke(ctx, id)) })
 }
 
 // MembersJSON lists everyone who is or was a member, with their devices.
 func (s *Strand) MembersJSON(level string) (string, error) {
-	opts, err := readOptions(level)
-	if err != nil {
-		return "", err
-	}
-	return call(s, func(ctx context.Context) (string, error) { return toJSON(s.strand.Members(ctx, opts...)) })
+	return listJSON(s, level, s.strand.Members)
 }
 
 // Grant replaces the capabilities of a member or device, and returns the commit's position.

@@ -145,6 +145,17 @@ func (n *Node) Join(link, name string) (*Strand, error) {
 	})
 }
 
+// JoinWithRecoveryKey admits this device in place of the admin's lost one, which it removes. address is the strand's, or
+// any link to it, used or expired. Like [Node.Join] it doesn't wait for the data. If it fails, call it again.
+func (n *Node) JoinWithRecoveryKey(address, key string) (*Strand, error) {
+	if key == "" {
+		return nil, missing("recovery key")
+	}
+	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
+		return n.wrap(n.node.Join(ctx, address, strandline.JoinOptions{RecoveryKey: key, NoWait: true}))
+	})
+}
+
 // Strand finds a strand by its name or id.
 func (n *Node) Strand(name string) (*Strand, error) { return n.wrap(n.node.Strand(name)) }
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -49,6 +50,9 @@ func Main() int {
 	cmd, err := root.ExecuteC()
 	if err == nil {
 		return exitDone
+	}
+	if errors.Is(err, errUnhealthy) {
+		return exitFailed
 	}
 	if !a.started {
 		// Parsing may have stopped short of the flag.
@@ -98,7 +102,7 @@ running, and use "create" or "join" in another terminal.`,
 		a.leaveCommand(), a.forgetCommand())
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.exportCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(),
-		a.removeCommand())
+		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())
 	group("Health", a.statusCommand(), a.doctorCommand(), a.recoverCommand())
 	return root
 }

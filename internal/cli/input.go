@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -81,6 +82,21 @@ func (a *app) spool(ctx context.Context, path *string) (remove func(), err error
 
 // spoolDir is in the data folder, which the node can certainly read. The node empties it whenever it starts.
 const spoolDir = "imports.tmp"
+
+// fromInput replaces the one of some secrets that is "-" with standard input, which keeps it out of the list of processes.
+func (a *app) fromInput(ctx context.Context, secrets ...*string) (err error) {
+	secrets = slices.DeleteFunc(secrets, func(s *string) bool { return *s != "-" })
+	switch len(secrets) {
+	case 0:
+	case 1:
+		if *secrets[0], err = readText(ctx, a.stdin); err == nil && clean(*secrets[0]) == "" {
+			err = failure.New(failure.InviteInvalid, "standard input was empty")
+		}
+	default:
+		err = usagef("only one argument can be read from standard input")
+	}
+	return err
+}
 
 // checkText refuses what would otherwise be stored with its characters silently replaced, or cut short.
 func checkText(data []byte) error {

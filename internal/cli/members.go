@@ -26,7 +26,7 @@ const capsHelp = `CAPS is a comma-separated list of:
   storage        store the strand and vote on its commits; belongs to one device
   admin          all but storage, and grant, remove and recover`
 
-const whoHelp = "WHO is a member's name or id, or a device's id. The start of an id is enough."
+const whoHelp = "WHO is a member's name or id, a device's id, or a device's name as MEMBER/DEVICE. The start of an id is enough."
 
 // completeCaps completes the last item of a list of capabilities.
 func completeCaps(_ *cobra.Command, _ []string, typed string) (choices []cobra.Completion, _ cobra.ShellCompDirective) {
@@ -94,7 +94,7 @@ func grants(i strandline.Invitation) string {
 
 func (a *app) invitationsCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "invitations NAME", Short: "List the invitations that can still be used",
+		Use: "invitations NAME", Short: "List the invitations and recovery keys that can still be used",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			invitations, stale, err := freshIfAble(ctx, a, s.Invitations)
@@ -103,11 +103,13 @@ func (a *app) invitationsCommand() *cobra.Command {
 			}
 			table := screen.Table{Header: []string{"id", "for", "grants", "expires"}}
 			for _, i := range invitations {
-				who := cmp.Or(i.Name, "a new member")
-				if i.For != "" {
+				who, expires := cmp.Or(i.Name, "a new member"), clock(i.Expires)
+				if i.Replaces != "" {
+					who, expires = "recovery of device "+short(i.Replaces), "never"
+				} else if i.For != "" {
 					who = "a device of " + short(i.For)
 				}
-				table.Add(i.ID, who, grants(i), clock(i.Expires))
+				table.Add(i.ID, who, grants(i), expires)
 			}
 			return a.answer(object{"invitations": list(invitations), "stale": stale}, func() error {
 				return a.show(table, "No open invitations. Make one with `strandline invite "+args[0]+"`.")
@@ -118,7 +120,7 @@ func (a *app) invitationsCommand() *cobra.Command {
 
 func (a *app) revokeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "revoke NAME ID", Short: "Cancel an unused invitation",
+		Use: "revoke NAME ID", Short: "Cancel an unused invitation or recovery key",
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, invitationIDs),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			position, err := s.Revoke(ctx, clean(args[1]))
@@ -177,8 +179,9 @@ func membersTable(members []strandline.Member, self string) *screen.Table {
 			notes := slices.DeleteFunc([]string{
 				when(d.ID == self, "this device"), when(d.Storage, "storage"), when(d.Host, "host"), when(d.Removed, "removed"),
 				when(d.AddedBy != "" && d.AddedBy != m.ID, "added by "+names[d.AddedBy]),
+				when(len(m.Devices) > 1, "joined "+d.Joined.Local().Format(time.DateOnly)),
 			}, func(note string) bool { return note == "" })
-			table.Add(append(row, short(d.ID), strings.Join(notes, ", "))...)
+			table.Add(append(row, strings.TrimSpace(short(d.ID)+" "+d.Name), strings.Join(notes, ", "))...)
 			row = []string{"", "", ""}
 		}
 	}
@@ -218,7 +221,7 @@ func (a *app) grantCommand() *cobra.Command {
 func (a *app) removeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "remove NAME WHO", Short: "Remove a member or one device",
-		Long: "Removes a member with all its devices, or one device, and cancels their unused invitations.\n" + whoHelp,
+		Long: "Removes a member with all its devices, or one device, and cancels their unused invitations and recovery keys.\n" + whoHelp,
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, memberIDs),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			position, err := s.Remove(ctx, clean(args[1]))

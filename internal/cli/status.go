@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,7 +71,7 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 	owners := map[string]string{}
 	for _, m := range members {
 		for _, d := range m.Devices {
-			owners[d.ID] = m.Name
+			owners[d.ID] = m.Name + when(d.Name != "", "/"+d.Name)
 		}
 	}
 	var table screen.Table
@@ -142,9 +143,13 @@ func roundTrip(d time.Duration) string {
 
 func state(s strandline.Status) string { return strings.ReplaceAll(string(s.State), "_", " ") }
 
+// errUnhealthy sets the exit status alone, since the findings have said it all.
+var errUnhealthy = errors.New("the doctor found a problem")
+
 func (a *app) doctorCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "doctor [NAME]", Short: "Explain why a strand can't be reached, and what to do",
+		Long: "Explains why a strand can't be reached, and what to do. The exit status is 1 if it finds a problem, and 0 for warnings alone.",
 		Args: arguments(0, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
 			findings, err := examine(ctx, node, args)
@@ -152,7 +157,11 @@ func (a *app) doctorCommand() *cobra.Command {
 				return err
 			}
 			healthy := !slices.ContainsFunc(findings, func(f strandline.Finding) bool { return f.Severity == strandline.Problem })
-			return a.answer(object{"healthy": healthy, "findings": list(findings)}, func() error { return a.showFindings(findings) })
+			err = a.answer(object{"healthy": healthy, "findings": list(findings)}, func() error { return a.showFindings(findings) })
+			if err == nil && !healthy {
+				return errUnhealthy
+			}
+			return err
 		}),
 	}
 }

@@ -50,6 +50,7 @@ func (a *app) createCommand() *cobra.Command {
 	flags.StringVar(&o.DefaultCan, "default-can", "", "grant `CAPS` in invitations that name none (default write)")
 	flags.StringArrayVar(&o.Hosts, "host", nil, "have the host at `ADDR` store it too; repeat for more")
 	flags.StringVar(&o.As, "as", "", "take this `NAME` as a member (default founder)")
+	deviceNameFlag(cmd, &o.DeviceName)
 	must(cmd.RegisterFlagCompletionFunc("default-can", completeCaps))
 	return cmd
 }
@@ -60,18 +61,24 @@ func (a *app) joinCommand() *cobra.Command {
 		Use:   "join LINK",
 		Short: "Redeem an invitation, and copy its strand",
 		Long: `Redeems an invitation, and copies its strand. The inviter need not be online.
-If it is interrupted, run it again with the same link. A LINK of - is read from standard input.`,
-		Args: arguments(1, 1), ValidArgsFunction: cobra.NoFileCompletions,
+If it is interrupted, run it again with the same link. A LINK of - is read from standard input.
+
+With --recovery-key, this device takes the place of the admin's lost one, which is removed.
+LINK is then the strand's address, or any link to the strand, used or expired.`,
+		Args:              func(cmd *cobra.Command, args []string) error { return arguments(1, 1)(cmd, args[:min(len(args), 1)]) },
+		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) (err error) {
-			link := args[0]
-			if link == "-" {
-				if link, err = readText(ctx, a.stdin); err != nil {
-					return err
-				}
+			link := strings.Join(args, " ") // a link that was wrapped, and pasted without quotes
+			if err := a.fromInput(ctx, &link, &o.RecoveryKey); err != nil {
+				return err
 			}
 			s, err := a.join(ctx, node, clean(link), o)
 			if err != nil {
 				return err
+			}
+			if o.RecoveryKey != "" {
+				defer a.note("The lost device is removed, and the key is used up. Make another with `strandline recovery-key %[1]s`,\n"+
+					"and check `strandline members %[1]s` for anyone whom the lost device has let in.", s.Strand)
 			}
 			if o.NoWait && s.State == strandline.CatchingUp {
 				return a.tell(s, "Joined %[1]s. The node is copying it: `strandline status %[1]s` shows how far it is.", s.Strand)
@@ -80,6 +87,8 @@ If it is interrupted, run it again with the same link. A LINK of - is read from 
 		}),
 	}
 	cmd.Flags().StringVar(&o.As, "as", "", "take this `NAME` as a member, unless the invitation sets one")
+	deviceNameFlag(cmd, &o.DeviceName)
+	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "replace the device that made `KEY`; - reads it from standard input")
 	cmd.Flags().BoolVar(&o.NoWait, "no-wait", false, "return once redeemed, and leave the node copying")
 	return cmd
 }

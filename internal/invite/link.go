@@ -1,4 +1,4 @@
-// Package invite reads and writes invitation links.
+// Package invite reads and writes invitation links, strands' addresses and recovery keys.
 //
 // A link is a bearer secret: whoever first proves that they hold its key joins the strand.
 // It holds no secret of the strand's own, so a used or expired link opens nothing.
@@ -7,11 +7,8 @@ package invite
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
-	"hash/crc32"
 	"strings"
 	"time"
-	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,11 +18,11 @@ import (
 	"github.com/strandline/strandline/internal/relay"
 )
 
-// A link's text is the prefix, then in base32: a version byte, an invitepb.Link, and a CRC-32 of those two.
+// A link's text is a prefix, then in base32: a version byte, an invitepb.Link, and a CRC-32 of those two.
 const (
-	prefix  = "strandline://join/"
-	version = 1
-	maxText = 64 << 10
+	linkPrefix    = "strandline://join/"
+	addressPrefix = "strandline://strand/"
+	version       = 1
 )
 
 // Link is an invitation as its holder sees it. Name, Caps and Expires are only for show: the strand's record decides.
@@ -63,10 +60,14 @@ func SecretOf(key ed25519.PublicKey) [32]byte {
 
 // String is the link as it is handed over. It leaves out any relay whose address is malformed.
 func (l Link) String() string {
-	m := &invitepb.Link{
-		Strand: l.Strand[:], Name: strings.ToValidUTF8(l.Name, ""), Seed: l.Key.Seed(),
-		Caps: strings.ToValidUTF8(l.Caps, ""), Expires: l.Expires.Unix(), View: l.View,
-	}
+	return l.encode(linkPrefix, &invitepb.Link{Seed: l.Key.Seed(), Caps: strings.ToValidUTF8(l.Caps, ""), Expires: l.Expires.Unix()})
+}
+
+// Address is the link without its key. It says where the strand is, and admits nobody.
+func (l Link) Address() string { return l.encode(addressPrefix, new(invitepb.Link)) }
+
+func (l Link) encode(prefix string, m *invitepb.Link) string {
+	m.Strand, m.Name, m.View = l.Strand[:], strings.ToValidUTF8(l.Name, ""), l.View
 	for _, text := range l.Relays {
 		if a, err := relay.ParseAddress(text); err == nil {
 			m.Relays = append(m.Relays, &invitepb.Relay{
@@ -75,69 +76,56 @@ func (l Link) String() string {
 		}
 	}
 	body, _ := proto.MarshalOptions{}.MarshalAppend([]byte{version}, m) // fails only on invalid UTF-8
-	return seal(body)
-}
-
-func seal(body []byte) string {
-	return prefix + ids.Encoding.EncodeToString(binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body)))
+	return seal(prefix, body)
 }
 
 // Parse reads a link, forgiving what pasting does to it. Its errors never repeat the text.
 func Parse(text string) (Link, error) {
-	body, err := unseal(text)
-	if err != nil {
+	switch l, err := parse(linkPrefix, text); {
+	case err != nil:
 		return Link{}, err
+	case l != nil && l.Key == nil:
+		return Link{}, errMalformed
+	case l != nil:
+		return *l, nil
+	case strings.Contains(unwrap(text), addressPrefix):
+		return Link{}, invalid("this is a strand's address, which admits nobody without a recovery key: ask a member for an invitation")
+	}
+	if _, err := ParseRecoveryKey(text); err == nil {
+		return Link{}, invalid("this is a recovery key, not a link: give it as the recovery key, with the strand's address as the link")
+	}
+	return Link{}, invalid("this is not an invitation link: a link starts with %s", linkPrefix)
+}
+
+// parse reads a link or an address. It returns nil if the text has nothing with that prefix.
+func parse(prefix, text string) (*Link, error) {
+	body, err := unseal(prefix, text)
+	if body == nil {
+		return nil, err
 	}
 	if body[0] != version {
-		return Link{}, invalid("the link is in format %d, and this version of Strandline reads format %d: upgrade it", body[0], version)
+		return nil, invalid("the link is in format %d, and this version of Strandline reads format %d: upgrade it", body[0], version)
 	}
 	var m invitepb.Link
 	if err := proto.Unmarshal(body[1:], &m); err != nil {
-		return Link{}, errMalformed
+		return nil, errMalformed
 	}
 	strand, ok := ids.StrandFrom(m.Strand)
-	if !ok || len(m.Seed) != ed25519.SeedSize {
-		return Link{}, errMalformed
+	if !ok {
+		return nil, errMalformed
 	}
-	l := Link{
-		Strand: strand, Name: m.Name, Key: ed25519.NewKeyFromSeed(m.Seed),
-		Caps: m.Caps, Expires: time.Unix(m.Expires, 0).UTC(), View: m.View,
+	l := &Link{Strand: strand, Name: m.Name, Caps: m.Caps, Expires: time.Unix(m.Expires, 0).UTC(), View: m.View}
+	if len(m.Seed) == ed25519.SeedSize {
+		l.Key = ed25519.NewKeyFromSeed(m.Seed)
 	}
 	for _, r := range m.Relays {
 		address, ok := relayAddress(r)
 		if !ok {
-			return Link{}, errMalformed
+			return nil, errMalformed
 		}
 		l.Relays = append(l.Relays, address)
 	}
 	return l, nil
-}
-
-// unseal returns the body of a link, which is not empty, after checking its sum.
-func unseal(text string) ([]byte, error) {
-	if len(text) > maxText {
-		return nil, invalid("the text is too long to be an invitation link")
-	}
-	code, ok := strings.CutPrefix(tidy(text), prefix)
-	if !ok {
-		return nil, invalid("this is not an invitation link: a link starts with %s", prefix)
-	}
-	b, err := ids.Encoding.DecodeString(code)
-	end := len(b) - crc32.Size
-	if err != nil || end < 1 || binary.BigEndian.Uint32(b[end:]) != crc32.ChecksumIEEE(b[:end]) {
-		return nil, invalid("the invitation link is cut short or damaged: copy all of it again")
-	}
-	return b[:end], nil
-}
-
-// tidy undoes line wraps, mail quoting, byte order marks, UTF-16, a change of case and the punctuation around a link.
-func tidy(text string) string {
-	return strings.Trim(strings.Map(func(r rune) rune {
-		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || r == '>' || r == 0 || r == unicode.ReplacementChar {
-			return -1
-		}
-		return unicode.ToLower(r)
-	}, text), "\"'`<().,“”‘’")
 }
 
 func relayAddress(r *invitepb.Relay) (string, bool) {

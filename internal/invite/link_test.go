@@ -39,15 +39,25 @@ func wrap(text, between string) string {
 func TestLinksSurvivePasting(t *testing.T) {
 	text := sample().String()
 	for name, pasted := range map[string]string{
-		"as is":          text,
-		"BOM and CRLF":   "\uFEFF" + text + "\r\n",
-		"spaces":         "  \t" + wrap(text, "\u00a0 ") + " ",
-		"wrapped":        wrap(text, "\r\n"),
-		"quoted mail":    "> " + wrap(text, "\n> "),
-		"soft hyphens":   wrap(text, "\u00ad\u200b"),
-		"upper case":     strings.ToUpper(text),
-		"in punctuation": `"<` + text + `>".`,
-		"UTF-16":         "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
+		"as is":                text,
+		"BOM and CRLF":         "\uFEFF" + text + "\r\n",
+		"spaces":               "  \t" + wrap(text, "\u00a0 ") + " ",
+		"wrapped":              wrap(text, "\r\n"),
+		"quoted mail":          "> " + wrap(text, "\n> "),
+		"soft hyphens":         wrap(text, "\u00ad\u200b"),
+		"upper case":           strings.ToUpper(text),
+		"in punctuation":       `"<` + text + `>".`,
+		"exclaimed":            text + "!?",
+		"in a sentence":        "Hi Ben, join us at " + text + " and bring 2 jars.\n\nAda",
+		"wrapped in a message": "On Monday Ada wrote:\n> > Here: " + wrap(text, "\n> > ") + "\n> > See you there",
+		"Markdown":             "[" + text + "](" + text + ")",
+		"chat bold":            "*" + text + "*",
+		"other quotes":         "«" + text + "»。",
+		"soft line breaks":     wrap(text, "=\r\n"),
+		"shell continuation":   wrap(text, "\\\n"),
+		"hyphenated":           wrap(text, "-\n"),
+		"trailing slash":       text + "/",
+		"UTF-16":               "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
 	} {
 		got, err := Parse(pasted)
 		if diff := cmp.Diff(sample(), got); err != nil || diff != "" {
@@ -79,13 +89,19 @@ func TestDamageIsNoticed(t *testing.T) {
 }
 
 func TestErrorsNameTheCause(t *testing.T) {
+	other := sample()
+	other.Name = "other"
 	for text, want := range map[string]string{
-		"":                          "not an invitation link",
-		"https://example.org":       "not an invitation link",
-		sample().String()[:100]:     "cut short",
-		seal([]byte{2, 1, 2, 3}):    "upgrade",
-		seal([]byte{version}):       "malformed",
-		strings.Repeat("a", 70_000): "too long",
+		sample().String() + " or " + other.String(): "more than one",
+		sample().String()[:60] + "…":                "by the app that showed it",
+		sample().Address():                          "a strand's address",
+		NewRecoveryKey(ids.Strand{}).String():       "a recovery key",
+		"":                                          "not an invitation link",
+		"https://example.org":                       "not an invitation link",
+		sample().String()[:100]:                     "cut short",
+		seal(linkPrefix, []byte{2, 1, 2, 3}):        "upgrade",
+		seal(linkPrefix, []byte{version}):           "malformed",
+		strings.Repeat("a", 70_000):                 "too long",
 	} {
 		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("Parse(%.30q) = %v, want %q", text, err, want)
@@ -94,11 +110,11 @@ func TestErrorsNameTheCause(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	body, _ := unseal(sample().String())
+	body, _ := unseal(linkPrefix, sample().String())
 	f.Add(body)
 	f.Add([]byte(sample().String()))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		for _, text := range []string{string(b), seal(b)} { // sealing lets the fuzzer past the checksum
+		for _, text := range []string{string(b), seal(linkPrefix, b)} { // sealing lets the fuzzer past the checksum
 			l, err := Parse(text)
 			if err != nil {
 				if !errors.Is(err, failure.InviteInvalid) {

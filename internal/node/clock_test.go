@@ -66,3 +66,24 @@ func TestDevicesGoByTheStrandsTimeWhileItStandsStill(t *testing.T) {
 		c.must(err)
 	})
 }
+
+func TestALinkEndsAfterItsLifetimeWhateverTheOnlyVotersClockDoes(t *testing.T) {
+	for name, clock := range map[string]struct{ atIssue, later time.Duration }{
+		"it falls back":            {0, -100 * time.Hour},
+		"a fast one is made right": {8000 * time.Hour, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				voter := c.devices[0]
+				voter.clockError.Store(int64(clock.atIssue))
+				prompt, late := voter.invite("write"), voter.invite("write")
+				voter.clockError.Store(int64(clock.later))
+				time.Sleep(23 * time.Hour)
+				_, err := c.newDevice().node.Join(c.Context(), prompt, "punctual")
+				c.must(err)
+				time.Sleep(2 * time.Hour)
+				c.newDevice().isRefused(late, failure.InviteExpired)
+			})
+		})
+	}
+}

@@ -31,7 +31,7 @@ func Genesis(s engine.System, f Founding) error {
 	}
 	c := &change{
 		Context: Context{Now: f.Now},
-		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write))},
+		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), defaultStorage: f.Device},
 		db:      s,
 	}
 	for _, address := range f.Relays {

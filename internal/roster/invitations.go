@@ -27,6 +27,12 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
 		return nil, err
 	}
+	replaces := func(old Invitation) bool {
+		return v.Kind == Recovery && old.Kind == Recovery && old.IssuerDevice == c.Actor
+	}
+	if err := c.closeWhere(stateCancelled, replaces); err != nil {
+		return nil, err
+	}
 	if err := c.write(`INSERT INTO strand_invitations VALUES (?, ?, ?, nullif(?, ''), nullif(?, ''), ?, ?, ?, ?, ?, NULL)`,
 		v.ID, string(v.Kind), v.Caps.String(), v.Name, v.Member, v.Issuer, v.IssuerDevice.String(),
 		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
@@ -40,12 +46,15 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	})
 }
 
+// never is the expiry of a recovery key. In every time zone its year has four digits.
+var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // draft checks the form of a request for an invitation, and fills in its defaults.
 func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	if len(m.Key) != ed25519.PublicKeySize {
 		return v, errUnknownOp
 	}
-	if m.LifetimeMs <= 0 || m.LifetimeMs > maxLifetime.Milliseconds() {
+	if Kind(m.Kind) != Recovery && (m.LifetimeMs <= 0 || m.LifetimeMs > maxLifetime.Milliseconds()) {
 		return v, failure.New(failure.Invalid, "an invitation must expire in the future, and within a year")
 	}
 	after := func(t time.Time) time.Time {
@@ -58,7 +67,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
 	}
-	if v.Name, err = memberName(m.Name); err != nil {
+	if v.Name, err = tidyName(m.Name); err != nil {
 		return v, err
 	}
 	switch v.Kind {
@@ -66,6 +75,8 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 		v.Caps = readable(cmp.Or(v.Caps, c.DefaultCaps))
 	case NewHost:
 		v.Caps = caps.Of(caps.Read, caps.Storage)
+	case Recovery:
+		v.Member, v.Name, v.Caps, v.Expires, v.byClocks = c.member, "", caps.Set{}, never, never
 	case NewDevice:
 		if !v.Caps.Without(caps.Storage).IsZero() || v.Name != "" {
 			return v, failure.New(failure.Invalid, "a device has its member's name and capabilities: only storage can be added")
@@ -87,6 +98,8 @@ func (r *Roster) mayIssue(v Invitation) error {
 		return err
 	case holds.Has(caps.Admin): // An admin without storage could grant itself that.
 		return nil
+	case v.Kind == Recovery:
+		return need(holds, caps.Admin, "making a recovery key")
 	case v.Kind == NewHost:
 		return need(holds, caps.Admin, "adding a host")
 	case v.Kind == NewDevice && v.Member != member:
@@ -159,7 +172,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 		return "", err
 	}
 	member = v.Member
-	if v.Kind != NewDevice {
+	if member == "" {
 		newcomer := Member{ID: memberID(m.Key), Name: cmp.Or(v.Name, m.Name), Caps: v.Caps.Without(caps.Storage)}
 		c.Invitations = slices.DeleteFunc(c.Invitations, func(other Invitation) bool { return other.ID == v.ID }) // frees its name
 		if err := c.admitMember(newcomer, v.Issuer); err != nil {
@@ -167,8 +180,16 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 		}
 		member = newcomer.ID
 	}
+	// A voter's replacement votes too, or the strand would be left one short.
+	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices[v.IssuerDevice].Storage
+	if v.Kind == Recovery && v.IssuerDevice == c.defaultStorage {
+		c.defaultStorage = c.Actor
+		if err := c.saveSettings(c.db); err != nil {
+			return "", err
+		}
+	}
 	if err := c.admitDevice(Device{
-		ID: c.Actor, Member: member, Storage: v.Caps.Has(caps.Storage), Host: v.Kind == NewHost, AddedBy: v.Issuer, Consent: m.Consent,
+		ID: c.Actor, Member: member, Storage: storage, Host: v.Kind == NewHost, AddedBy: v.Issuer, Consent: m.Consent,
 	}); err != nil {
 		return "", err
 	}
@@ -216,11 +237,11 @@ func (c *change) redeemAgain(id string) (member string, err error) {
 	}
 }
 
-// expired goes by the strand's time, and also by the voters' clocks for as long as that has stood still ahead of them.
-// Nobody can tell whether it was they that ran ahead earlier, or that are slow now. A [Standstill] makes that last.
-func (c *change) expired(v Invitation) bool {
-	standingStill := c.Now.Unix() <= v.issuedAt && c.Latest.Before(c.Now)
-	return !c.Now.Before(v.Expires) || v.lapsed() || standingStill && !c.Latest.Before(v.byClocks)
+func (c *change) expired(v Invitation) bool { return v.lapsed() || v.left(c.Now, c.Latest) <= 0 }
+
+// RecoveryKeys returns the recovery keys that would work.
+func (r *Roster) RecoveryKeys() []Invitation {
+	return slices.DeleteFunc(slices.Clone(r.Invitations), func(v Invitation) bool { return v.Kind != Recovery || r.mayIssue(v) != nil })
 }
 
 func (r *Roster) open(id string) (Invitation, bool) {

@@ -26,12 +26,12 @@ func memberID(origin []byte) string {
 	return ids.Encoding.EncodeToString(sum[:])[:memberIDLength]
 }
 
-// memberName tidies a name, which may be empty. Names are shown to others, so they can't hold terminal escapes.
-func memberName(name string) (string, error) {
+// tidyName tidies a name, which may be empty. Names are shown to others, so they can't hold terminal escapes.
+func tidyName(name string) (string, error) {
 	name = strings.Join(strings.Fields(name), " ")
 	hidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
 	if utf8.RuneCountInString(name) > maxName || strings.ContainsFunc(name, hidden) {
-		return "", failure.New(failure.Invalid, "a member's name has at most %d characters, all printable", maxName)
+		return "", failure.New(failure.Invalid, "a name has at most %d characters, all printable", maxName)
 	}
 	return name, nil
 }
@@ -57,7 +57,7 @@ func readable(c caps.Set) caps.Set {
 }
 
 func (c *change) admitMember(m Member, invitedBy string) error {
-	name, err := memberName(m.Name)
+	name, err := tidyName(m.Name)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (c *change) grant(m *rosterpb.Grant) error {
 	case can.Has(caps.Storage) && len(devices) != 1:
 		return failure.New(failure.Invalid, "storage belongs to one device, and %s has %d: name the device", m.Who, len(devices))
 	case can.Has(caps.Storage):
-		return c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, devices[0].ID.String())
+		return cmp.Or(c.chooseStorage(devices[0].ID), c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, devices[0].ID.String()))
 	case !t.Device.IsZero():
 		return c.dropStorage(t)
 	default:
@@ -200,6 +200,9 @@ func (c *change) remove(who string) error {
 func (c *change) removeDevice(d Device) error {
 	d.Removed = true
 	c.Devices[d.ID] = d
+	if err := c.chooseStorage(d.ID); err != nil {
+		return err
+	}
 	if err := c.write(`UPDATE strand_devices SET removed_at = ?2 WHERE id = ?1`, d.ID.String(), c.Now.Unix()); err != nil {
 		return err
 	}

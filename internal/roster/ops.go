@@ -122,6 +122,16 @@ func TakeSeat(seat uint64, endorsement []byte) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_TakeSeat{TakeSeat: seat}, Endorsement: endorsement})
 }
 
+// NameDevice names a device, or the acting one if who is [Self]. An empty name clears it.
+func NameDevice(who, name string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_NameDevice{NameDevice: &rosterpb.NameDevice{Who: text(who), Name: text(name)}}})
+}
+
+// HandToHosts takes storage from the device that has it only by default, if [Roster.HostsToTakeOver] returns any.
+func HandToHosts() []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_HandToHosts{HandToHosts: true}})
+}
+
 func encode(op *rosterpb.Op) []byte {
 	op.Version = version
 	b, _ := proto.Marshal(op) // fails only on invalid UTF-8, which text has replaced

@@ -30,7 +30,11 @@ type Roster struct {
 	// An older key stays for as long as a device that joined under it does, so no sleep is too long.
 	DiscoveryKeys [][32]byte
 
-	eras []int64 // of DiscoveryKeys
+	eras         []int64 // of DiscoveryKeys
+	namesDevices bool
+	// defaultStorage created or recovered the strand, and so stores it whenever there are too few hosts.
+	// It is zero once an admin has granted that device storage, or taken it away.
+	defaultStorage ids.Device
 }
 
 // Member is a person or a host. Its id is never reused.
@@ -43,8 +47,10 @@ type Member struct {
 
 // Device is a member's key.
 type Device struct {
-	ID      ids.Device
-	Member  string
+	ID     ids.Device
+	Member string
+	// Name helps people to tell a member's devices apart. It may be empty.
+	Name    string
 	Storage bool
 	// Seat is a storage device's Raft id, or 0 until it has taken one.
 	Seat    uint64
@@ -52,6 +58,7 @@ type Device struct {
 	Host    bool
 	// AddedBy is the member who invited it.
 	AddedBy string
+	Joined  time.Time
 	// Consent is the device's own proof that it joined. See [CheckConsent].
 	Consent []byte
 	// Endorsement is its signature on the last recovery before it took its seat, by which it can believe that again.
@@ -72,6 +79,8 @@ const (
 	NewMember Kind = "member"
 	NewDevice Kind = "device"
 	NewHost   Kind = "host"
+	// Recovery is a recovery key. It admits a device in place of the admin's device that made it, and doesn't expire.
+	Recovery Kind = "recovery"
 )
 
 // Invitation is the strand's record of a link.
@@ -152,7 +161,7 @@ func (t Target) String() string {
 
 const minPrefix = 4
 
-// Find resolves a member's name, the id of a member or device, or a prefix of one.
+// Find resolves a member's name, a device's as MEMBER/DEVICE, the id of a member or device, or a prefix of one.
 // Only a whole id finds one that was removed. Whole ids come first, so a member can't take a name that hides one.
 func (r *Roster) Find(who string) (Target, error) {
 	who = strings.TrimSpace(who)
@@ -169,7 +178,7 @@ func (r *Roster) Find(who string) (Target, error) {
 			found = append(found, Target{Member: m.ID})
 		}
 	}
-	for _, d := range r.Active(func(d Device) bool { return abbreviates(d.ID.String()) }) {
+	for _, d := range r.Active(func(d Device) bool { return abbreviates(d.ID.String()) || r.isCalled(d, who) }) {
 		found = append(found, Target{d.Member, d.ID})
 	}
 	switch len(found) {

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"slices"
@@ -30,6 +31,11 @@ func (c *change) takeSeat(seat uint64, endorsement []byte) error {
 func (c *change) dropStorage(t Target) error {
 	leaving := c.Active(func(d Device) bool { return d.Storage && t.has(d) })
 	staying := c.Active(func(d Device) bool { return d.Storage && !t.has(d) })
+	if t.has(c.Devices[c.defaultStorage]) {
+		if err := c.chooseStorage(c.defaultStorage); err != nil {
+			return err
+		}
+	}
 	switch {
 	case len(leaving) == 0:
 		return nil
@@ -43,7 +49,47 @@ func (c *change) dropStorage(t Target) error {
 			return err
 		}
 	}
-	return nil
+	return c.standIn(len(staying))
+}
+
+// enoughHosts can spare one of their number. A fourth voter would add nothing, and while it slept they could spare none.
+const enoughHosts = 3
+
+// HostsToTakeOver returns the hosts that have seats, if they are enough to relieve the device that has storage only by default.
+func (r *Roster) HostsToTakeOver() []Device {
+	if !r.Devices[r.defaultStorage].Storage {
+		return nil
+	}
+	hosts := r.Active(func(d Device) bool { return d.Host && d.Storage && d.Seat != 0 && d.ID != r.defaultStorage })
+	if len(hosts) < enoughHosts {
+		return nil
+	}
+	return hosts
+}
+
+func (c *change) handToHosts() error {
+	if err := need(c.holds, caps.Storage, "handing the strand to its hosts"); err != nil || c.HostsToTakeOver() == nil {
+		return err
+	}
+	return c.setStorage(c.defaultStorage, 0)
+}
+
+// standIn gives storage back to the device that has it by default, if too few others would be left.
+// Swapping one of three hosts for another so ends with as many voters as it began with.
+func (c *change) standIn(staying int) error {
+	if d, known := c.Devices[c.defaultStorage]; !known || d.Storage || staying >= enoughHosts {
+		return nil
+	}
+	return c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, c.defaultStorage.String())
+}
+
+// chooseStorage notes that whether d has storage is no longer a matter of default.
+func (c *change) chooseStorage(d ids.Device) error {
+	if d != c.defaultStorage {
+		return nil
+	}
+	c.defaultStorage = ids.Device{}
+	return c.saveSettings(c.db)
 }
 
 // setStorage gives a device storage and a seat, or takes both away if seat is 0.
@@ -73,5 +119,6 @@ func Recover(s engine.System, survivor ids.Device, seat uint64) error {
 			return err
 		}
 	}
-	return c.setStorage(survivor, seat)
+	c.defaultStorage = survivor
+	return cmp.Or(c.saveSettings(s), c.setStorage(survivor, seat))
 }

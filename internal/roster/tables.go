@@ -53,7 +53,7 @@ type table struct {
 var (
 	settingsTable = table{`SELECT settings FROM strand_private_settings`, (*Roster).addSettings}
 	membersTable  = table{`SELECT id, name, can, removed_at IS NOT NULL FROM strand_members`, (*Roster).addMember}
-	devicesTable  = table{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era, log_from
+	devicesTable  = table{`SELECT id, member, storage, seat, removed_at IS NOT NULL, host, added_by, consent, since, era, log_from, joined_at
 		FROM strand_devices JOIN strand_private_devices USING (id)`, (*Roster).addDevice}
 	invitationsTable = table{`SELECT id, kind, can, name, member, issuer, issuer_device, expires_at, secret, position, issued_at, by_clocks
 		FROM strand_private_invitations CROSS JOIN strand_invitations USING (id)`, (*Roster).addInvitation}
@@ -92,6 +92,9 @@ func (r *Roster) complete(s engine.System, read func(table) error) (*Roster, err
 	for _, t := range []table{membersTable, devicesTable, invitationsTable} {
 		err = cmp.Or(err, read(t))
 	}
+	if r.namesDevices {
+		err = cmp.Or(err, read(namesTable))
+	}
 	if err == nil && len(r.DiscoveryKeys) == 0 {
 		err = errors.New("the strand has no settings")
 	}
@@ -119,7 +122,8 @@ func (r *Roster) addSettings(w *row) {
 	if s.Version != version {
 		w.fail(fmt.Errorf("the strand's tables are version %d, and this program reads version %d", s.Version, version))
 	}
-	r.Name, r.Relays = s.Name, s.Relays
+	r.Name, r.Relays, r.namesDevices = s.Name, s.Relays, s.NamesDevices
+	r.defaultStorage, _ = ids.DeviceFrom(s.DefaultStorage)
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
@@ -135,7 +139,7 @@ func (r *Roster) addDevice(w *row) {
 	d := Device{
 		ID: w.device(), Member: next[string](w), Storage: w.flag(), Seat: uint64(next[int64](w)), Removed: w.flag(),
 		Host: w.flag(), AddedBy: next[string](w), Consent: next[[]byte](w), Since: uint64(next[int64](w)), era: next[int64](w),
-		LogFrom: uint64(next[int64](w)),
+		LogFrom: uint64(next[int64](w)), Joined: time.Unix(next[int64](w), 0).UTC(),
 	}
 	if n := ed25519.SignatureSize; len(d.Consent) > n {
 		d.Consent, d.Endorsement = d.Consent[:n], d.Consent[n:]
@@ -154,6 +158,7 @@ func (r *Roster) addInvitation(w *row) {
 
 func (r *Roster) saveSettings(s engine.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
+	m.NamesDevices, m.DefaultStorage = r.namesDevices, r.defaultStorage[:]
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

@@ -265,13 +265,16 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	})
 	if h.open.uncertain = true; err == nil {
 		h.changeRoster(done)
+		if err := h.lapseInvitations(latest); err != nil { // which starts timing a new one
+			return nil, err
+		}
 	}
 	return h.conclude(engine.Outcome{Wrote: true, Results: done.Result, Err: err})
 }
 
 // lapseInvitations is a step of its own, since an Op that is refused is undone.
 func (h *head) lapseInvitations(latest time.Time) error {
-	lapsed := h.standstill.Lapsed(h.roster, h.open.now, latest)
+	lapsed := h.countdown.Lapsed(h.roster, h.open.now, latest)
 	if len(lapsed) == 0 {
 		return nil
 	}

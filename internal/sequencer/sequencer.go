@@ -69,9 +69,9 @@ type Sequencer struct {
 	clock   clock
 	trials  *task.Turns[string] // by member
 	// These belong to the head, but outlast its idle times.
-	standstill roster.Standstill
-	stages     stages
-	company    company
+	countdown roster.Countdown
+	stages    stages
+	company   company
 
 	mu      sync.Mutex
 	queue   queue

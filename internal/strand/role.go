@@ -29,7 +29,7 @@ import (
 
 // chores are the background jobs, of which one of each kind runs at a time.
 type chores struct {
-	redeem, copy, verify, takeSeat, lookUp, summon, probe, recheck, report, recall atomic.Bool
+	redeem, copy, verify, takeSeat, lookUp, summon, probe, recheck, report, recall, handToHosts atomic.Bool
 }
 
 const (
@@ -82,6 +82,8 @@ func (s *Strand) adjust() {
 		s.chore(&s.chores.verify, s.verify)
 	case s.lacksSeat(state):
 		s.chore(&s.chores.takeSeat, s.takeSeat)
+	case s.mayHandToHosts(state):
+		s.chore(&s.chores.handToHosts, s.handToHosts)
 	}
 }
 

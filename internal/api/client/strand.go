@@ -91,6 +91,22 @@ func (s *Strand) Remove(ctx context.Context, who string) (strandline.Position, e
 	return s.commit(ctx, http.MethodDelete, "/members/"+url.PathEscape(who), nil)
 }
 
+// NameDevice names a device.
+func (s *Strand) NameDevice(ctx context.Context, who, name string) (strandline.Position, error) {
+	return s.commit(ctx, http.MethodPut, "/devices/"+url.PathEscape(who), jsonapi.DeviceName{Name: name})
+}
+
+// NewRecoveryKey makes a key that can replace the node's device.
+func (s *Strand) NewRecoveryKey(ctx context.Context) (strandline.RecoveryKey, error) {
+	return call[strandline.RecoveryKey](ctx, s.client, http.MethodPost, s.path+"/recovery-key", nil)
+}
+
+// Address says where the strand can be found.
+func (s *Strand) Address(ctx context.Context) (string, error) {
+	reply, err := call[jsonapi.Address](ctx, s.client, http.MethodGet, s.path+"/address", nil)
+	return reply.Address, err
+}
+
 // Leave removes the node's own member.
 func (s *Strand) Leave(ctx context.Context) (strandline.Position, error) {
 	return s.commit(ctx, http.MethodPost, "/leave", nil)

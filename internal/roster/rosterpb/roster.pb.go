@@ -35,6 +35,8 @@ type Op struct {
 	//	*Op_AddRelay
 	//	*Op_RemoveRelay
 	//	*Op_TakeSeat
+	//	*Op_NameDevice
+	//	*Op_HandToHosts
 	Change        isOp_Change `protobuf_oneof:"change"`
 	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
 	unknownFields protoimpl.UnknownFields
@@ -166,6 +168,24 @@ func (x *Op) GetTakeSeat() uint64 {
 	return 0
 }
 
+func (x *Op) GetNameDevice() *NameDevice {
+	if x != nil {
+		if x, ok := x.Change.(*Op_NameDevice); ok {
+			return x.NameDevice
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetHandToHosts() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_HandToHosts); ok {
+			return x.HandToHosts
+		}
+	}
+	return false
+}
+
 func (x *Op) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -213,6 +233,14 @@ type Op_TakeSeat struct {
 	TakeSeat uint64 `protobuf:"varint,10,opt,name=take_seat,json=takeSeat,proto3,oneof"`
 }
 
+type Op_NameDevice struct {
+	NameDevice *NameDevice `protobuf:"bytes,20,opt,name=name_device,json=nameDevice,proto3,oneof"`
+}
+
+type Op_HandToHosts struct {
+	HandToHosts bool `protobuf:"varint,21,opt,name=hand_to_hosts,json=handToHosts,proto3,oneof"`
+}
+
 func (*Op_Invite) isOp_Change() {}
 
 func (*Op_Revoke) isOp_Change() {}
@@ -230,6 +258,10 @@ func (*Op_AddRelay) isOp_Change() {}
 func (*Op_RemoveRelay) isOp_Change() {}
 
 func (*Op_TakeSeat) isOp_Change() {}
+
+func (*Op_NameDevice) isOp_Change() {}
+
+func (*Op_HandToHosts) isOp_Change() {}
 
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -451,6 +483,58 @@ func (x *Grant) GetCan() string {
 	return ""
 }
 
+type NameDevice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Who           string                 `protobuf:"bytes,1,opt,name=who,proto3" json:"who,omitempty"` // a device, if not the actor
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameDevice) Reset() {
+	*x = NameDevice{}
+	mi := &file_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameDevice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameDevice) ProtoMessage() {}
+
+func (x *NameDevice) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameDevice.ProtoReflect.Descriptor instead.
+func (*NameDevice) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NameDevice) GetWho() string {
+	if x != nil {
+		return x.Who
+	}
+	return ""
+}
+
+func (x *NameDevice) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Issued is the result of an Invite.
 type Issued struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -467,7 +551,7 @@ type Issued struct {
 
 func (x *Issued) Reset() {
 	*x = Issued{}
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +563,7 @@ func (x *Issued) String() string {
 func (*Issued) ProtoMessage() {}
 
 func (x *Issued) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +576,7 @@ func (x *Issued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issued.ProtoReflect.Descriptor instead.
 func (*Issued) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{4}
+	return file_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Issued) GetId() string {
@@ -546,19 +630,21 @@ func (x *Issued) GetKind() string {
 
 // Settings is the one row of strand_private_settings.
 type Settings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	DefaultCan    string                 `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
-	Relays        []string               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
-	DiscoveryKeys []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"` // newest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DefaultCan     string                 `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
+	Relays         []string               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	DiscoveryKeys  []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`    // newest first
+	NamesDevices   bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`      // strand_private_device_names exists
+	DefaultStorage []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"` // the device that created or recovered the strand, and stores it whenever there are too few hosts
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +656,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +669,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{5}
+	return file_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -621,6 +707,20 @@ func (x *Settings) GetDiscoveryKeys() []*DiscoveryKey {
 	return nil
 }
 
+func (x *Settings) GetNamesDevices() bool {
+	if x != nil {
+		return x.NamesDevices
+	}
+	return false
+}
+
+func (x *Settings) GetDefaultStorage() []byte {
+	if x != nil {
+		return x.DefaultStorage
+	}
+	return nil
+}
+
 type DiscoveryKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           int64                  `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
@@ -631,7 +731,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +743,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +756,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{6}
+	return file_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -677,7 +777,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\x97\x03\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xff\x03\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -689,7 +789,10 @@ const file_roster_proto_rawDesc = "" +
 	"\tadd_relay\x18\b \x01(\tH\x00R\baddRelay\x12#\n" +
 	"\fremove_relay\x18\t \x01(\tH\x00R\vremoveRelay\x12\x1d\n" +
 	"\ttake_seat\x18\n" +
-	" \x01(\x04H\x00R\btakeSeat\x12 \n" +
+	" \x01(\x04H\x00R\btakeSeat\x12@\n" +
+	"\vname_device\x18\x14 \x01(\v2\x1d.strandline.roster.NameDeviceH\x00R\n" +
+	"nameDevice\x12$\n" +
+	"\rhand_to_hosts\x18\x15 \x01(\bH\x00R\vhandToHosts\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
@@ -709,7 +812,11 @@ const file_roster_proto_rawDesc = "" +
 	"\aconsent\x18\x06 \x01(\fR\aconsent\"+\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x10\n" +
-	"\x03can\x18\x02 \x01(\tR\x03can\"\x9c\x01\n" +
+	"\x03can\x18\x02 \x01(\tR\x03can\"2\n" +
+	"\n" +
+	"NameDevice\x12\x10\n" +
+	"\x03who\x18\x01 \x01(\tR\x03who\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x9c\x01\n" +
 	"\x06Issued\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03can\x18\x02 \x01(\tR\x03can\x12\x18\n" +
@@ -717,14 +824,16 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xb9\x01\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\x87\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vdefault_can\x18\x03 \x01(\tR\n" +
 	"defaultCan\x12\x16\n" +
 	"\x06relays\x18\x04 \x03(\tR\x06relays\x12F\n" +
-	"\x0ediscovery_keys\x18\x05 \x03(\v2\x1f.strandline.roster.DiscoveryKeyR\rdiscoveryKeys\"2\n" +
+	"\x0ediscovery_keys\x18\x05 \x03(\v2\x1f.strandline.roster.DiscoveryKeyR\rdiscoveryKeys\x12#\n" +
+	"\rnames_devices\x18\x06 \x01(\bR\fnamesDevices\x12'\n" +
+	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03keyB;Z9github.com/strandline/strandline/internal/roster/rosterpbb\x06proto3"
@@ -741,26 +850,28 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
 	(*Redeem)(nil),       // 2: strandline.roster.Redeem
 	(*Grant)(nil),        // 3: strandline.roster.Grant
-	(*Issued)(nil),       // 4: strandline.roster.Issued
-	(*Settings)(nil),     // 5: strandline.roster.Settings
-	(*DiscoveryKey)(nil), // 6: strandline.roster.DiscoveryKey
+	(*NameDevice)(nil),   // 4: strandline.roster.NameDevice
+	(*Issued)(nil),       // 5: strandline.roster.Issued
+	(*Settings)(nil),     // 6: strandline.roster.Settings
+	(*DiscoveryKey)(nil), // 7: strandline.roster.DiscoveryKey
 }
 var file_roster_proto_depIdxs = []int32{
 	1, // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2, // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3, // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
-	6, // 3: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
+	7, // 4: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -778,6 +889,8 @@ func file_roster_proto_init() {
 		(*Op_AddRelay)(nil),
 		(*Op_RemoveRelay)(nil),
 		(*Op_TakeSeat)(nil),
+		(*Op_NameDevice)(nil),
+		(*Op_HandToHosts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -785,7 +898,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

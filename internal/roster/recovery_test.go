@@ -1,0 +1,112 @@
+package roster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+var recoveryKey = Offer{Kind: Recovery}
+
+func TestARecoveryKeyNeverExpiresAndWorksOnce(t *testing.T) {
+	w := newWorld(t)
+	l := w.link("root", recoveryKey)
+	w.now = w.now.Add(30 * 366 * 24 * time.Hour)
+	w.join("ada", "write") // issuing closes whatever has expired
+	w.ok(w.redeem("new phone", l))
+	w.holds("new phone", "admin,storage")
+	w.ok(w.redeem("new phone", l))
+	w.is(w.redeem("thief", l), failure.InviteUsed)
+}
+
+func TestWhatEndsARecoveryKey(t *testing.T) {
+	for name, end := range map[string]func(w *world, id string){
+		"a newer key":          func(w *world, _ string) { w.link("ada", recoveryKey) },
+		"revoking it":          func(w *world, id string) { w.ok(w.do("root", Revoke(id))) },
+		"its device's removal": func(w *world, _ string) { w.ok(w.do("root", Remove(device("ada").String()))) },
+		"losing admin":         func(w *world, _ string) { w.ok(w.do("root", Grant("ada", caps.MustParse("write,devices")))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.join("ada", "admin")
+			ended, others := w.link("ada", recoveryKey), w.link("root", recoveryKey)
+			end(w, ended.ID())
+			w.is(w.redeem("phone", ended), failure.InviteInvalid)
+			for _, v := range w.roster().RecoveryKeys() {
+				if v.ID == ended.ID() {
+					t.Error("the key still counts")
+				}
+			}
+			w.ok(w.redeem("phone", others))
+		})
+	}
+}
+
+func TestARecoveryKeyIsOnlyForAnAdminsOwnDevice(t *testing.T) {
+	w := newWorld(t)
+	w.join("ada", "write,invite,devices")
+	w.refuses("ada", recoveryKey, failure.Forbidden)
+	w.ok(w.do("root", Grant("ada", caps.MustParse("admin"))))
+	w.ok(w.redeem("phone", w.link("ada", Offer{Kind: Recovery, For: "root", Caps: caps.MustParse("storage")})))
+	w.holds("phone", "admin")
+	if r := w.roster(); r.Devices[device("phone")].Member != r.Devices[device("ada")].Member {
+		t.Error("the key admitted another member's device")
+	}
+}
+
+func TestDevicesAreFoundByName(t *testing.T) {
+	w := newWorld(t)
+	w.join("ada", "write,devices")
+	w.ok(w.redeem("ada's other", w.link("ada", Offer{Kind: NewDevice})))
+	w.ok(w.do("ada", NameDevice(Self, " old  phone ")))
+	w.ok(w.do("ada", NameDevice(device("ada's other").String(), "root")))
+	w.is(w.do("ada", NameDevice("root", "mine")), failure.Forbidden)
+	w.is(w.do("root", NameDevice("ada", "which")), failure.Invalid)
+	w.is(w.do("root", NameDevice(Self, "\x1b[2J")), failure.Invalid)
+	if found, err := w.roster().Find("root"); err != nil || !found.Device.IsZero() {
+		t.Errorf("a device's name hid a member's: %v, %v", found, err)
+	}
+	w.ok(w.do("root", Remove("Ada/Old Phone")))
+	if d := w.roster().Devices[device("ada")]; !d.Removed || d.Name != "old phone" {
+		t.Errorf("the device is %+v", d)
+	}
+}
+
+func TestTheFounderStoresOnlyWhileHostsAreTooFew(t *testing.T) {
+	withHosts := func(t *testing.T) *world {
+		w := newWorld(t)
+		for i := range enoughHosts {
+			host := fmt.Sprint("host", i)
+			w.ok(w.redeem(host, w.link("root", Offer{Kind: NewHost})))
+			w.ok(w.do(host, HandToHosts()))
+			w.holds("root", "admin,storage")
+			w.ok(w.do(host, TakeSeat(uint64(10+i), nil)))
+		}
+		return w
+	}
+	t.Run("by default", func(t *testing.T) {
+		w := withHosts(t)
+		w.join("ada", "write")
+		w.is(w.do("ada", HandToHosts()), failure.Forbidden)
+		w.ok(w.do("host0", HandToHosts()))
+		w.holds("root", "admin")
+		w.ok(w.do("root", Unseat("host1")))
+		w.holds("root", "admin,storage")
+	})
+	t.Run("granted storage", func(t *testing.T) {
+		w := withHosts(t)
+		w.ok(w.do("root", Grant("root", caps.MustParse("storage"))))
+		w.ok(w.do("host0", HandToHosts()))
+		w.holds("root", "admin,storage")
+	})
+	t.Run("denied storage", func(t *testing.T) {
+		w := withHosts(t)
+		w.ok(w.do("host0", HandToHosts()))
+		w.ok(w.do("root", Grant(device("root").String(), caps.MustParse("admin"))))
+		w.ok(w.do("root", Unseat("host1")))
+		w.holds("root", "admin")
+	})
+}

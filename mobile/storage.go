@@ -1,0 +1,72 @@
+package mobile
+
+import (
+	"context"
+)
+
+// RelaysJSON lists the addresses of the strand's relays.
+func (s *Strand) RelaysJSON() (string, error) { return toJSON(s.strand.Relays()) }
+
+// AddRelay adds a relay, or replaces the entry of one that the strand has, and returns the commit's position.
+func (s *Strand) AddRelay(address string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.AddRelay(ctx, address)) })
+}
+
+// RemoveRelay takes a relay off the strand's list, and returns the commit's position.
+func (s *Strand) RemoveRelay(address string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.RemoveRelay(ctx, address)) })
+}
+
+// HostsJSON lists the device ids of the strand's hosts.
+func (s *Strand) HostsJSON() (string, error) { return toJSON(s.strand.Hosts()) }
+
+// AddHost makes a host a storage member. A host can read the whole strand. It votes once it has copied the data.
+func (s *Strand) AddHost(address string) error {
+	_, err := call(s, func(ctx context.Context) (any, error) { return nil, s.strand.AddHost(ctx, address) })
+	return err
+}
+
+// RemoveHost removes a host, given its address or device id, and returns the commit's position.
+func (s *Strand) RemoveHost(address string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.RemoveHost(ctx, address)) })
+}
+
+// Recovery reports what [Strand.Recover] did.
+type Recovery struct {
+	// Adopted is the position of the replica that the strand continues from, and Position the first one afterwards.
+	Adopted, Position int64
+	// Warning says which promises the recovery suspended. Show it to the admin.
+	Warning string
+}
+
+// Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
+// Commits that only the lost devices held are lost. It may have to copy the whole strand, so it has its own time limit.
+func (s *Strand) Recover(timeoutMillis int64) (*Recovery, error) {
+	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (*Recovery, error) {
+		r, err := s.strand.Recover(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &Recovery{Adopted: int64(r.Adopted), Position: int64(r.Position), Warning: r.Warning}, nil
+	})
+}
+
+// Export writes a snapshot, at ReadFresh or ReadStale, as an ordinary SQLite file. It has its own time limit, since a strand may be large.
+func (s *Strand) Export(path, level string, timeoutMillis int64) (*Stamp, error) {
+	opts, err := readOptions(level)
+	if err != nil {
+		return nil, err
+	}
+	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (*Stamp, error) {
+		stamp, err := s.strand.Export(ctx, path, opts...)
+		if err != nil {
+			return nil, err
+		}
+		return stampFrom(stamp), nil
+	})
+}
+
+// DoctorJSON lists, in plain words, whatever stands between the node and this strand.
+func (s *Strand) DoctorJSON() (string, error) {
+	return call(s, func(ctx context.Context) (string, error) { return toJSON(s.strand.Doctor(ctx), nil) })
+}

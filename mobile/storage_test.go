@@ -1,0 +1,97 @@
+package mobile_test
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/mobile"
+)
+
+func decode[T any](text string, err error) (v T) {
+	check(err)
+	check(json.Unmarshal([]byte(text), &v))
+	return v
+}
+
+func awaitVoters(t *testing.T, s *mobile.Strand, count int) {
+	t.Helper()
+	for giveUp := time.Now().Add(patience * time.Millisecond); len(decode[strandline.Status](s.StatusJSON()).Storage) != count; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("there were never", count, "voters")
+		}
+	}
+}
+
+// addHost has a new host store the pair's strand.
+func (p pair) addHost(t *testing.T) *strandline.Node {
+	relays := decode[[]string](p.server.RelaysJSON())
+	host := must(strandline.Open(strandline.Config{Dir: t.TempDir(), Host: true, Relays: relays, RelayedOnly: true}))
+	t.Cleanup(func() { _ = host.Close() })
+	check(p.server.AddHost(host.HostAddress()))
+	return host
+}
+
+func TestRelaysAndHosts(t *testing.T) {
+	p := startPair(t)
+	spare := must(strandline.StartRelay(strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}))
+	t.Cleanup(func() { _ = spare.Close() })
+	wantCode(t, errOf(p.phone.AddRelay(spare.Address())), "forbidden")
+	must(p.server.AddRelay(spare.Address()))
+	equal(t, decode[[]string](p.server.RelaysJSON())[1], spare.Address())
+	must(p.server.RemoveRelay(spare.Address()))
+	equal(t, len(decode[[]string](p.server.RelaysJSON())), 1)
+
+	wantCode(t, p.server.AddHost("nonsense"), "invalid")
+	host := p.addHost(t)
+	equal(t, decode[[]string](p.server.HostsJSON())[0], host.Device())
+	must(p.server.RemoveHost(host.Device()))
+	equal(t, must(p.server.HostsJSON()), "[]")
+}
+
+func TestListingInvitations(t *testing.T) {
+	p := startPair(t)
+	equal(t, must(p.server.InvitationsJSON(mobile.ReadFresh)), "[]")
+	made := must(p.server.Invite(nil))
+	equal(t, decode[[]strandline.Invitation](p.phone.InvitationsJSON(mobile.ReadFresh))[0].ID, made.ID)
+}
+
+func TestALostPhoneIsReplacedWithItsRecoveryKey(t *testing.T) {
+	p := startPair(t)
+	p.addHost(t)
+	p.addHost(t)
+	awaitVoters(t, p.server, 3)
+	key, lost := must(p.server.NewRecoveryKey()), p.serverNode.Device()
+	check(p.serverNode.Close())
+
+	replacement := must(open(t, t.TempDir(), "").JoinWithRecoveryKey(must(p.phone.Address()), key.Key))
+	must(replacement.NameDevice("", "new phone"))
+	check(replacement.WaitReady(patience, nil))
+	for _, m := range decode[[]strandline.Member](replacement.MembersJSON(mobile.ReadFresh)) {
+		for _, d := range m.Devices {
+			equal(t, d.Removed, d.ID == lost)
+			equal(t, d.Name == "new phone", m.Can == "admin" && d.ID != lost)
+		}
+	}
+	must(replacement.Remove("ben"))
+}
+
+func TestExportAndRecoverWithNoMajority(t *testing.T) {
+	p := startPair(t)
+	must(p.server.Grant("ben", "admin"))
+	must(p.phone.Exec(take(3)))
+	equal(t, coins(p.phone, mobile.ReadFresh), 7)
+	check(p.serverNode.Close())
+
+	path := filepath.Join(t.TempDir(), "jar.db")
+	equal(t, must(p.phone.Export(path, mobile.ReadStale, patience)).Stale, true)
+	equal(t, coins(must(p.phoneNode.Create("copy", &mobile.CreateOptions{From: path})), mobile.ReadFresh), 7)
+	equal(t, decode[[]strandline.Finding](p.phone.DoctorJSON())[0].Severity, strandline.Problem)
+
+	equal(t, strings.Contains(must(p.phone.Recover(2*patience)).Warning, "is lost"), true)
+	must(p.phone.Exec(take(1)))
+	equal(t, coins(p.phone, mobile.ReadFresh), 6)
+}

@@ -1,0 +1,60 @@
+package strandline
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/roster"
+)
+
+// RecoveryKey lets an admin replace a lost device. See [Strand.NewRecoveryKey].
+type RecoveryKey struct {
+	// ID is what [Strand.Revoke] takes.
+	ID string `json:"id"`
+	// Key is the secret, which is short enough to copy by hand. Whoever has it can become the admin.
+	Key string `json:"key"`
+	// Address is the strand's, as [Strand.Address] returns it.
+	Address string `json:"address"`
+}
+
+// NewRecoveryKey commits a key that an admin keeps on paper, against the loss of this device. With it, [Node.Join] admits
+// a new device and removes this one. It works once and doesn't expire. It ends when this device makes another, or is removed.
+func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
+	key := invite.NewRecoveryKey(s.strand().ID())
+	private, err := key.Private(s.strand().ID())
+	if err != nil {
+		return RecoveryKey{}, err
+	}
+	l, _, err := s.issueWith(ctx, private, roster.Offer{Kind: roster.Recovery})
+	if err != nil {
+		return RecoveryKey{}, err
+	}
+	return RecoveryKey{ID: l.ID(), Key: key.String(), Address: l.Address()}, nil
+}
+
+// Address says where the strand can be found, for use with a recovery key. It needs no network, and admits nobody.
+func (s *Strand) Address() (string, error) {
+	l, err := s.link(nil)
+	if err != nil {
+		return "", err
+	}
+	return l.Address(), nil
+}
+
+// removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm.
+func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
+	var lost string
+	result, err := s.Query(ctx, SQL("SELECT issuer_device FROM strand_invitations WHERE id = ?", invite.IDOf(key)), Remote())
+	if err == nil {
+		err = result.Scan(&lost)
+	}
+	if err == nil {
+		_, err = s.Remove(ctx, lost)
+	}
+	if err != nil {
+		return failure.New(failure.From(err).Code, "this device has joined, but the lost one may not be removed yet: %v; join again with the same key", err)
+	}
+	return nil
+}
