@@ -4,10 +4,13 @@ import (
 	"context"
 	_ "embed"
 	"encoding/json"
-	"fmt"
-	"net/http"
+	"io"
+	"math"
+	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/net/websocket"
 
 	"github.com/strandline/strandline"
 )
@@ -18,34 +21,40 @@ var ledgerQuery string
 // checkEvery is how often an open page asks whether it is up to date, and how long it waits to hear.
 const checkEvery = 2 * time.Second
 
+// pageSize is how many payments or messages are shown at a time.
+const pageSize = 8
+
 // object is an event's JSON.
 type object = map[string]any
 
-// serveEvents keeps a page up to date with server-sent events.
-func (w *wallet) serveEvents(rw http.ResponseWriter, r *http.Request, phones []string) {
-	rw.Header().Set("Content-Type", "text/event-stream")
-	var mu sync.Mutex
-	send := func(event string, v any) {
-		mu.Lock()
-		defer mu.Unlock()
-		data, _ := json.Marshal(v) // every event is plain data
-		fmt.Fprintf(rw, "event: %s\ndata: %s\n\n", event, data)
-		_ = http.NewResponseController(rw).Flush() // if the page has gone, the request's context ends
-	}
-	circle := w.circle()
-	send("hello", object{"phones": phones, "phone": w.label, "joined": circle != nil, "offline": w.offline.Load()})
+// feed keeps one open page up to date.
+type feed struct {
+	*wallet
+	page *websocket.Conn
+}
+
+func (f feed) send(event string, data any) {
+	_ = websocket.JSON.Send(f.page, object{"event": event, "data": data}) // if the page has gone, reading from it ends
+}
+
+// serveEvents runs until the page goes or a source of events fails. The page then connects again.
+func (w *wallet) serveEvents(page *websocket.Conn, phones []string) {
+	f, circle := feed{w, page}, w.circle()
+	f.send("hello", object{"phones": phones, "phone": w.label, "joined": circle != nil, "offline": w.offline.Load()})
 	if circle == nil {
 		return
 	}
-
-	// When one source fails the reply ends, and the browser connects again.
-	ctx, cancel := context.WithCancel(r.Context())
+	ctx, cancel := context.WithCancel(page.Request().Context())
 	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, page) // the page sends nothing, so this only waits for it to close
+		cancel()
+	}()
 	var sources sync.WaitGroup
-	for _, source := range []func(context.Context, *strandline.Strand, func(string, any)) error{watchLedger, watchOutbox, watchFreshness} {
+	for _, source := range []func(context.Context, *strandline.Strand) error{f.watchLedger, f.watchOutbox, f.watchFreshness} {
 		sources.Go(func() {
-			if err := source(ctx, circle, send); err != nil && ctx.Err() == nil {
-				send("problem", err.Error())
+			if err := source(ctx, circle); err != nil && ctx.Err() == nil {
+				f.send("problem", err.Error())
 			}
 			cancel()
 		})
@@ -53,11 +62,20 @@ func (w *wallet) serveEvents(rw http.ResponseWriter, r *http.Request, phones []s
 	sources.Wait()
 }
 
-func watchLedger(ctx context.Context, circle *strandline.Strand, send func(string, any)) error {
+// before returns the seq below which the page wants a list to begin.
+func (f feed) before(list string) int64 {
+	seq, err := strconv.ParseInt(f.page.Request().FormValue(list), 10, 64)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return seq
+}
+
+func (f feed) watchLedger(ctx context.Context, circle *strandline.Strand) error {
 	if err := circle.WaitReady(ctx, nil); err != nil {
 		return err
 	}
-	for result, err := range circle.Watch(ctx, strandline.SQL(ledgerQuery)) {
+	for result, err := range circle.Watch(ctx, strandline.SQL(ledgerQuery, f.before("payments"), f.before("messages"), pageSize+1)) {
 		var ledger []byte
 		if err == nil {
 			err = result.Scan(&ledger)
@@ -65,30 +83,30 @@ func watchLedger(ctx context.Context, circle *strandline.Strand, send func(strin
 		if err != nil {
 			return err
 		}
-		send("ledger", object{"position": result.Position, "ledger": json.RawMessage(ledger)})
+		f.send("ledger", object{"position": result.Position, "pageSize": pageSize, "ledger": json.RawMessage(ledger)})
 	}
 	return nil
 }
 
-func watchOutbox(ctx context.Context, circle *strandline.Strand, send func(string, any)) error {
+func (f feed) watchOutbox(ctx context.Context, circle *strandline.Strand) error {
 	for writes, err := range circle.WatchOutbox(ctx) {
 		if err != nil {
 			return err
 		}
-		send("outbox", writes)
+		f.send("outbox", writes)
 	}
 	return nil
 }
 
 // watchFreshness tells the page whether to trust what it shows. A live query reads the local replica, which can't know
 // that it has been cut off. A fresh read succeeds only if a majority confirms that the replica is current.
-func watchFreshness(ctx context.Context, circle *strandline.Strand, send func(string, any)) error {
+func (f feed) watchFreshness(ctx context.Context, circle *strandline.Strand) error {
 	tick := time.Tick(checkEvery)
 	for {
 		check, cancel := context.WithTimeout(ctx, checkEvery)
 		_, err := circle.Query(check, strandline.SQL("SELECT 1"))
 		cancel()
-		send("fresh", err == nil)
+		f.send("fresh", object{"fresh": err == nil, "offline": f.offline.Load()})
 		select {
 		case <-tick:
 		case <-ctx.Done():

@@ -6,7 +6,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
@@ -42,31 +41,29 @@ func run(ctx context.Context, dir string, relays []string, listen string) error 
 		if err != nil {
 			return err
 		}
-		return errors.Join(serve(ctx, listen, w), w.node.Close())
+		return errors.Join(serve(ctx, dir, listen, w), w.node.Close())
 	}
 	v, err := startVillage(ctx)
 	if err != nil {
 		return err
 	}
-	return errors.Join(serve(ctx, listen, v.wallets...), v.close())
+	return errors.Join(serve(ctx, v.dir, listen, v.wallets...), v.close())
 }
 
 // serve shows the wallets until ctx ends.
-func serve(ctx context.Context, listen string, wallets ...*wallet) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", listen)
+func serve(ctx context.Context, dir, listen string, wallets ...*wallet) error {
+	listener, secret, err := listenForPage(ctx, dir, listen)
 	if err != nil {
 		return err
 	}
-	// Whoever can reach a page can spend from it. Other users and other sites can't guess this path.
-	secret := "/" + strings.ToLower(rand.Text())
 	server := &http.Server{
-		Handler:           http.StripPrefix(secret, site(wallets)),
+		Handler:           http.StripPrefix("/"+secret, site(wallets)),
 		ReadHeaderTimeout: 10 * time.Second,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 
-	fmt.Printf("Open http://%s%s/%s/\n", listener.Addr(), secret, wallets[0].label)
+	fmt.Printf("Open http://%s/%s/%s/\n", listener.Addr(), secret, wallets[0].label)
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline"
@@ -17,7 +19,7 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 	t.Cleanup(func() { _ = v.close() })
 	ada, ben := v.wallets[0].circle(), v.wallets[1].circle()
 	ledger := func() (text string) {
-		result, err := ada.Query(ctx, strandline.SQL(ledgerQuery))
+		result, err := ada.Query(ctx, strandline.SQL(ledgerQuery, int64(math.MaxInt64), int64(math.MaxInt64), pageSize))
 		if err != nil || result.Scan(&text) != nil {
 			t.Fatal(result, err)
 		}
@@ -52,5 +54,37 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 	}
 	if _, err := ben.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), "+toAda+", 155, '')"); err != nil {
 		t.Errorf("he can't spend his last credit: %v", err)
+	}
+}
+
+func TestQueuedWritesSurviveAMigration(t *testing.T) {
+	ctx := t.Context()
+	v, err := startVillage(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = v.close() })
+	ada, ben := v.wallets[0], v.wallets[1]
+	ben.setOffline(true)
+	payment, payErr := ben.pay(ctx, strings.Repeat("1", 36), ada.circle().Member(), 5, "Eggs")
+	message, sayErr := ben.say(ctx, strings.Repeat("2", 36), "Thanks")
+
+	// Each table and view gains a column. Dropping a view drops its trigger, so that is made again as it was.
+	_, triggers, _ := strings.Cut(string(schema), "CREATE TRIGGER")
+	migration, err := strandline.Script(`
+		ALTER TABLE payments ADD receipt TEXT; DROP VIEW pay; CREATE VIEW pay AS SELECT receipt, id, payee, amount, memo FROM payments;
+		ALTER TABLE messages ADD topic TEXT; DROP VIEW say; CREATE VIEW say AS SELECT topic, id, body FROM messages;
+		CREATE TRIGGER` + triggers)
+	if err == nil {
+		_, err = ada.circle().Batch(ctx, migration)
+	}
+	if err := errors.Join(payErr, sayErr, err); err != nil {
+		t.Fatal(err)
+	}
+	ben.setOffline(false)
+	for _, id := range []string{payment, message} {
+		if write, err := ben.circle().Await(ctx, id); err != nil || write.State != strandline.Committed {
+			t.Errorf("%+v, %v", write, err)
+		}
 	}
 }

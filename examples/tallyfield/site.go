@@ -7,7 +7,10 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
+
+	"golang.org/x/net/websocket"
 
 	"github.com/strandline/strandline"
 )
@@ -26,7 +29,7 @@ func site(wallets []*wallet) http.Handler {
 	for _, w := range wallets {
 		root := "/" + w.label
 		mux.Handle("GET "+root+"/", http.StripPrefix(root, http.FileServerFS(files)))
-		mux.HandleFunc("GET "+root+"/events", func(rw http.ResponseWriter, r *http.Request) { w.serveEvents(rw, r, labels) })
+		mux.Handle("GET "+root+"/events", websocket.Handler(func(page *websocket.Conn) { w.serveEvents(page, labels) }))
 		mux.HandleFunc("POST "+root+"/{action}", w.serveAction)
 	}
 	return http.NewCrossOriginProtection().Handler(mux)
@@ -61,7 +64,7 @@ func (w *wallet) serveAction(rw http.ResponseWriter, r *http.Request) {
 func (w *wallet) act(ctx context.Context, action string, f form) (reply string, err error) {
 	switch circle := w.circle(); {
 	case circle == nil && action == "found":
-		return "", w.found(ctx, f.Name)
+		return "", w.found(ctx, f.Name, hostAddresses(f.Text))
 	case circle == nil && action == "join":
 		return "", w.join(ctx, f.Link, f.Name)
 	case circle == nil:
@@ -77,10 +80,23 @@ func (w *wallet) act(ctx context.Context, action string, f form) (reply string, 
 	case action == "invite":
 		invitation, err := circle.Invite(ctx, strandline.InviteOptions{})
 		return invitation.Link, err
+	case action == "host":
+		return "", circle.AddHost(ctx, f.Text)
 	case action == "signal":
 		w.setOffline(f.Offline)
 		return "", nil
 	default:
 		return "", errors.New("this wallet can't do that")
 	}
+}
+
+// hostAddresses splits pasted text where each address begins, since one may be wrapped over several lines.
+func hostAddresses(text string) (addresses []string) {
+	for word := range strings.FieldsSeq(text) {
+		if len(addresses) == 0 || strings.HasPrefix(word, "host:") {
+			addresses = append(addresses, "")
+		}
+		addresses[len(addresses)-1] += word
+	}
+	return addresses
 }

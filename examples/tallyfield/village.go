@@ -53,7 +53,7 @@ func (v *village) openPhones(context.Context) (err error) {
 
 func (v *village) formCircle(ctx context.Context) error {
 	ada := v.wallets[0]
-	if err := ada.found(ctx, villagers[0]); err != nil {
+	if err := ada.found(ctx, villagers[0], nil); err != nil {
 		return err
 	}
 	for i, name := range villagers[1:] {
@@ -76,7 +76,7 @@ func (v *village) formCircle(ctx context.Context) error {
 // trade gives the ledger a past.
 func (v *village) trade(ctx context.Context) error {
 	ada, ben, cleo := v.wallets[0].circle(), v.wallets[1].circle(), v.wallets[2].circle()
-	const pay, say = "INSERT INTO pay VALUES (uuid7(), ?, ?, ?)", "INSERT INTO say VALUES (uuid7(), ?)"
+	const pay, say = "INSERT INTO pay(id, payee, amount, memo) VALUES (uuid7(), ?, ?, ?)", "INSERT INTO say(id, body) VALUES (uuid7(), ?)"
 	for _, step := range []struct {
 		by *strandline.Strand
 		do strandline.Statement

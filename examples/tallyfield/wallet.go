@@ -35,21 +35,21 @@ func openWallet(label string, c strandline.Config) (*wallet, error) {
 
 // circle returns the wallet's strand, or nil before it has founded or joined one.
 func (w *wallet) circle() *strandline.Strand {
-	if strands := w.node.Strands(); len(strands) > 0 {
+	if strands := w.node.Strands(); len(strands) > 0 && strands[0].Member() != "" {
 		return strands[0]
 	}
 	return nil
 }
 
-func (w *wallet) found(ctx context.Context, name string) error {
-	if len(w.config.Relays) == 0 {
-		return errors.New("others need a relay to find your circle: run `strandline relay`, and start the wallet with -relay and its address")
+func (w *wallet) found(ctx context.Context, name string, hosts []string) error {
+	if len(w.config.Relays) == 0 && len(hosts) == 0 { // a host brings its own
+		return errors.New("others need a relay to find your circle: give a host's address, or start the wallet with -relay and a relay's")
 	}
 	path := filepath.Join(w.config.Dir, "schema.sql")
 	if err := os.WriteFile(path, schema, 0o600); err != nil {
 		return err
 	}
-	_, err := w.node.Create(ctx, "tallyfield", strandline.CreateOptions{As: name, From: path, DefaultCan: memberCan})
+	_, err := w.node.Create(ctx, "tallyfield", strandline.CreateOptions{As: name, From: path, DefaultCan: memberCan, Hosts: hosts})
 	return errors.Join(err, os.Remove(path))
 }
 
@@ -60,12 +60,13 @@ func (w *wallet) join(ctx context.Context, link, name string) error {
 
 // pay goes through the outbox whether or not there is a network, so there is one way to pay and one way to learn the
 // outcome. The page makes the id, and it is also the key: a form sent twice pays once.
+// The statement names its columns, since it may wait in the outbox until after the view has gained another.
 func (w *wallet) pay(ctx context.Context, id, payee string, amount int64, memo string) (write string, err error) {
-	return w.queue(ctx, id, strandline.SQL("INSERT INTO pay VALUES (?, ?, ?, ?)", id, payee, amount, memo))
+	return w.queue(ctx, id, strandline.SQL("INSERT INTO pay(id, payee, amount, memo) VALUES (?, ?, ?, ?)", id, payee, amount, memo))
 }
 
 func (w *wallet) say(ctx context.Context, id, body string) (write string, err error) {
-	return w.queue(ctx, id, strandline.SQL("INSERT INTO say VALUES (?, ?)", id, body))
+	return w.queue(ctx, id, strandline.SQL("INSERT INTO say(id, body) VALUES (?, ?)", id, body))
 }
 
 func (w *wallet) queue(ctx context.Context, key string, s strandline.Statement) (write string, err error) {

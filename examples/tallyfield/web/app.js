@@ -1,26 +1,51 @@
 // The page keeps no state of its own: it draws what the node last sent, and posts what the member asks for.
+import { $ } from "./dom.js";
 import { draw } from "./view.js";
 
-const $ = (selector) => document.querySelector(selector);
-const state = { ledger: null, position: 0, outbox: [], fresh: false, confirmedAt: null };
-let events;
+const state = {
+  ledger: null,
+  position: 0,
+  outbox: [],
+  running: true,
+  fresh: false,
+  confirmedAt: null,
+  // For each list, the seq below which each of the pages that the member has turned to begins.
+  turned: { payments: [], messages: [] },
+};
 
+const handlers = {
+  hello: greet,
+  ledger: (view) => Object.assign(state, view),
+  outbox: (writes) => (state.outbox = writes ?? []),
+  fresh({ fresh, offline }) {
+    if (!switching) $("#signal input").checked = offline; // another tab may have changed it
+    setFresh(fresh);
+  },
+  problem: toast,
+};
+
+// Browsers allow a site six HTTP connections, so six tabs of server-sent events would leave none to pay with.
+// WebSockets don't count towards that.
+let socket, reconnection;
 function listen() {
-  events?.close();
-  events = new EventSource("events");
-  const on = (name, handle) =>
-    events.addEventListener(name, (event) => {
-      handle(JSON.parse(event.data));
-      update();
-    });
-  on("hello", greet);
-  on("ledger", (view) => Object.assign(state, view));
-  on("outbox", (writes) => (state.outbox = writes ?? []));
-  on("fresh", setFresh);
-  on("problem", toast);
-  events.onerror = () => {
+  clearTimeout(reconnection);
+  if (socket) socket.onmessage = socket.onclose = null;
+  socket?.close();
+  const url = new URL("events", location.href.replace(/^http/, "ws"));
+  for (const [list, seqs] of Object.entries(state.turned)) if (seqs.length) url.searchParams.set(list, seqs.at(-1));
+  let greeted = false;
+  socket = new WebSocket(url);
+  socket.onmessage = (message) => {
+    const { event, data } = JSON.parse(message.data);
+    state.running = greeted = true;
+    handlers[event](data);
+    update();
+  };
+  socket.onclose = () => {
+    state.running = greeted;
     setFresh(false);
     update();
+    reconnection = setTimeout(listen, 1000);
   };
 }
 
@@ -31,11 +56,11 @@ function setFresh(fresh) {
 
 function greet({ phones, phone, joined, offline }) {
   $("#welcome").hidden = joined;
+  $("#copying").hidden = !joined || state.ledger !== null;
   $("#signal").hidden = !joined;
   $("#signal input").checked = offline;
-  if (!joined) events.close();
-  if (phones.length === 1) return;
-  $("#phones").replaceChildren(
+  if (phones.length === 1 || $("#phones a")) return;
+  $("#phones").append(
     ...phones.map((label) =>
       Object.assign(document.createElement("a"), {
         href: `../${label}/`,
@@ -46,21 +71,43 @@ function greet({ phones, phone, joined, offline }) {
   );
 }
 
+const actions = {
+  dismiss: (id) => post("dismiss", { id }).catch(complain),
+  editCredit,
+  older(list, seq) {
+    if (state.turned[list].at(-1) !== seq) state.turned[list].push(seq); // a second click may beat the new page
+    listen();
+  },
+  newer(list) {
+    state.turned[list].pop();
+    listen();
+  },
+};
+
 function update() {
   if (!state.ledger) return;
   // A committed write needs no more attention once the ledger on the page shows it.
   const shown = (write) => write.state === "committed" && write.position <= state.position;
   for (const { id } of state.outbox.filter(shown)) post("dismiss", { id }).catch(() => {}); // another tab may be first
   state.outbox = state.outbox.filter((write) => !shown(write));
-  draw(state, { dismiss: (id) => post("dismiss", { id }).catch(complain), editCredit });
+  draw(state, actions);
+  $("#copying").hidden = true;
   $("#wallet").hidden = false;
 }
 
 async function post(action, fields = {}) {
-  const response = await fetch(action, { method: "POST", body: JSON.stringify(fields) });
+  const response = await fetch(action, { method: "POST", body: JSON.stringify(fields) }).catch(() => {
+    throw new Error("The wallet isn’t running. Start it, and try again.");
+  });
   const text = await response.text();
   if (!response.ok) throw new Error(text);
   return text;
+}
+
+// queue posts a write, and turns to the page on which it will appear.
+async function queue(action, list, fields) {
+  await post(action, fields);
+  if (state.turned[list].splice(0).length) listen();
 }
 
 function fieldsOf(form) {
@@ -74,45 +121,59 @@ function onSubmit(form, send) {
   form.oninput = () => (id = crypto.randomUUID());
   form.onsubmit = async (event) => {
     event.preventDefault();
-    event.submitter.disabled = true;
+    if (form.ariaBusy) return; // disabling the button would take the focus from it
+    form.ariaBusy = "true";
     try {
-      await send({ id, ...fieldsOf(form) }, event.submitter.value);
+      await send({ id, ...fieldsOf(form) });
       for (const input of form.querySelectorAll("input, textarea")) input.value = ""; // reset() would change the payee too
       id = crypto.randomUUID();
     } catch (error) {
       complain(error);
     }
-    event.submitter.disabled = false;
+    form.ariaBusy = null;
   };
 }
 
+// ask shows a dialog's form, and posts it unless the member cancels.
+function ask(dialog, action) {
+  dialog.returnValue = "";
+  dialog.onclose = () => dialog.returnValue === "save" && post(action, fieldsOf(dialog.querySelector("form"))).catch(complain);
+  dialog.showModal();
+}
+
 function editCredit(member) {
-  const dialog = $("#credit");
-  const form = dialog.querySelector("form");
+  const form = $("#credit form");
   form.member.value = member.id;
   form.amount.value = member.credit;
-  dialog.returnValue = "";
-  dialog.onclose = () => dialog.returnValue === "save" && post("credit", fieldsOf(form)).catch(complain);
-  dialog.showModal();
+  ask($("#credit"), "credit");
 }
 
 let toastTimer;
 function toast(text) {
   Object.assign($("#toast"), { textContent: text, hidden: false });
   clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => ($("#toast").hidden = true), 6000);
+  toastTimer = setTimeout(() => ($("#toast").hidden = true), 8000);
 }
 
 const complain = (error) => toast(error.message);
 
-onSubmit($("#pay"), (fields) => post("pay", fields));
-onSubmit($("#say"), (fields) => post("say", fields));
-onSubmit($("#join"), (fields, action) => post(action, fields).then(listen));
+onSubmit($("#pay"), (fields) => queue("pay", "payments", fields));
+onSubmit($("#say"), (fields) => queue("say", "messages", fields));
+onSubmit($("#join"), (fields) => post("join", fields).then(listen));
+onSubmit($("#found"), (fields) => post("found", fields).then(listen));
 
-$("#signal input").onchange = ({ target }) => {
+let switching = false;
+$("#signal input").onchange = async ({ target }) => {
   setFresh(false);
   update();
-  post("signal", { offline: target.checked }).catch(complain);
+  switching = true;
+  await post("signal", { offline: target.checked }).catch(complain);
+  switching = false;
+};
+
+$("#add-host").onclick = () => {
+  $("#host form").reset();
+  ask($("#host"), "host");
 };
 
 $("#invite").onclick = () =>

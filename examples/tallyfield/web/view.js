@@ -1,12 +1,5 @@
 // Other members wrote the names, memos and messages here, so they only ever become text nodes.
-
-const $ = (selector) => document.querySelector(selector);
-
-function h(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
+import { $, h, setRows, setText } from "./dom.js";
 
 const number = (n) => n.toLocaleString();
 const signed = (n) => (n < 0 ? "−" : n > 0 ? "+" : "") + number(Math.abs(n));
@@ -22,71 +15,121 @@ function when(seconds) {
 const reasons = { over_limit: "over your credit limit", bad_payee: "they are not a member", duplicate: "already paid" };
 const explain = (reason) => Object.entries(reasons).find(([code]) => reason.includes(code))?.[1] ?? reason;
 
-function row(member, title, detail, { amount = "", className = "" } = {}) {
+function row(id, member, title, detail, { amount = "", className = "" } = {}) {
   const avatar = h("span", { className: "avatar", ariaHidden: "true" }, [...member.name][0]);
   avatar.style.setProperty("--hue", [...member.name].reduce((hue, c) => (hue * 31 + c.codePointAt(0)) % 360, 0));
-  return h("li", { className }, avatar, h("div", {}, h("span", {}, title), h("small", {}, ...detail)), amount);
+  return h("li", { id, className }, avatar, h("div", {}, h("span", {}, title), h("small", {}, ...detail)), amount);
 }
 
 const amountOf = (text, kind = "") => h("span", { className: `amount ${kind}` }, text);
 
-export function draw({ ledger, outbox, fresh, confirmedAt, position }, actions) {
+// queued returns the outbox's writes to one view, newest first, with their arguments. The first of those is the row's id.
+function queued(outbox, view) {
+  const inserts = new RegExp(`^INSERT INTO ${view}\\b`);
+  return outbox
+    .filter(({ statements: [s] }) => inserts.test(s?.sql))
+    .map((write) => ({ ...write, args: write.statements[0].args }))
+    .reverse();
+}
+
+export function draw(state, actions) {
+  const { ledger, outbox } = state;
   const byID = new Map(ledger.members.map((m) => [m.id, m]));
   const member = (id) => byID.get(id) ?? { id, name: "Someone" };
   const me = member(ledger.me);
   const active = ledger.members.filter((m) => !m.removed).sort((a, b) => a.name.localeCompare(b.name));
   const can = (capability) => me.can.split(",").some((held) => held === capability || held === "admin");
+  const unsettled = (view, settled) =>
+    queued(outbox, view).filter((write) => write.state === "rejected" || !settled.some(({ id }) => id === write.args[0]));
+  const [payments, messages] = [unsettled("pay", ledger.payments), unsettled("say", ledger.messages)];
 
-  $("#owner").textContent = `${me.name}’s balance`;
-  $("#balance").textContent = signed(me.balance);
-  $("#spendable").textContent = `${number(Math.max(0, me.balance + me.credit))} to spend · credit limit ${number(me.credit)}`;
-  $("#account").classList.toggle("stale", !fresh);
-  $("#freshness").textContent = fresh
-    ? `Up to date at position ${number(position)}`
-    : `May be out of date${confirmedAt ? ` since ${clock(confirmedAt)}` : ""}`;
-  $("#invite").hidden = !can("invite");
-
+  drawAccount(state, me, payments);
+  drawStorage(ledger.storage, member, can("admin"));
+  drawDecline(payments, member, actions);
   drawPayees(active.filter((m) => m !== me));
-  $("#members").replaceChildren(
-    ...active.map((m) => {
+  $("#invite").hidden = !can("invite");
+  setRows(
+    $("#members"),
+    active.map((m) => {
       const limit = `Limit ${number(m.credit)}`;
       const amount = amountOf(signed(m.balance), m.balance > 0 ? "gain" : "");
-      return row(m, m === me ? `${m.name} (you)` : m.name, [can("admin") ? link(limit, () => actions.editCredit(m)) : limit], { amount });
+      const detail = [can("admin") ? link(limit, () => actions.editCredit(m)) : limit];
+      return row(`member-${m.id}`, m, m === me ? `${m.name} (you)` : m.name, detail, { amount });
     }),
   );
 
-  // Writes in the outbox, newest first, above what the ledger has. Their first argument is the row's id.
-  const pending = (view, settled) =>
-    outbox
-      .filter(({ statements: [s] }) => s?.sql.startsWith(`INSERT INTO ${view} `) && !settled.some(({ id }) => id === s.args[0]))
-      .reverse();
-  const progress = (write) =>
-    write.state === "rejected"
-      ? { className: "declined", detail: [`Declined: ${explain(write.reason)} · `, link("Dismiss", () => actions.dismiss(write.id))] }
-      : { className: "waiting", detail: [fresh ? "Sending…" : "Waiting for a connection"] };
-
-  $("#payments").replaceChildren(
-    ...pending("pay", ledger.payments).map((write) => {
-      const [, payee, amount, memo] = write.statements[0].args;
-      const { className, detail } = progress(write);
-      return row(member(payee), memo || `To ${member(payee).name}`, detail, { className, amount: amountOf(signed(-amount)) });
+  function waitingRow(write, who, title, amount) {
+    const [className, ...detail] =
+      write.state === "rejected"
+        ? ["declined", `Declined: ${explain(write.reason)} · `, link("Dismiss", () => actions.dismiss(write.id))]
+        : ["waiting", state.fresh ? "Sending…" : "Waiting for a connection"];
+    return row(`write-${write.id}`, who, title, detail, { className, amount });
+  }
+  drawHistory("payments", state, actions, {
+    waiting: payments.map((write) => {
+      const [, payee, amount, memo] = write.args;
+      return waitingRow(write, member(payee), memo || `To ${member(payee).name}`, amountOf(signed(-amount)));
     }),
-    ...ledger.payments.map((p) => paymentRow(p, member(p.payer), member(p.payee), me)),
-  );
-  $("#messages").replaceChildren(
-    ...pending("say", ledger.messages).map((write) => row(me, write.statements[0].args[1], progress(write).detail, progress(write))),
-    ...ledger.messages.map((m) => row(member(m.author), m.body, [`${member(m.author).name} · ${when(m.at)}`])),
-  );
+    rowOf: (p) => paymentRow(p, member(p.payer), member(p.payee), me),
+  });
+  drawHistory("messages", state, actions, {
+    waiting: messages.map((write) => waitingRow(write, me, write.args[1])),
+    rowOf: (m) => row(`message-${m.seq}`, member(m.author), m.body, [`${member(m.author).name} · ${when(m.at)}`]),
+  });
 }
 
-function paymentRow({ amount, memo, at }, payer, payee, me) {
+function drawAccount({ running, fresh, confirmedAt, position }, me, payments) {
+  const waiting = payments.filter((write) => write.state !== "rejected").reduce((sum, write) => sum + write.args[2], 0);
+  const left = `${number(Math.max(0, me.balance + me.credit - waiting))} to spend`;
+  const stale = `May be out of date${confirmedAt ? ` since ${clock(confirmedAt)}` : ""}`;
+  setText("#owner", `${me.name}’s balance`);
+  setText("#balance", signed(me.balance));
+  setText("#spendable", waiting ? `${left}, after ${number(waiting)} waiting to be sent` : `${left} · credit limit ${number(me.credit)}`);
+  setText("#freshness", fresh ? `Up to date at position ${number(position)}` : running ? stale : `${stale}: the wallet isn’t running`);
+  $("#account").classList.toggle("stale", !fresh);
+}
+
+// Payments settle while most of the devices that store the circle are online. Fewer than three can spare none.
+function drawStorage(storage, member, admin) {
+  $("#storage").hidden = storage.length >= 3;
+  $("#add-host").hidden = !admin;
+  const names = storage.map((device) => (device.host ? "a host" : `${member(device.member).name}’s wallet`));
+  const who = `${new Intl.ListFormat("en").format(names)} ${names.length > 1 ? "are both" : "is"}`;
+  const needed = storage.length === 1 ? "two hosts" : "one more host";
+  setText("#storage p", `Payments settle only while ${who} online. At other times they wait, and nobody can join. With ${needed}, any one can be away.`);
+}
+
+// On a phone the list of payments is off the screen, so the newest decline also floats above the page.
+function drawDecline(payments, member, actions) {
+  const [write, ...others] = payments.filter(({ state }) => state === "rejected");
+  $("#decline").hidden = !write;
+  if (!write) return;
+  const [, payee, amount] = write.args;
+  const more = others.length ? ` ${others.length} more declined.` : "";
+  setText("#decline p", `${number(amount)} to ${member(payee).name} was declined: ${explain(write.reason)}.${more}`);
+  $("#decline button").onclick = () => actions.dismiss(write.id);
+}
+
+// drawHistory shows one page of a list. The node sends one row more than a page, if there is one, to say that there are older ones.
+function drawHistory(list, { ledger, pageSize, turned }, actions, { waiting, rowOf }) {
+  const page = ledger[list].slice(0, pageSize);
+  const [hasNewer, hasOlder] = [turned[list].length > 0, ledger[list].length > pageSize];
+  setRows($(`#${list}`), [...(hasNewer ? [] : waiting), ...page.map(rowOf)]);
+  const pager = $(`#${list} + .pager`);
+  const [newer, older] = pager.children;
+  pager.hidden = !hasNewer && !hasOlder;
+  Object.assign(newer, { ariaDisabled: String(!hasNewer), onclick: () => hasNewer && actions.newer(list) });
+  Object.assign(older, { ariaDisabled: String(!hasOlder), onclick: () => hasOlder && actions.older(list, page.at(-1).seq) });
+}
+
+function paymentRow({ seq, amount, memo, at }, payer, payee, me) {
   const [other, who, shown] =
     payer === me
       ? [payee, `You paid ${payee.name}`, amountOf(signed(-amount))]
       : payee === me
         ? [payer, `${payer.name} paid you`, amountOf(signed(amount), "gain")]
         : [payer, `${payer.name} paid ${payee.name}`, amountOf(number(amount), "others")];
-  return row(other, memo || "Payment", [`${who} · ${when(at)}`], { amount: shown });
+  return row(`payment-${seq}`, other, memo || "Payment", [`${who} · ${when(at)}`], { amount: shown });
 }
 
 // Redrawing the list would close it under the member's finger, so it changes only when the members do.

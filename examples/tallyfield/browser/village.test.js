@@ -1,53 +1,14 @@
-// Plays through the village in a real browser: $CHROMIUM, or chromium on the PATH. With SCREENSHOT set, it saves one there.
+// Plays through the village in a real browser. With SCREENSHOT set, it saves one there.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { before, test } from "node:test";
+import { inView, openPage, pay, phone, sees, startWallet } from "./rig.js";
 
-const work = mkdtempSync(join(tmpdir(), "tallyfield-test"));
-const scriptErrors = [];
-let village, browser, ada, ben, newcomer;
+let ada, ben, newcomer;
 
 before(async () => {
-  execFileSync("go", ["build", "-o", join(work, "tallyfield"), ".."], { stdio: "inherit" });
-  village = spawn(join(work, "tallyfield"), { stdio: ["ignore", "pipe", "inherit"] });
-  const { value: greeting } = await createInterface(village.stdout)[Symbol.asyncIterator]().next();
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"],
-  });
-  [ada, ben, newcomer] = await Promise.all(
-    ["ada", "ben", "new-phone"].map(async (phone) => {
-      const page = await browser.newPage({ viewport: { width: 1180, height: 680 }, deviceScaleFactor: 1.5, locale: "en-GB" });
-      page.setDefaultTimeout(15_000);
-      page.on("pageerror", (error) => scriptErrors.push(error));
-      await page.goto(new URL(`../${phone}/`, greeting.match(/http\S+/)[0]).href);
-      return page;
-    }),
-  );
+  const { url } = await startWallet();
+  [ada, ben, newcomer] = await Promise.all(["ada", "ben", "new-phone"].map((label) => openPage(new URL(`../${label}/`, url).href)));
 });
-
-after(async () => {
-  await browser?.close();
-  if (village?.kill()) await once(village, "exit");
-  rmSync(work, { recursive: true });
-  assert.deepEqual(scriptErrors, []);
-});
-
-const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-
-async function pay(page, payee, amount, memo) {
-  await page.getByLabel("To").first().selectOption({ label: payee });
-  await page.getByLabel("Amount").fill(String(amount));
-  await page.getByLabel("For", { exact: true }).fill(memo);
-  await page.getByRole("button", { name: "Pay" }).click();
-  await sees(page, "#payments li", memo);
-}
 
 test("the payee sees a payment live", async () => {
   await sees(ada, "#balance", /^\+61$/);
@@ -77,7 +38,7 @@ test("a newcomer joins by link, and can spend once given credit", async () => {
   await newcomer.getByLabel("Invitation link").fill(link.slice(0, -4));
   await newcomer.getByRole("button", { name: "Join" }).click();
   await sees(newcomer, "#toast", /link/);
-  await newcomer.getByLabel("Invitation link").fill(link);
+  await newcomer.getByLabel("Invitation link").fill(`Hi Dev! Here it is: <${link}>. See you`);
   await newcomer.getByRole("button", { name: "Join" }).click();
   await pay(newcomer, "Cleo", 6, "A basket of plums");
   await sees(newcomer, ".declined", "over your credit limit");
@@ -94,6 +55,7 @@ test("offline payments wait, then settle or are declined, while the others carry
   await ada.getByRole("switch").check();
   await sees(ada, "#freshness", "May be out of date");
   await pay(ada, "Ben", 30, "Firewood, half a cord");
+  await sees(ada, "#spendable", "243 to spend, after 30 waiting");
   await pay(ada, "Cleo", 900, "The old tractor");
   await sees(ada, ".waiting", /Firewood.*Waiting for a connection/);
   await pay(ben, "Ada", 15, "Fiddle lesson");
@@ -105,11 +67,12 @@ test("offline payments wait, then settle or are declined, while the others carry
   await sees(ada, ".declined", /tractor.*over your credit limit/);
   await sees(ada, "#freshness", "Up to date");
   await sees(ben, "#payments li", /Firewood.*Ada paid you/);
-  if (process.env.SCREENSHOT) await ada.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
 
   await ada.reload();
   await ada.getByRole("button", { name: "Dismiss" }).click();
   await ada.locator(".declined").waitFor({ state: "detached" });
+  await sees(ada, "#freshness", "Up to date");
+  if (process.env.SCREENSHOT) await ada.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
 });
 
 test("messages arrive as text", async () => {
@@ -118,7 +81,47 @@ test("messages arrive as text", async () => {
   await sees(newcomer, "#messages li", "<b>Seedlings</b> to swap");
 });
 
-test("the page fits a phone", async () => {
-  await ada.setViewportSize({ width: 360, height: 740 });
-  assert.equal(await ada.evaluate(() => document.documentElement.scrollWidth), 360);
+test("the focus stays put while the page changes", async () => {
+  const focused = () => ada.evaluate(() => document.activeElement.closest("li, form")?.textContent ?? "");
+  await ada.locator("#members li", { hasText: "Ben" }).getByRole("button").focus();
+  await pay(ben, "Cleo", 2, "Twine");
+  await sees(ada, "#members li", /Ben.*−45/);
+  assert.match(await focused(), /Ben/);
+
+  await pay(ada, "Ben", 1, "A nail");
+  await sees(ada, "#payments li", /A nail.*You paid/);
+  assert.equal(await ada.evaluate(() => document.activeElement.textContent), "Pay");
+});
+
+test("the history turns back to its first payment, and holds still", async () => {
+  const memos = () => ada.locator("#payments li div > span").allTextContents();
+  const newest = await memos();
+  await ada.getByRole("button", { name: "Older payments" }).click();
+  await sees(ada, "#payments li", "Bicycle repair");
+  const oldest = await memos();
+  assert.deepEqual([newest.length, ...oldest], [8, "Sourdough and eggs", "Bicycle repair"]);
+
+  await pay(ben, "Ada", 3, "Rhubarb");
+  await sees(ada, "#balance", /^\+60$/);
+  assert.deepEqual(await memos(), oldest);
+  await ada.getByRole("button", { name: "Newer payments" }).click();
+  await sees(ada, "#payments li", "Rhubarb");
+});
+
+test("ten tabs can all pay and see", async () => {
+  const tabs = [];
+  while (tabs.length < 9) tabs.push(await openPage(ben.url(), ben.context()));
+  await pay(tabs.at(-1), "Ada", 1, "From the tenth tab");
+  for (const tab of [ben, ...tabs]) await sees(tab, "#payments li", /From the tenth tab.*You paid/);
+  for (const tab of tabs) await tab.close();
+});
+
+test("the page fits a phone, and shows a decline without scrolling", async () => {
+  await ada.setViewportSize(phone);
+  await pay(ada, "Ben", 5000, "A barn");
+  await sees(ada, "#decline", "5,000 to Ben was declined: over your credit limit");
+  assert.ok(await inView(ada.locator("#decline")));
+  assert.equal(await ada.evaluate(() => document.documentElement.scrollWidth), phone.width);
+  await ada.getByRole("button", { name: "OK" }).click();
+  await ada.locator(".declined").waitFor({ state: "detached" });
 });
