@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -53,11 +52,6 @@ func (p hranaPath) check() error {
 	}
 }
 
-// buffers hold a request's body and then its reply's.
-var buffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, 4<<10)) }}
-
-const maxPooledBuffer = 256 << 10
-
 func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath) error {
 	if err := p.check(); err != nil {
 		return err
@@ -72,15 +66,14 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		return failure.New(failure.NotFound, "Hrana takes a POST to pipeline or cursor")
 	}
 
-	buffer := buffers.Get().(*bytes.Buffer)
-	defer func() {
-		if buffer.Reset(); buffer.Cap() <= maxPooledBuffer {
-			buffers.Put(buffer)
-		}
-	}()
-	pipeline, err := readPipeline(w, r, p.endpoint, buffer)
+	pipeline, err := readPipeline(w, r, p.endpoint)
 	if err != nil {
-		return malformed(err)
+		return err
+	}
+	if pipeline.Baton == "" { // what has been started is finished
+		if err := s.admission.admit(r.Context()); err != nil {
+			return err
+		}
 	}
 	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
 	if err != nil {
@@ -91,7 +84,8 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
 	}
 
-	buffer.Reset()
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer recycle(buffer)
 	if p.endpoint == "cursor" {
 		writeBody(w, hrana.AppendCursor(buffer.AvailableBuffer(), reply.Baton, reply.Responses[0]))
 	} else {
@@ -101,15 +95,23 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 }
 
 // readPipeline reads a request's body. A cursor is a pipeline of one batch, with a reply in another form.
-func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string, buffer *bytes.Buffer) (hrana.Pipeline, error) {
-	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
-		return hrana.Pipeline{}, err
+func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipeline hrana.Pipeline, err error) {
+	buffer, err := readBody(w, r)
+	if err != nil {
+		return pipeline, err
 	}
+	defer recycle(buffer)
 	if endpoint == "pipeline" {
-		return hrana.ParsePipeline(buffer.Bytes())
+		pipeline, err = hrana.ParsePipeline(buffer.Bytes())
+	} else {
+		var cursor hrana.Cursor
+		cursor, err = hrana.ParseCursor(buffer.Bytes())
+		pipeline = hrana.Pipeline{Baton: cursor.Baton, Requests: []hrana.Request{{Op: hrana.Batch, Steps: cursor.Steps}}}
 	}
-	cursor, err := hrana.ParseCursor(buffer.Bytes())
-	return hrana.Pipeline{Baton: cursor.Baton, Requests: []hrana.Request{{Op: hrana.Batch, Steps: cursor.Steps}}}, err
+	if err != nil {
+		return pipeline, malformed(err)
+	}
+	return pipeline, nil
 }
 
 func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, requests []hrana.Request, header http.Header) hrana.Reply {
@@ -133,6 +135,7 @@ func writeBody(w http.ResponseWriter, body []byte) {
 }
 
 func writeHranaError(w http.ResponseWriter, status int, err error) {
+	setRetryAfter(w.Header(), err)
 	e := hrana.ErrorFrom(err)
 	if errors.Is(err, errStreamExpired) {
 		e.Code = hrana.StreamExpired // as libSQL says it

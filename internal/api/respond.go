@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -42,6 +43,9 @@ func malformed(err error) error {
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return failure.New(failure.TooLarge, "the request is over %d MiB; split it", maxBodyBytes>>20)
 	}
+	if errors.Is(err, failure.TooLarge) {
+		return failure.From(err)
+	}
 	return failure.New(failure.Invalid, "malformed request: %v", err)
 }
 
@@ -65,6 +69,13 @@ func setStamp(h http.Header, stamp strandline.Stamp) {
 	}
 	if stamp.LacksOwnWrites {
 		h[hrana.LacksOwnWritesHeader] = boolTexts[true]
+	}
+}
+
+// setRetryAfter passes an error's time to come back on to clients that know only HTTP, which counts whole seconds.
+func setRetryAfter(h http.Header, err error) {
+	if wait := failure.From(err).RetryAfter; wait > 0 {
+		h.Set("Retry-After", strconv.Itoa(int((wait+time.Second-1)/time.Second)))
 	}
 }
 

@@ -2,9 +2,7 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 
 	"github.com/strandline/strandline"
@@ -24,14 +22,14 @@ func (s *Server) routeJSON() {
 		"GET" + strand:               strandStatus,
 		"DELETE" + strand:            s.forget,
 		"GET" + strand + "/doctor":   strandDoctor,
-		"POST" + strand + "/sql":     with(runSQL),
+		"POST" + strand + "/sql":     s.admitted(with(runSQL)),
 		"GET" + strand + "/watch":    watchQuery,
 		"POST" + strand + "/watch":   with(watch),
 		"POST" + strand + "/export":  with(export),
 		"POST" + strand + "/recover": recoverStrand,
 
 		"GET" + strand + "/outbox":              outbox,
-		"POST" + strand + "/outbox":             with(queue),
+		"POST" + strand + "/outbox":             s.admitted(with(queue)),
 		"GET" + strand + "/outbox/{id}/outcome": s.await,
 		"POST" + strand + "/outbox/{id}/cancel": cancelWrite,
 		"DELETE" + strand + "/outbox/{id}":      dismiss,
@@ -85,6 +83,9 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 	if err == nil {
 		reply, err = h(r.Context(), c)
 	}
+	if errors.Is(err, context.DeadlineExceeded) && failure.From(err).Code == failure.Internal {
+		err = errTimeout
+	}
 	if err != nil {
 		writeFailure(w, err)
 	} else if source, ok := reply.(eventSource); ok {
@@ -95,22 +96,34 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 }
 
 func writeFailure(w http.ResponseWriter, err error) {
+	setRetryAfter(w.Header(), err)
 	writeJSON(w, statusOf(err), jsonapi.FailureFrom(err))
 }
 
 // with gives a handler its request's body. An empty body is the zero Body, and a misspelt field is an error.
 func with[Body any](h func(context.Context, call, Body) (any, error)) handler {
 	return func(ctx context.Context, c call) (any, error) {
+		buffer, err := readBody(c.w, c.Request)
+		if err != nil {
+			return nil, err
+		}
 		var body Body
-		d := json.NewDecoder(http.MaxBytesReader(c.w, c.Body, maxBodyBytes))
-		d.DisallowUnknownFields()
-		if err := d.Decode(&body); err != nil && !errors.Is(err, io.EOF) {
+		err = jsonapi.Parse(buffer.Bytes(), &body)
+		if recycle(buffer); err != nil {
 			return nil, malformed(err)
 		}
-		if _, err := d.Token(); !errors.Is(err, io.EOF) {
-			return nil, malformed(errors.New("text after the end of the message"))
-		}
 		return h(ctx, c, body)
+	}
+}
+
+// admitted runs a handler unless the node has more to do than it can.
+func (s *Server) admitted(h handler) handler {
+	return func(ctx context.Context, c call) (any, error) {
+		if err := s.admission.admit(ctx); err != nil {
+			discardLargeBody(c.w, c.Request)
+			return nil, err
+		}
+		return h(ctx, c)
 	}
 }
 

@@ -29,9 +29,9 @@ import (
 
 const (
 	maxConnections = 16_384
-	maxHeaderBytes = 64 << 10
-	// maxBodyBytes leaves room for the largest transaction with its blobs in base64.
-	maxBodyBytes = 64 << 20
+	// Past keptConnections, those that have been idle longest are closed.
+	keptConnections = maxConnections / 2
+	maxHeaderBytes  = 64 << 10
 	// idleTimeout covers a new connection too, since clients open spare ones and use them much later.
 	idleTimeout = 5 * time.Minute
 )
@@ -52,6 +52,7 @@ type Server struct {
 	guard       guard
 	routes      *http.ServeMux
 	streams     *streams
+	admission   *admission
 	http        *http.Server
 	logger      *slog.Logger
 	url         string
@@ -72,9 +73,14 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	admission, err := newAdmission()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	host, _, _ := net.SplitHostPort(c.Listen)
 	s := &Server{
 		node:        node,
+		admission:   admission,
 		guard:       guard{token: token, host: host},
 		routes:      http.NewServeMux(),
 		streams:     newStreams(maxStreams, streamTimeout),
@@ -127,6 +133,7 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
+		ConnState:         newConnections(keptConnections).track,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
@@ -145,6 +152,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	_ = os.Remove(s.addressFile) // a file left behind only costs clients a refused connection
 	s.stop()
 	defer s.streams.close()
+	defer s.admission.close()
 	if s.http.Shutdown(ctx) != nil {
 		return s.http.Close()
 	}
@@ -156,6 +164,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	status, refusal := s.guard.check(w, r)
 	if refusal != nil {
 		w.Header().Set("Connection", "close") // a stranger doesn't get to keep one of the connections
+	} else {
+		var cancel func()
+		r, cancel, refusal = withTimeout(r)
+		status = http.StatusBadRequest
+		defer cancel()
 	}
 	switch {
 	case refusal != nil && isHrana:

@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -54,4 +56,27 @@ func TestRestart(t *testing.T) {
 	d.serve()
 	equal(t, d.Token(), token)
 	d.wantBalances(t, 100, 100)
+}
+
+func TestBodiesOfVeryManySmallPartsAreRefused(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	for _, body := range []string{
+		`{"statements":[` + strings.Repeat(`{},`, jsonapi.MaxStatements) + `{}]}`,
+		`{"sql":"SELECT ?","args":[` + strings.Repeat(`1,`, jsonapi.MaxValues) + `1]}`,
+		`{"statements":[` + strings.Repeat(`{"args":[`+strings.Repeat(`1,`, 999)+`1]},`, jsonapi.MaxValues/1000+1) + `{}]}`,
+		`{"sql":"` + strings.Repeat("SELECT 1;", engine.MaxProgram/9+1) + `"}`,
+	} {
+		d.raw(t, "POST", "/v1/strands/bank/sql", body).want(t, 413, "split it")
+	}
+	d.raw(t, "POST", "/v1/strands/bank/sql", `{"SQL":"SELECT ?","args":[{"base64":""}],"read":"stale","key":null}`).want(t, 200, `"stale":true`)
+	d.raw(t, "POST", "/v1/strands/bank/sql", `{"statements":[{"sql":"SELECT 1","arg":[]}]}`).want(t, 400, "arg")
+}
+
+func TestARequestNamesItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	const endless = `{"sql":"SELECT count(*) FROM generate_series(1, 1000000000000)"}`
+	d.raw(t, "POST", "/v1/strands/bank/sql", endless, jsonapi.TimeoutHeader, "50").want(t, 503, "overloaded")
+	d.raw(t, "POST", "/v1/strands/bank/sql", endless, jsonapi.TimeoutHeader, "5s").want(t, 400, "milliseconds")
 }

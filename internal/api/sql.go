@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -64,6 +65,8 @@ func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandlin
 		return each(t.Statements, statementFrom), opts, nil
 	case hasArgs:
 		return []strandline.Statement{{SQL: t.SQL, Args: t.Args, Named: t.Named}}, opts, nil
+	case len(t.SQL) > engine.MaxProgram: // splitting it first would take many times its size
+		return nil, nil, failure.New(failure.TooLarge, "the script is over %d MiB; split it", engine.MaxProgram>>20)
 	default:
 		statements, err := strandline.Script(t.SQL)
 		return statements, opts, err

@@ -30,12 +30,21 @@ func tuneCollector() {
 	}
 	ballast = make([]byte, ballastBytes)
 	afterEachCollection(func() {
-		percent := 100
-		if live, _ := heapBytes(); live > largeHeap+ballastBytes {
-			percent = 50
-		}
-		debug.SetGCPercent(percent)
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+		metrics.Read(samples)
+		debug.SetGCPercent(garbagePercent(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())))
 	})
+}
+
+// garbagePercent returns how much garbage may gather, as a percentage of the live heap. A collection costs what it has
+// to scan, so the pages and blobs of a large write, which hold no pointers, earn next to no room for garbage.
+func garbagePercent(live, scanned int64) int {
+	garbage := live
+	if live > largeHeap+ballastBytes {
+		garbage = live / 2
+	}
+	garbage = min(garbage, ballastBytes+2*scanned+live/10)
+	return int(100 * garbage / max(live, 1))
 }
 
 func isCollectorSet() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }

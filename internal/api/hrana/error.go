@@ -1,7 +1,9 @@
 package hrana
 
 import (
+	"fmt"
 	"strings"
+	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -12,6 +14,8 @@ type Error struct {
 	Code    string `json:"code"`
 	// ID is Strandline's addition: the transaction whose outcome is unknown.
 	ID string `json:"id,omitempty"`
+	// RetryAfterMs is another: how long to stay away after an overloaded error.
+	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
 }
 
 // Conflicts and rejections take SQLite's names, which ORMs already know how to handle.
@@ -27,7 +31,7 @@ const StreamExpired = "STREAM_EXPIRED"
 // ErrorFrom describes err in Hrana's terms.
 func ErrorFrom(err error) *Error {
 	f := failure.From(err)
-	e := &Error{Message: f.Message, ID: f.ID}
+	e := &Error{Message: f.Message, ID: f.ID, RetryAfterMs: f.RetryAfter.Milliseconds()}
 	switch f.Code {
 	case failure.Conflict:
 		e.Code = codeConflict
@@ -40,12 +44,15 @@ func ErrorFrom(err error) *Error {
 	if !strings.Contains(e.Message, e.ID) {
 		e.Message += " (transaction " + e.ID + ")"
 	}
+	if e.RetryAfterMs > 0 {
+		e.Message += fmt.Sprintf(" (try again in %d ms)", e.RetryAfterMs)
+	}
 	return e
 }
 
 // Failure is the inverse of ErrorFrom.
 func (e *Error) Failure() *failure.Error {
-	f := &failure.Error{Code: failure.Internal, Message: e.Message, ID: e.ID}
+	f := &failure.Error{Code: failure.Internal, Message: e.Message, ID: e.ID, RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond}
 	switch name, ours := strings.CutPrefix(e.Code, codePrefix); {
 	case ours:
 		f.Code = failure.Code(strings.ToLower(name))

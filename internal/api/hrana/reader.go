@@ -1,13 +1,13 @@
 package hrana
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/go-faster/jx"
 )
@@ -174,7 +174,7 @@ func (r *reader) value() any {
 	case kind == "float" && hasNumber:
 		return number
 	case kind == "blob" && hasText:
-		blob, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(string(text), "="))
+		blob, err := base64.RawStdEncoding.AppendDecode([]byte{}, bytes.TrimRight(text, "="))
 		r.check(err)
 		return blob
 	}

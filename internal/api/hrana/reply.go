@@ -186,6 +186,10 @@ func (w *writer) error(e *Error) {
 		w.raw(`,"id":`)
 		w.string(e.ID)
 	}
+	if e.RetryAfterMs != 0 {
+		w.raw(`,"retry_after_ms":`)
+		w.Int64(e.RetryAfterMs)
+	}
 	w.raw(`}`)
 }
 
@@ -343,6 +347,8 @@ func (r *reader) error() *Error {
 			e.Code = r.string()
 		case "id":
 			e.ID = r.string()
+		case "retry_after_ms":
+			e.RetryAfterMs = r.int64()
 		default:
 			r.skip()
 		}

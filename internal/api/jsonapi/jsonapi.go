@@ -17,6 +17,9 @@ const (
 	AddressFile = "api.address"
 )
 
+// TimeoutHeader says for how many milliseconds the client will wait. Work that can't start by then is dropped.
+const TimeoutHeader = "Strandline-Timeout"
+
 // The names of server-sent events. A stream that fails ends with an EventError, which holds a [Failure].
 const (
 	EventResult   = "result"   // a Result
@@ -53,17 +56,20 @@ type Error struct {
 	ID string `json:"id,omitempty"`
 	// Statement counts, from 1, the statement that failed.
 	Statement int `json:"statement,omitempty"`
+	// RetryAfterMs is how long to stay away after an overloaded error.
+	RetryAfterMs int64 `json:"retry_after_ms,omitempty"`
 }
 
 // FailureFrom describes err.
 func FailureFrom(err error) Failure {
 	f := failure.From(err)
-	return Failure{Error{Code: f.Code, Message: f.Message, ID: f.ID, Statement: f.Statement}}
+	return Failure{Error{Code: f.Code, Message: f.Message, ID: f.ID, Statement: f.Statement, RetryAfterMs: f.RetryAfter.Milliseconds()}}
 }
 
 // Err is the inverse of FailureFrom.
 func (f Failure) Err() error {
-	return &failure.Error{Code: f.Error.Code, Message: f.Error.Message, ID: f.Error.ID, Statement: f.Error.Statement}
+	e := f.Error
+	return &failure.Error{Code: e.Code, Message: e.Message, ID: e.ID, Statement: e.Statement, RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond}
 }
 
 // Statement is one SQL statement and its arguments.

@@ -2,6 +2,7 @@ package jsonapi
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,9 +48,9 @@ func (rows *Rows) UnmarshalJSON(data []byte) error {
 	if string(data) == "null" {
 		return nil
 	}
-	width := 0
+	width, budget := 0, valueBudget(math.MaxInt)
 	return jx.DecodeBytes(data).Arr(func(d *jx.Decoder) error {
-		row, err := decodeValues(d, make([]any, 0, width))
+		row, err := budget.values(d, make([]any, 0, width))
 		*rows, width = append(*rows, row), len(row)
 		return err
 	})
@@ -81,20 +82,20 @@ func (values *Values) UnmarshalJSON(data []byte) (err error) {
 	if string(data) == "null" {
 		return nil
 	}
-	*values, err = decodeValues(jx.DecodeBytes(data), nil)
+	budget := valueBudget(MaxValues)
+	*values, err = budget.values(jx.DecodeBytes(data), nil)
 	return err
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
-func (named *Named) UnmarshalJSON(data []byte) error {
+func (named *Named) UnmarshalJSON(data []byte) (err error) {
 	*named = Named{}
 	if string(data) == "null" {
 		return nil
 	}
-	return jx.DecodeBytes(data).Obj(func(d *jx.Decoder, name string) (err error) {
-		(*named)[name], err = decodeValue(d)
-		return err
-	})
+	budget := valueBudget(MaxValues)
+	*named, err = budget.named(jx.DecodeBytes(data))
+	return err
 }
 
 func encodeValues(e *jx.Encoder, values []any) error {
@@ -139,16 +140,31 @@ func encodeValue(e *jx.Encoder, v any) error {
 
 var errNotValue = errors.New(`a SQL value is null, a boolean, a number, a string or {"base64": "…"}`)
 
-func decodeValues(d *jx.Decoder, values []any) ([]any, error) {
+// valueBudget is how many more values may be decoded.
+type valueBudget int
+
+func (b *valueBudget) values(d *jx.Decoder, values []any) ([]any, error) {
 	err := d.Arr(func(d *jx.Decoder) error {
-		v, err := decodeValue(d)
+		v, err := b.value(d)
 		values = append(values, v)
 		return err
 	})
 	return values, err
 }
 
-func decodeValue(d *jx.Decoder) (any, error) {
+func (b *valueBudget) named(d *jx.Decoder) (Named, error) {
+	named := Named{}
+	err := d.Obj(func(d *jx.Decoder, name string) (err error) {
+		named[name], err = b.value(d)
+		return err
+	})
+	return named, err
+}
+
+func (b *valueBudget) value(d *jx.Decoder) (any, error) {
+	if *b--; *b < 0 {
+		return nil, errValues
+	}
 	switch d.Next() {
 	case jx.Null:
 		return nil, d.Null()
@@ -188,15 +204,19 @@ func decodeNumber(d *jx.Decoder) (any, error) {
 }
 
 func decodeBlob(d *jx.Decoder) (any, error) {
-	text, err := d.Raw()
-	if err != nil {
-		return nil, err
-	}
-	var blob struct {
-		Base64 []byte `json:"base64"`
-	}
-	if err := json.Unmarshal(text, &blob); err != nil || blob.Base64 == nil {
+	var blob []byte
+	err := eachField(d, func(name string) error {
+		if name != "base64" {
+			return d.Skip()
+		}
+		text, err := d.StrBytes()
+		if err == nil {
+			blob, err = base64.StdEncoding.AppendDecode([]byte{}, text)
+		}
+		return err
+	})
+	if err != nil || blob == nil {
 		return nil, errNotValue
 	}
-	return blob.Base64, nil
+	return blob, nil
 }

@@ -1,0 +1,53 @@
+package api
+
+import (
+	linked "container/list"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// connections keeps room for a new client by closing the connection that has been idle longest. Pools leave thousands
+// behind after a burst, and those would otherwise hold every place until they timed out.
+type connections struct {
+	// keep is how many may be open before idle ones are closed.
+	keep int
+
+	mu   sync.Mutex
+	open map[net.Conn]*linked.Element // its place in idle, or nil while it has a request
+	idle linked.List                  // of net.Conn, longest idle first
+}
+
+func newConnections(keep int) *connections {
+	return &connections{keep: keep, open: map[net.Conn]*linked.Element{}}
+}
+
+// track is an [http.Server.ConnState].
+func (c *connections) track(conn net.Conn, state http.ConnState) {
+	if surplus := c.note(conn, state); surplus != nil {
+		_ = surplus.Close() // its client opens another if it wants one
+	}
+}
+
+func (c *connections) note(conn net.Conn, state http.ConnState) (surplus net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	place, known := c.open[conn]
+	if place != nil {
+		c.idle.Remove(place)
+	}
+	switch {
+	case state == http.StateClosed || state == http.StateHijacked:
+		delete(c.open, conn)
+	case !known && state != http.StateNew: // it has been closed as surplus
+	case state == http.StateActive:
+		c.open[conn] = nil
+	default:
+		c.open[conn] = c.idle.PushBack(conn)
+	}
+	if oldest := c.idle.Front(); len(c.open) > c.keep && c.idle.Len() > c.keep/2 {
+		surplus = c.idle.Remove(oldest).(net.Conn) //nolint:forcetypeassert // the list holds nothing else
+		delete(c.open, surplus)
+	}
+	return surplus
+}

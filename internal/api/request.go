@@ -1,0 +1,67 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// maxBodyBytes leaves room for the largest transaction with its blobs in base64.
+const maxBodyBytes = 64 << 20
+
+// buffers hold a request's body and then its reply's.
+var buffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, 4<<10)) }}
+
+const maxPooledBuffer = 256 << 10
+
+// readBody returns a request's body in a buffer, which the caller should pass to [recycle].
+func readBody(w http.ResponseWriter, r *http.Request) (*bytes.Buffer, error) {
+	if r.ContentLength > maxBodyBytes {
+		discardLargeBody(w, r)
+		return nil, malformed(new(http.MaxBytesError))
+	}
+	buffer := buffers.Get().(*bytes.Buffer)
+	buffer.Grow(int(max(r.ContentLength, 0)) + bytes.MinRead)
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
+		return nil, malformed(err)
+	}
+	return buffer, nil
+}
+
+// discardLargeBody lets a client that sends all of a request before it reads see its refusal, and not a broken
+// connection. Package http does the same for a small body.
+func discardLargeBody(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength < 0 || r.ContentLength > maxPooledBuffer/2 {
+		_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, maxBodyBytes)) // the refusal stands anyway
+	}
+}
+
+// recycle empties a buffer, and lets go of its memory if that is much.
+func recycle(buffer *bytes.Buffer) {
+	if buffer.Reset(); buffer.Cap() <= maxPooledBuffer {
+		buffers.Put(buffer)
+	}
+}
+
+var errTimeout = failure.New(failure.Overloaded, "the time that the request allowed ran out; nothing was committed")
+
+// withTimeout returns r with the deadline that it names, if it does.
+func withTimeout(r *http.Request) (_ *http.Request, cancel func(), _ error) {
+	text := r.Header.Get(jsonapi.TimeoutHeader)
+	if text == "" {
+		return r, func() {}, nil
+	}
+	milliseconds, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || milliseconds == 0 {
+		return r, func() {}, failure.New(failure.Invalid, "the header %s is a whole number of milliseconds above 0, not %.40q", jsonapi.TimeoutHeader, text)
+	}
+	ctx, cancel := context.WithTimeoutCause(r.Context(), time.Duration(milliseconds)*time.Millisecond, errTimeout)
+	return r.WithContext(ctx), cancel, nil
+}
