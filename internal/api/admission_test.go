@@ -8,70 +8,82 @@ import (
 	"time"
 )
 
-// stalledAdmission's probes come back only when the test says so.
+// stalledAdmission's rounds end only when the test says so.
 func stalledAdmission(t *testing.T) *admission {
 	t.Helper()
-	out, in, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
+	a := &admission{cores: 1}
+	for i := range a.pipes {
+		out, in, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.pipes[i].in, a.pipes[i].out = in, out
 	}
-	a := &admission{in: in, out: out}
 	t.Cleanup(func() { _ = a.close() })
 	return a
 }
 
-// offer makes n requests at a time, and returns the turns of those that are refused.
-func (a *admission) offer(n int, at time.Time) (refused []<-chan struct{}) {
+// offer makes n requests at a time, and returns those that have to wait.
+func (a *admission) offer(n int, at time.Time) (waiting []*waiter) {
 	for range n {
-		if turn := a.decide(at); turn != nil {
-			refused = append(refused, turn)
+		if w := a.arrive(at); w != nil {
+			waiting = append(waiting, w)
 		}
 	}
-	return refused
+	return waiting
 }
 
-func told(turns []<-chan struct{}) (n int) {
-	for _, turn := range turns {
-		select {
-		case <-turn:
-			n++
+// told counts the answers that have come since it was last called.
+func told(waiting []*waiter) (admitted, refused int) {
+	for _, w := range waiting {
+		switch {
+		case len(w.admitted) == 0:
+		case <-w.admitted:
+			admitted++
 		default:
+			refused++
 		}
 	}
-	return n
+	return admitted, refused
 }
 
-func TestWorkIsRefusedOnlyBehindALongQueue(t *testing.T) {
+func TestABurstIsServedInOrderWithNoRefusal(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
-	if refused := a.offer(5000, now); len(refused) > 0 {
-		t.Error(len(refused), "were refused before anything had waited")
+	waiting := a.offer(11*startsPerCore, now)
+	for round := range 10 {
+		a.endRound(now.Add(time.Duration(round)*maxWait/10), 1)
+		if admitted, refused := told(waiting[:(round+1)*startsPerCore]); admitted != startsPerCore || refused > 0 {
+			t.Fatal("round", round, "admitted", admitted, "of the oldest, and refused", refused)
+		}
 	}
-	a.probeReturned(now)
-	now = now.Add(time.Second)
-	a.offer(1, now)
-	if refused := a.offer(minQueue-1, now.Add(time.Minute)); len(refused) > 0 {
-		t.Error(len(refused), "were refused after a pause with no queue")
-	}
-	if refused := a.offer(10, now.Add(time.Minute)); len(refused) != 10 {
-		t.Error("only", len(refused), "were refused behind a long queue")
-	}
-	a.probeReturned(now.Add(time.Minute))
-	if refused := a.offer(100, now.Add(time.Minute)); len(refused) > 0 {
-		t.Error(len(refused), "were refused once the queue had gone")
+	if a.endRound(now.Add(time.Minute), 1); len(a.offer(startsPerCore, now.Add(time.Minute))) > 0 {
+		t.Error("requests had to wait once the queue had gone")
 	}
 }
 
-func TestRefusalsTakeABoundedShareAndAllAreToldInTheEnd(t *testing.T) {
+func TestAStandingQueueServesTheNewestAndRefusesAtAPace(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
-	a.offer(500, now)
+	old := a.offer(2000, now)
 	now = now.Add(2 * maxWait)
-	refused := a.offer(5000, now)
-	if a.probeReturned(now); told(refused) < 250 || told(refused) > 1000 {
-		t.Error(told(refused), "were told beside 500 that were served")
+	a.endRound(now, 1)
+	if admitted, refused := told(old); admitted != startsPerCore || refused != refusalsPerCore {
+		t.Error("one round admitted", admitted, "and refused", refused)
 	}
-	go a.receiveProbes()
-	for _, turn := range refused {
-		<-turn
+	earlier, newest := a.offer(100, now), a.offer(startsPerCore, now)
+	a.endRound(now, 1)
+	if admitted, _ := told(newest); admitted != startsPerCore {
+		t.Error("only", admitted, "of the newest were admitted")
+	}
+	for _, p := range a.pipes {
+		go a.awaitBytes(p.out)
+	}
+	for _, w := range old[startsPerCore+refusalsPerCore:] {
+		if <-w.admitted {
+			t.Fatal("a request was admitted after its time")
+		}
+	}
+	for _, w := range earlier {
+		<-w.admitted
 	}
 }
 

@@ -71,7 +71,7 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		return err
 	}
 	if pipeline.Baton == "" { // what has been started is finished
-		if err := s.admission.admit(r.Context()); err != nil {
+		if err := s.admission.admit(); err != nil {
 			return err
 		}
 	}

@@ -119,7 +119,7 @@ func with[Body any](h func(context.Context, call, Body) (any, error)) handler {
 // admitted runs a handler unless the node has more to do than it can.
 func (s *Server) admitted(h handler) handler {
 	return func(ctx context.Context, c call) (any, error) {
-		if err := s.admission.admit(ctx); err != nil {
+		if err := s.admission.admit(); err != nil {
 			discardLargeBody(c.w, c.Request)
 			return nil, err
 		}

@@ -30,7 +30,7 @@ import (
 const (
 	maxConnections = 16_384
 	// Past keptConnections, those that have been idle longest are closed.
-	keptConnections = maxConnections / 2
+	keptConnections = maxConnections - 64
 	maxHeaderBytes  = 64 << 10
 	// idleTimeout covers a new connection too, since clients open spare ones and use them much later.
 	idleTimeout = 5 * time.Minute
@@ -137,7 +137,7 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(netutil.LimitListener(pacedListener{listener, s.admission}, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
 			s.logger.Error("the API stopped", "error", err)
 		}
 	}()

@@ -17,7 +17,7 @@ const (
 	// A chunk doubles while it commits within chunkDelay of the quickest one, and halves otherwise. That is then about
 	// the most that it adds to the wait of the commits behind it.
 	chunkDelay         = 40 * time.Millisecond
-	minChunk, maxChunk = 16 << 10, 2 << 20
+	minChunk, maxChunk = 16 << 10, 1 << 20
 
 	// Chunks have the rows with negative ids in the table of sessions, so that no strand's schema has to change.
 	insertChunk  = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
@@ -112,7 +112,13 @@ func (h *head) unstage(st *stage) error {
 		return nil
 	}
 	h.stages.active = slices.DeleteFunc(h.stages.active, func(other *stage) bool { return other == st })
-	return h.deleteRows(st.firstRow, st.nextRow-1)
+	// A transaction for each row keeps SQLite's journal small.
+	for row := st.firstRow; row < st.nextRow; row++ {
+		if err := h.deleteRows(row, row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sweepStages frees the chunks of writes that will never run, because their callers or their leaders have gone.
