@@ -91,7 +91,7 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 	if err := secretfile.Write(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served
 		s.logger.Warn("commands won't find this node through its data folder", "url", s.url, "error", err)
 	}
-	s.start(listener, c.Metrics)
+	s.start(pacedListener{listener, admission}, c.Metrics)
 	return s, nil
 }
 
@@ -137,7 +137,7 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := s.http.Serve(netutil.LimitListener(pacedListener{listener, s.admission}, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
 			s.logger.Error("the API stopped", "error", err)
 		}
 	}()
