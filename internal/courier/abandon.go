@@ -13,10 +13,17 @@ import (
 // maxAbandoned bounds the transactions that are listened for.
 const maxAbandoned = 4096
 
-func (m *machine) abandon(now time.Time, id parcelID, copies int) {
+// orphan is what is kept of a transaction whose caller has gone.
+type orphan struct {
+	sentAt, abandonedAt time.Time
+	// holdsPlace says that it still counts against the window. If it didn't, callers that give up quickly could
+	// fill the path without bound, and no answer would ever be awaited long enough to show that.
+	holdsPlace bool
+}
+
+func (m *machine) abandon(now time.Time, id parcelID, p *parcel) {
 	for len(m.abandoned) > 0 {
-		oldest := m.parcels[m.abandoned[0]]
-		if oldest != nil && !oldest.abandonedAt.IsZero() {
+		if oldest := m.parcels[m.abandoned[0]]; oldest != nil && oldest.orphan != nil {
 			if len(m.abandoned) < maxAbandoned && now.Sub(oldest.abandonedAt) < trustedFor {
 				break
 			}
@@ -24,7 +31,30 @@ func (m *machine) abandon(now time.Time, id parcelID, copies int) {
 		}
 		m.abandoned = m.abandoned[1:]
 	}
-	m.parcels[id], m.abandoned = &parcel{copies: copies, abandonedAt: now}, append(m.abandoned, id)
+	m.parcels[id], m.abandoned = p, append(m.abandoned, id)
+}
+
+func (m *machine) release(now time.Time, o *orphan) {
+	if o.holdsPlace {
+		o.holdsPlace = false
+		m.window.free(now)
+	}
+}
+
+// expireOrphans frees the places of those that have had no answer for so long that they must have been lost.
+func (m *machine) expireOrphans(now time.Time) {
+	for len(m.lingering) > 0 {
+		oldest := m.lingering[0]
+		if at := oldest.sentAt.Add(GiveUpAfter); oldest.holdsPlace && now.Before(at) {
+			m.wakeBy(at)
+			return
+		}
+		if oldest.holdsPlace {
+			m.release(now, oldest)
+			m.window.overloaded(now, oldest.sentAt)
+		}
+		m.lingering = m.lingering[1:]
+	}
 }
 
 // spareCancellations answers those in a delivery that are needless, and returns until when the rest may yet become so.

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -38,8 +39,9 @@ type parcel struct {
 	copies  int
 	refusal *wire.Failure
 	// original is the abandoned transaction that this one would cancel.
-	original    *parcel
-	abandonedAt time.Time
+	original *parcel
+	// orphan is set once the transaction has been abandoned in doubt.
+	*orphan
 }
 
 func (p *parcel) pending() bool { return p.Verdict == nil && p.delivery != nil }
@@ -57,6 +59,8 @@ type delivery struct {
 	place *list.Element
 	// inWindow says that it holds a place in the window.
 	inWindow bool
+	// orphan has taken that place over, if its caller has gone meanwhile.
+	orphan *orphan
 
 	sends  int
 	sentTo ids.Device
@@ -76,8 +80,10 @@ type deliveries struct {
 	parked list.List
 	flying list.List
 
-	parcels   map[parcelID]*parcel
-	abandoned []parcelID // oldest first
+	parcels map[parcelID]*parcel
+	// abandoned lists the orphans, and lingering those that may still hold places in the window. Both are oldest first.
+	abandoned []parcelID
+	lingering []*orphan
 	window    window
 	// heldUntil is when the leader said to come back, and standingUntil until when the line counts as a standing one.
 	heldUntil, standingUntil time.Time
@@ -119,7 +125,7 @@ func (m *machine) prepare(submit *wire.Submit) *delivery {
 	for i, tx := range submit.GetTransactions() {
 		p := &d.parcels[i]
 		p.tx, p.delivery = tx, d
-		if earlier := m.parcels[d.id(p)]; earlier != nil && tx.GetCancel() && !earlier.abandonedAt.IsZero() {
+		if earlier := m.parcels[d.id(p)]; earlier != nil && tx.GetCancel() && earlier.orphan != nil {
 			p.original = earlier
 		}
 		m.parcels[d.id(p)] = p
@@ -133,10 +139,12 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	first := d.firstPending()
 	switch {
 	case first == nil:
-		m.end(d, nil)
+		m.end(now, d, nil)
 		return
-	case d.submit.GetOrdered() || d.submit.GetChain() || first.tx.GetCancel() || first.tx.GetOp() != nil:
+	case d.submit.GetOrdered() || d.submit.GetChain() || first.tx.GetCancel() || first.tx.GetOp() != nil ||
+		wire.LaneFor(len(first.tx.GetProgram())) != link.Urgent:
 		// The outbox and chains send one message at a time anyway, and an admin must be able to act on an overload.
+		// A large transaction has a lane of its own, where it yields to the small ones.
 		d.moveTo(&m.parked)
 	default:
 		d.moveTo(&m.line)
@@ -147,10 +155,10 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	m.due(now, m.searchEnds(now))
 }
 
-func (m *machine) end(d *delivery, err error) {
+func (m *machine) end(now time.Time, d *delivery, err error) {
 	if d.inWindow {
 		d.inWindow = false
-		m.window.used--
+		m.window.free(now)
 	}
 	d.moveTo(nil)
 	m.finish(&d.request, err)
@@ -162,50 +170,51 @@ func (m *machine) dispatch(now time.Time) {
 		readyAt := latest(d.notBefore, m.spareCancellations(d))
 		switch {
 		case d.firstPending() == nil:
-			m.end(d, nil)
+			m.end(now, d, nil)
 		case now.Before(readyAt):
 			m.wakeBy(readyAt)
 		case m.proven(now, d.began):
 			m.send(now, d)
 		}
 	})
-	for m.line.Len() > 0 {
+	for m.line.Len() > 0 && m.proven(now, deliveryAt(m.line.Front()).began) {
+		m.expireOrphans(now)
 		d := deliveryAt(m.line.Front())
-		if !m.proven(now, d.began) {
-			return
+		room, next := m.window.room(now)
+		if now.Before(m.heldUntil) {
+			room, next = 0, m.heldUntil
 		}
-		held := now.Before(m.heldUntil)
-		if !held && m.window.hasRoom() {
+		switch {
+		case m.line.Len() > room && m.shed(now, d):
+		case room > 0:
 			d.inWindow = true
-			m.window.take()
+			m.window.take(now)
 			m.send(now, d)
-			continue
-		}
-		if held {
-			m.wakeBy(m.heldUntil)
-		}
-		if !m.shed(now, d) {
+		default:
+			m.wakeBy(next)
 			return
 		}
 	}
 }
 
 // shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
-// A wait counts only while the path is congested: a window that is still opening, or a leader that has paused, is no overload.
+// A line begins to stand only while the path is congested:
+// a window that is still opening, or a leader that has paused, is no overload.
 func (m *machine) shed(now time.Time, d *delivery) bool {
-	if !m.window.isCongested(now) {
-		return false
+	at := d.began.Add(standingWait)
+	if !now.Before(m.standingUntil) {
+		if m.window.congestedSince.IsZero() {
+			return false
+		}
+		// After a passing stall, a prompt verdict ends the congestion before the goal has passed.
+		at = latest(d.began.Add(burstWait), m.window.congestedSince.Add(m.window.goal()))
 	}
-	wait := burstWait
-	if now.Before(m.standingUntil) {
-		wait = standingWait
-	}
-	if at := latest(d.began, m.window.congestedSince).Add(wait); now.Before(at) {
+	if now.Before(at) {
 		m.wakeBy(at)
 		return false
 	}
 	m.standingUntil = now.Add(freshFor)
-	m.end(d, m.withRetryAfter(failure.New(failure.Overloaded,
+	m.end(now, d, m.withRetryAfter(failure.New(failure.Overloaded,
 		"this device is sending transactions faster than the strand can commit them; this one was not sent")))
 	return true
 }
@@ -293,6 +302,10 @@ func refusedForNoQuorum(v *wire.Verdict) bool {
 func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdict, index uint64) {
 	d := p.delivery
 	current := d != nil && d.list == &m.flying && from == d.sentTo
+	if p.orphan != nil && !p.sentAt.IsZero() && !v.GetMissing() {
+		m.release(now, p.orphan)
+		m.window.answered(now, p.sentAt)
+	}
 	switch {
 	case v.GetMissing():
 		if current {
@@ -305,11 +318,13 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 		if wait := time.Duration(v.GetFailure().GetRetryAfterMs()) * time.Millisecond; wait > 0 && current {
 			m.heldUntil = latest(m.heldUntil, now.Add(min(wait, freshFor)))
 			m.window.overloaded(now, d.sentAt)
+		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal() {
+			m.window.answered(now, d.sentAt) // it expired in a queue
 		}
 	default:
 		p.Verdict, p.Index = v, index
-		// The wait for a copy that was sent again, or for many bytes, says nothing of queues.
-		if current && d.inWindow && d.sends == 1 && d.lane == link.Urgent && wire.LaneFor(len(v.GetResults())) == link.Urgent {
+		// The wait for a copy that was sent again, behind long work or for many bytes says nothing of queues.
+		if current && d.inWindow && d.sends == 1 && d.sentAt.After(m.busyAt) && wire.LaneFor(len(v.GetResults())) == link.Urgent {
 			m.window.answered(now, d.sentAt)
 		}
 	}
@@ -321,10 +336,10 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 	switch {
 	case d.list == nil:
 	case p == nil:
-		m.end(d, nil)
+		m.end(now, d, nil)
 	case p.refusal == nil:
 	case p.copies <= 0 && !p.refusal.Is(failure.NoQuorum), d.refusals > 0 && now.Sub(d.refusedAt) > GiveUpAfter:
-		m.end(d, m.withRetryAfter(failure.From(p.refusal.Err())))
+		m.end(now, d, m.withRetryAfter(failure.From(p.refusal.Err())))
 	case d.list == &m.flying:
 		// Another voter may lead, or an earlier copy is in doubt, which only a verdict can settle.
 		if d.refusals++; d.refusals == 1 {
@@ -335,12 +350,14 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 	}
 }
 
-// giveUp ends a delivery whose caller has gone.
+// giveUp ends a delivery whose caller has gone. What it has sent is still in the queues, so it keeps its place in the window.
 func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
-	if d.inWindow && d.list == &m.flying && now.Sub(d.sentAt) > 2*(m.window.base+m.window.target()) && now.Sub(m.busyAt) > GiveUpAfter {
-		m.window.overloaded(now, d.sentAt)
+	if d.inWindow && d.list == &m.flying {
+		d.inWindow, d.orphan = false, &orphan{sentAt: d.sentAt, holdsPlace: true}
+		m.lingering = append(m.lingering, d.orphan)
+		m.expireOrphans(now)
 	}
-	m.end(d, cause)
+	m.end(now, d, cause)
 }
 
 // collect returns what has become of a transaction, which is not sent again.
@@ -349,10 +366,13 @@ func (m *machine) collect(now time.Time, d *delivery, i int) Answer {
 	p.delivery, p.InDoubt = nil, p.Verdict == nil && p.copies > 0
 	delete(m.parcels, d.id(p))
 	if p.InDoubt && !d.submit.GetOrdered() && !p.tx.GetCancel() {
-		m.abandon(now, d.id(p), p.copies)
+		o := cmp.Or(d.orphan, new(orphan))
+		o.abandonedAt = now
+		m.abandon(now, d.id(p), &parcel{copies: p.copies, orphan: o})
 	} else if p.original != nil && p.Verdict == nil {
-		m.abandon(now, d.id(p), 0)
-		*m.parcels[d.id(p)] = *p.original // for the outbox's next try
+		m.abandon(now, d.id(p), p.original) // for the outbox's next try
+	} else if d.orphan != nil {
+		m.release(now, d.orphan) // its answer came just in time
 	}
 	m.proceed(now, d)
 	return p.Answer

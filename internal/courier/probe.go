@@ -77,7 +77,7 @@ func (m *machine) needed(now time.Time) round {
 	}
 	wants := func(d *delivery) {
 		if !m.proven(now, d.began) {
-			need = max(need, m.roundAt(latest(d.began.Add(-freshFor), now.Add(-trustedFor/2))))
+			need = max(need, m.confirmed+1, m.roundAt(now.Add(-GiveUpAfter))) // one that is on its way will do
 		}
 	}
 	each(&m.parked, wants)
@@ -189,7 +189,9 @@ func (m *machine) introduce(now time.Time, d ids.Device) {
 	if len(m.strangers) >= council.MaxVoters {
 		m.strangers = m.strangers[1:]
 	}
-	m.strangers = append(m.strangers, d)
+	if !council.Has(m.council, d) && !slices.Contains(m.strangers, d) {
+		m.strangers = append(m.strangers, d)
+	}
 	m.sendProbes(now, []ids.Device{d}, wire.Probe_INSISTENT)
 }
 

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -100,10 +101,10 @@ func (m *machine) standing(now time.Time, from ids.Device, s *wire.Standing) boo
 	if m.timeOf(m.answeredByMajority(anyTerm)).Compare(m.unansweredSince) >= 0 {
 		m.unansweredSince = time.Time{}
 	}
-	if m.narrow && s.GetTerm() != m.route.term {
-		m.retryAt = now // something has changed, so the voters that were spared are needed
+	changed := s.GetTerm() != m.route.term
+	if m.elect(now); changed && m.narrow {
+		m.retryAt = now // the voters that were spared are needed after all
 	}
-	m.elect(now)
 	m.answerPolls(now)
 	return true
 }
@@ -132,8 +133,12 @@ func (m *machine) elect(now time.Time) {
 	claim := m.answers[best.leader]
 	m.clocks.read(claim.at, claim.GetTimeMs(), claim.GetClockMs())
 	if confirmed > m.confirmed {
-		m.confirmed, m.provenAt, m.progressAt = confirmed, latest(m.provenAt, m.timeOf(confirmed)), now
-		m.quickest = m.majorityWith(best.leader, confirmed)
+		m.confirmed, m.quickest = confirmed, m.majorityWith(best.leader, confirmed)
+		if now.Sub(m.timeOf(confirmed)) < GiveUpAfter {
+			// The proof dates from the arrival of its first part, so that on a slow link it isn't stale before it is whole.
+			first := slices.MinFunc(m.quickest, func(a, b ids.Device) int { return m.answers[a].at.Compare(m.answers[b].at) })
+			m.provenAt, m.progressAt = latest(m.provenAt, m.answers[first].at), now
+		}
 		m.measureDelay()
 		m.roundConfirmed(now)
 	}
@@ -189,6 +194,7 @@ func (m *machine) majorityWith(leader ids.Device, r round) []ids.Device {
 func (m *machine) setRoute(r route) {
 	m.route, m.confirmed, m.provenAt, m.clocks.ticks = r, 0, time.Time{}, reading{}
 	m.window.base = 0
+	maps.DeleteFunc(m.answers, func(_ ids.Device, a answer) bool { return a.GetLeading() && a.GetTerm() < r.term })
 	each(&m.flying, func(d *delivery) { d.moveTo(&m.parked) })
 }
 

@@ -23,6 +23,8 @@ type watch struct {
 	// unsent is what had yet to leave the device of a large delivery, and aliveAt when that last changed.
 	unsent  int
 	aliveAt time.Time
+	// sawQuorum says that a quorum has been proven since it began, so that its search for one counts from the latest proof.
+	sawQuorum bool
 }
 
 // verdictPatience is how long a verdict may take before the leader is asked after: its way there and back, and a quorum's.
@@ -43,15 +45,19 @@ func (m *machine) startWatch(now time.Time, d *delivery) {
 
 // reviewDelivery ends a delivery that has waited too long.
 func (m *machine) reviewDelivery(now time.Time, d *delivery) {
-	end := m.searchEnds(latest(d.began, m.progressAt))
+	end := m.searchEnds(d.began)
+	d.sawQuorum = d.sawQuorum || d.sends > 0 || m.proven(now, d.began)
+	if d.sawQuorum {
+		end = m.searchEnds(latest(d.began, m.progressAt))
+	}
 	if d.list == &m.flying {
 		end = end.Add(3 * m.delay) // it is in doubt already, so a slow path is worth waiting for
 	}
 	switch {
 	case m.due(now, end):
-		m.end(d, m.noQuorum(now))
+		m.end(now, d, m.noQuorum(now))
 	case m.due(now, latest(d.aliveAt, m.busyAt).Add(maxWait)):
-		m.end(d, failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?"))
+		m.end(now, d, failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?"))
 	}
 }
 

@@ -1,14 +1,21 @@
 package courier
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
-	firstWindow, minWindow = 32, 4
+	firstWindow, minWindow = 16, 1.0 / 16
 	// queueTarget is how long verdicts may spend in queues, wherever those are. A path that is slower even when empty
-	// may double its time.
+	// may add half its time.
 	queueTarget = 150 * time.Millisecond
-	// rebaseAfter is how long the window stays at its least before the delay is taken to be the path's own.
-	rebaseAfter = 10 * time.Second
+	// If holding nearly everything back for rebaseAfter doesn't shorten the wait, the wait is the path's own.
+	rebaseAfter = 3 * time.Second
+
+	// Whatever the window, a device may send one transaction each freeEvery, and save up freeBurst of those.
+	// So someone who pays by hand on a bad link is never held back.
+	freeEvery, freeBurst = 2 * time.Second, 4
 
 	// While the path is congested a transaction waits burstWait for room. Once one has waited that long in vain,
 	// the line is a standing one, and the rest wait only standingWait.
@@ -16,49 +23,79 @@ const (
 )
 
 // window bounds the transactions in flight. It needn't know whether the bottleneck is the leader, a relay or a link:
-// each shows as a longer wait for verdicts. Once a round trip, it is scaled to what would make that wait the target,
-// by Little's law, and grows by one, which evens out the devices' shares.
+// each shows as a longer wait for verdicts. Once a round trip it is scaled to what would bring that wait to the goal,
+// by Little's law. Below one it is the share of the time for which a transaction may be in flight, since many devices
+// with one each can be too many.
 type window struct {
-	size, used int
-	// base is the shortest wait seen on the present route.
-	base time.Duration
+	size float64
+	used int
+	// base is the shortest wait seen on the present route, and newest the latest.
+	base, newest time.Duration
+	// sentAt is when a transaction was last sent, and freeAt when one may be whatever the window.
+	sentAt, freeAt time.Time
+	// movedAt is when a place was last freed, or the first taken.
+	movedAt time.Time
 
-	// A period lasts until something that was sent in it has been answered. It is judged by its shortest wait,
-	// so that a lost packet or a passing stall counts for nothing.
+	// A period lasts until something that was sent in it has been answered.
 	periodBegan time.Time
 	shortest    time.Duration
+	answers     int
 	mostUsed    int
 	refused     bool
 
-	// The path has been congested since congestedSince, and counts as such until congestedUntil.
-	congestedSince, congestedUntil time.Time
-	leastSince                     time.Time
+	// congestedSince is zero unless the latest period had a queue.
+	congestedSince time.Time
+	// futileSince is zero unless the window is below one, and the waits are still above the goal.
+	// futileWait is the wait at that time.
+	futileSince time.Time
+	futileWait  time.Duration
 }
 
-func (w *window) hasRoom() bool { return w.used < w.size }
-
-func (w *window) take() {
-	w.used++
-	w.mostUsed = max(w.mostUsed, w.used)
+// room returns how many transactions may be sent now, and if none, when one may be at the latest.
+func (w *window) room(now time.Time) (n int, next time.Time) {
+	next = w.freeAt
+	if w.size < 1 && w.used == 0 {
+		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest)/w.size)))
+	}
+	// Once no answer has come for longer than the goal, more could only lengthen a queue that the window knows nothing of yet.
+	if w.used > 0 && now.Sub(w.movedAt) > w.goal() {
+		w.size = min(w.size, float64(w.used))
+	}
+	n = max(int(w.size)-w.used, 0)
+	if !now.Before(next) {
+		n = max(n, 1)
+	}
+	return n, next
 }
 
-func (w *window) target() time.Duration { return max(queueTarget, w.base) }
+func (w *window) take(now time.Time) {
+	if w.used++; w.used == 1 {
+		w.movedAt = now
+	}
+	w.mostUsed, w.sentAt = max(w.mostUsed, w.used), now
+	w.freeAt = earliest(latest(w.freeAt, now.Add(-(freeBurst-1)*freeEvery)), now).Add(freeEvery)
+}
+
+func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }
+
+// goal is the wait for a verdict below which the window grows, and above which it shrinks.
+func (w *window) goal() time.Duration { return w.base + max(queueTarget, w.base/2) }
 
 // answered takes the wait for a verdict.
 func (w *window) answered(now, sent time.Time) {
-	wait := max(now.Sub(sent), 1)
-	if w.base == 0 || wait < w.base {
-		w.base = wait
+	w.newest = max(now.Sub(sent), 1)
+	if w.base == 0 || w.newest < w.base {
+		w.base = w.newest
 	}
-	if w.shortest == 0 || wait < w.shortest {
-		w.shortest = wait
+	if w.answers++; w.answers == 1 || w.newest < w.shortest {
+		w.shortest = w.newest
 	}
 	w.endPeriod(now, sent)
 }
 
-// overloaded takes the leader's refusal of a transaction, or its caller's giving up after a long wait.
+// overloaded takes the leader's refusal of a transaction, or the lack of any answer.
 func (w *window) overloaded(now, sent time.Time) {
-	w.refused = true
+	w.refused, w.newest = true, max(w.newest, now.Sub(sent))
 	w.endPeriod(now, sent)
 }
 
@@ -66,31 +103,49 @@ func (w *window) endPeriod(now, sent time.Time) {
 	if sent.Before(w.periodBegan) {
 		return
 	}
-	scale := 0.5
-	if !w.refused {
-		scale = min(max(float64(w.base+w.target())/float64(w.shortest), 0.5), 2)
-	}
-	if scale < 1 {
-		w.size = min(w.size, w.mostUsed)
-	}
-	// Room that isn't used proves nothing about the path.
-	w.size = min(max(int(float64(w.size)*scale+1), minWindow), max(firstWindow, 2*w.mostUsed))
-
-	if congested := w.refused || w.shortest > w.base+w.target()/2; !congested {
-		w.congestedUntil = time.Time{}
-	} else {
-		if !w.isCongested(now) {
-			w.congestedSince = now
-		}
-		w.congestedUntil = now.Add(freshFor + 2*w.shortest)
-	}
-	switch {
-	case w.size > minWindow || w.refused:
-		w.leastSince = now
-	case now.Sub(w.leastSince) > rebaseAfter:
-		w.base, w.leastSince = w.shortest, now
-	}
-	w.periodBegan, w.shortest, w.mostUsed, w.refused = now, 0, w.used, false
+	w.size = max(w.nextSize(), minWindow)
+	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > (w.base+w.goal())/2)
+	w.rebase(now)
+	w.periodBegan, w.answers, w.mostUsed, w.refused = now, 0, w.used, false
 }
 
-func (w *window) isCongested(now time.Time) bool { return now.Before(w.congestedUntil) }
+// rebase raises the base a step once holding back has proved futile, as it does when the path has become a longer one.
+// A wait that is falling is a queue that drains, however slowly.
+func (w *window) rebase(now time.Time) {
+	w.futileSince = since(w.futileSince, now, !w.refused && w.size < 1 && w.shortest > w.goal())
+	switch {
+	case w.futileSince.IsZero():
+	case w.futileSince.Equal(now) || w.shortest < w.futileWait*9/10:
+		w.futileSince, w.futileWait = now, w.shortest
+	case now.Sub(w.futileSince) > rebaseAfter:
+		w.base, w.futileSince = w.goal(), time.Time{}
+	}
+}
+
+// nextSize shrinks by the period's shortest wait, so that a lost packet or a passing stall counts for nothing.
+// It grows by the newest, which is the first to show a queue, and by no more than the path has just carried.
+// Shrinking takes a tenth more than it must, and growing adds more to small windows, which evens out the devices' shares.
+func (w *window) nextSize() float64 {
+	inUse, goal := min(w.size, float64(w.mostUsed)), float64(w.goal())
+	switch {
+	case w.refused:
+		return inUse / 2
+	case w.shortest > w.goal() && w.congestedSince.IsZero():
+		return inUse * max(0.9*goal/float64(w.shortest), 0.5) // it may have been a stall
+	case w.shortest > w.goal():
+		return inUse * 0.9 * goal / float64(w.shortest)
+	case w.size > float64(max(firstWindow, 2*w.mostUsed)):
+		return w.size * 15 / 16 // room that isn't used proves nothing about the path
+	case w.newest > w.goal():
+		return w.size
+	}
+	return min(w.size*goal/float64(w.newest)+math.Sqrt(w.size)/8, 2*w.size, w.size+float64(w.answers))
+}
+
+// since returns when a condition began to hold, or the zero time if it doesn't.
+func since(began, now time.Time, holds bool) time.Time {
+	if !holds {
+		return time.Time{}
+	}
+	return earliest(began, now)
+}

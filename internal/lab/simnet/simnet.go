@@ -107,9 +107,9 @@ type packet struct {
 // pipe keeps one lane's messages in order.
 type pipe struct {
 	packets []packet
-	// The latest message leaves at an even rate, from sent until it is due.
-	latest packet
-	sent   time.Time
+	// leaving is the message at the front. It leaves at an even rate, from began until it is due.
+	leaving packet
+	began   time.Time
 }
 
 func (p *port) up() bool { return p != nil && !p.suspended && p.net.ports[p.self] == p }
@@ -144,18 +144,17 @@ func (p *port) Send(to ids.Device, m link.Message) {
 		go p.carry(name, p.pipes[name])
 	}
 	through := p.pipes[name]
-	through.latest, through.sent = packet{time.Now().Add(delay), message}, time.Now()
-	through.packets = append(through.packets, through.latest)
+	through.packets = append(through.packets, packet{time.Now().Add(delay), message})
 }
 
 func (p *port) Unsent(to ids.Device, lane link.Lane) int {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
 	through := p.pipes[pipeName{to, lane}]
-	if through == nil || !time.Now().Before(through.latest.due) {
+	if through == nil || !time.Now().Before(through.leaving.due) {
 		return 0
 	}
-	return int(float64(len(through.latest.message)) * float64(time.Until(through.latest.due)) / float64(through.latest.due.Sub(through.sent)))
+	return int(float64(len(through.leaving.message)) * float64(time.Until(through.leaving.due)) / float64(through.leaving.due.Sub(through.began)))
 }
 
 // Delay adds up the latest delay in each direction, once the peer has been heard.
@@ -184,7 +183,7 @@ func (p *port) carry(name pipeName, through *pipe) {
 			return
 		}
 		next := through.packets[0]
-		through.packets = through.packets[1:]
+		through.packets, through.leaving, through.began = through.packets[1:], next, time.Now()
 		p.net.mu.Unlock()
 		time.Sleep(time.Until(next.due))
 		p.deliver(name, next.message)

@@ -1,0 +1,89 @@
+package sequencer
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// counter is a sequencer that runs nothing, so that its lines only grow.
+type counter struct {
+	*Sequencer
+	refusing sync.Mutex
+	refused  []uint64
+}
+
+func newCounter(t *testing.T) *counter {
+	t.Helper()
+	c := new(counter)
+	c.Sequencer = New(Options{Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
+		c.refusing.Lock()
+		defer c.refusing.Unlock()
+		for _, v := range e.GetVerdicts().GetVerdicts() {
+			if c.refused = append(c.refused, v.GetSequence()); !v.GetRefused() || !v.GetFailure().Is(failure.Overloaded) {
+				t.Errorf("got %v", v)
+			}
+		}
+	}})
+	t.Cleanup(c.Stop)
+	return c
+}
+
+func (c *counter) offer(member string, sequence uint64, m *wire.Submit) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.admit(member, &job{submit: m, tx: &wire.Transaction{Sequence: sequence}})
+}
+
+func (c *counter) wantRefused(t *testing.T, after time.Duration, want ...uint64) {
+	t.Helper()
+	time.Sleep(after)
+	c.refusing.Lock()
+	defer c.refusing.Unlock()
+	if !slices.Equal(c.refused, want) {
+		t.Errorf("refused %v, want %v", c.refused, want)
+	}
+}
+
+func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, direct := newCounter(t), new(wire.Submit)
+		first := c.offer("ada", 1, direct)
+		time.Sleep(standingWait + time.Millisecond)
+		if err := c.offer("ada", 2, direct); first != nil || failure.From(err).RetryAfter == 0 {
+			t.Errorf("the first gave %v, and the second %v", first, err)
+		}
+		if other, queued := c.offer("bob", 3, direct), c.offer("ada", 4, &wire.Submit{Ordered: true}); other != nil || queued != nil {
+			t.Errorf("another member got %v, and a queued write %v", other, queued)
+		}
+		c.wantRefused(t, maxWait-standingWait+sweepEvery, 1)
+		c.wantRefused(t, time.Minute, 1, 3)
+		if missing := c.Missing(ids.Device{}, &wire.Check{Transactions: []*wire.TransactionId{{Sequence: 3}, {Sequence: 4}}}); len(missing) != 1 {
+			t.Errorf("missing: %v", missing)
+		}
+	})
+}
+
+func TestALongJobRefusesOnlyThoseWhoseDeadlinesPass(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCounter(t)
+		c.working = time.Now()
+		patient, hasty := c.offer("ada", 1, new(wire.Submit)), c.offer("ada", 2, &wire.Submit{DeadlineMs: c.ClockMs() + 2000})
+		if patient != nil || hasty != nil {
+			t.Fatal(patient, hasty)
+		}
+		c.wantRefused(t, 1900*time.Millisecond)
+		c.wantRefused(t, 99*time.Millisecond, 2)
+		c.wantRefused(t, time.Minute, 2)
+		if late := c.offer("ada", 3, &wire.Submit{DeadlineMs: c.ClockMs() - 1}); late == nil {
+			t.Error("a transaction was admitted after its deadline")
+		}
+	})
+}
