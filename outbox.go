@@ -10,7 +10,6 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/outbox"
-	"github.com/strandline/strandline/internal/strand"
 )
 
 // WriteState is how far a queued write has got.
@@ -61,11 +60,11 @@ func (s *Strand) Outbox() ([]Write, error) {
 }
 
 // WatchOutbox yields the outbox at once, and again whenever it changes, until ctx ends or after an error.
+// Changes that come faster than a long outbox can be listed are yielded together.
 func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 	return func(yield func([]Write, error) bool) {
-		err := s.onOutboxChange(ctx, func(o *outbox.Outbox) (bool, error) {
-			writes, err := o.List()
-			return err == nil && !yield(convert(writes, writeOf), nil), err
+		err := s.outlast(ctx, func(p *part) error {
+			return p.Outbox().Watch(ctx, func(writes []outbox.Write) bool { return yield(convert(writes, writeOf), nil) })
 		})
 		if err != nil && ctx.Err() == nil {
 			yield(nil, err)
@@ -76,9 +75,9 @@ func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 // Await waits until a write in the outbox is Committed or Rejected.
 func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
 	var w outbox.Write
-	if err := s.onOutboxChange(ctx, func(o *outbox.Outbox) (done bool, err error) {
-		w, err = o.Get(id)
-		return w.State != outbox.Queued, err
+	if err := s.outlast(ctx, func(p *part) (err error) {
+		w, err = p.Outbox().Await(ctx, id)
+		return err
 	}); err != nil {
 		return Write{}, err
 	}
@@ -93,25 +92,6 @@ func (s *Strand) Cancel(ctx context.Context, id string) error {
 // Dismiss drops a settled write from the outbox.
 func (s *Strand) Dismiss(id string) error {
 	return s.strand().Outbox().Dismiss(id)
-}
-
-// onOutboxChange calls look at once and after each change, until it is done or fails.
-func (s *Strand) onOutboxChange(ctx context.Context, look func(*outbox.Outbox) (done bool, err error)) error {
-	return s.outlast(ctx, func(p *part) error {
-		for {
-			changed := p.Outbox().Changed()
-			if done, err := look(p.Outbox()); done || err != nil {
-				return err
-			}
-			select {
-			case <-changed:
-			case <-p.Closed():
-				return strand.ErrClosed
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
-	})
 }
 
 func writeOf(w outbox.Write) Write {

@@ -243,10 +243,10 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 // Fed says that a commit has just come by the feed, so a member of a busy strand who pays only now and then needs no probe first.
 func (c *Courier) Fed() { c.step((*machine).fed) }
 
-// Warm starts looking for the leader while the application is still working on a transaction.
-// It reports whether one that was sent now would need no probe first.
+// Warm says that a transaction is being worked on, so the next read index also readies the leader for it.
+// It reports whether a transaction that was sent now would need no probe first.
 func (c *Courier) Warm() (ready bool) {
-	c.step(func(m *machine, now time.Time) { ready = m.warm(now) })
+	c.step(func(m *machine, now time.Time) { ready = m.expectWrite(now) })
 	return ready
 }
 

@@ -149,9 +149,7 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	default:
 		d.moveTo(&m.line)
 	}
-	if m.proven(now, now) {
-		m.warm(now) // so that a busy device has its leader vouched for again before it must
-	}
+	m.expectWrite(now)
 	m.due(now, m.searchEnds(now))
 }
 
@@ -365,13 +363,14 @@ func (m *machine) collect(now time.Time, d *delivery, i int) Answer {
 	p := &d.parcels[i]
 	p.delivery, p.InDoubt = nil, p.Verdict == nil && p.copies > 0
 	delete(m.parcels, d.id(p))
-	if p.InDoubt && !d.submit.GetOrdered() && !p.tx.GetCancel() {
+	switch {
+	case p.InDoubt && !d.submit.GetOrdered() && !p.tx.GetCancel():
 		o := cmp.Or(d.orphan, new(orphan))
 		o.abandonedAt = now
 		m.abandon(now, d.id(p), &parcel{copies: p.copies, orphan: o})
-	} else if p.original != nil && p.Verdict == nil {
+	case p.original != nil && p.Verdict == nil:
 		m.abandon(now, d.id(p), p.original) // for the outbox's next try
-	} else if d.orphan != nil {
+	case d.orphan != nil:
 		m.release(now, d.orphan) // its answer came just in time
 	}
 	m.proceed(now, d)

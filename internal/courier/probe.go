@@ -39,8 +39,8 @@ type rounds struct {
 	insist bool
 	// polledAt is when a round was last sent for no request.
 	polledAt time.Time
-	// warmedAt is when a transaction was last said to be coming.
-	warmedAt time.Time
+	// writingAt is when a transaction was last said to be coming.
+	writingAt time.Time
 
 	// unansweredSince is when the first round was sent that a majority has yet to answer.
 	unansweredSince time.Time
@@ -157,12 +157,12 @@ func (m *machine) retry(now time.Time) {
 	m.retryAt = now.Add(pause + m.jitter(pause/3))
 }
 
-// warm sends a round that nobody waits for, if a transaction that began now or soon would need one.
-// It reports whether one could leave at once.
-func (m *machine) warm(now time.Time) (proven bool) {
-	m.warmedAt, proven = now, m.proven(now, now)
+// expectWrite has the next round ready the leader for a transaction, and reports whether one could leave without a round.
+// A busy device has its leader vouched for again before it must, by a round that nobody waits for.
+func (m *machine) expectWrite(now time.Time) (proven bool) {
+	m.writingAt, proven = now, m.proven(now, now)
 	switch {
-	case proven && now.Sub(m.timeOf(m.confirmed)) < trustedFor/2:
+	case !proven || now.Sub(m.timeOf(m.confirmed)) < trustedFor/2:
 	case m.asked <= m.confirmed:
 		m.startSearch(now)
 	case now.Sub(m.timeOf(m.asked)) >= freshFor && m.needed(now) <= m.confirmed:
@@ -210,7 +210,7 @@ func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Prob
 	probe := &wire.Probe{
 		Epoch: m.council.GetEpoch(), Number: m.council.GetNumber(), Need: need, Sent: m.mark + uint64(m.issued),
 		Reading: slices.ContainsFunc(m.queries, func(q *query) bool { return q.kind == forIndex }),
-		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.warmedAt) < freshFor,
+		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.writingAt) < freshFor,
 	}
 	for _, d := range targets {
 		m.messages = append(m.messages, Message{

@@ -102,7 +102,7 @@ func (s *story) play() {
 		"read":    func() { s.ask(forIndex) },
 		"find":    func() { s.ask(forLeader) },
 		"poll":    func() { s.ask(forMajority) },
-		"warm":    func() { s.say("ready: %v", s.m.warm(s.now)) },
+		"warm":    func() { s.say("ready: %v", s.m.expectWrite(s.now)) },
 		"fed":     func() { s.m.fed(s.now) },
 		"forget":  func() { s.m.forget() },
 		"crowded": func() { s.m.crowded = true },

@@ -90,6 +90,7 @@ type Outbox struct {
 	// held counts the calls of Recheck that keep writes back. outdated says that one has overtaken the delivery in progress.
 	held     int
 	outdated bool
+	awaited  map[uint64]*task.Signal // by ordinal
 }
 
 // Entries are stored by ordinal, and found by id or by key through an index.
@@ -126,7 +127,7 @@ func (o *Outbox) keyIndex(key string) []byte {
 
 // Open loads the outbox. It sends nothing until the first Kick or Add.
 func Open(options Options) (*Outbox, error) {
-	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}}
+	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}, awaited: map[uint64]*task.Signal{}}
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
@@ -346,10 +347,7 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	_ = o.changed.Until(ctx, func() bool { // running out of time leaves it marked
-		write, err := o.Get(id)
-		return err != nil || write.State != Queued
-	})
+	_, _ = o.Await(ctx, id) // running out of time leaves it marked
 	return nil
 }
 

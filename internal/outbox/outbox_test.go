@@ -11,17 +11,28 @@ import (
 	"github.com/strandline/strandline/internal/store"
 )
 
+func openOffline(t *testing.T) *Outbox {
+	t.Helper()
+	disk, err := store.Open("/data", store.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	o, err := Open(Options{Disk: disk, Now: time.Now, MaySend: func() bool { return false }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		o.Close()
+		if err := disk.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return o
+}
+
 func TestCloseEndsADrain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		disk, err := store.Open("/data", store.Options{FS: vfs.NewMem()})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer disk.Close()
-		o, err := Open(Options{Disk: disk, Now: time.Now, MaySend: func() bool { return false }})
-		if err != nil {
-			t.Fatal(err)
-		}
+		o := openOffline(t)
 		if _, err := o.Add([]byte("a program"), "", time.Time{}); err != nil {
 			t.Fatal(err)
 		}

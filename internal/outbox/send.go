@@ -83,6 +83,7 @@ func (o *Outbox) sendOldest() error {
 	for i, answer := range answers {
 		if answer.Verdict != nil {
 			o.Settled(ID{m.GetIncarnation(), m.GetTransactions()[i].GetSequence()}, answer)
+			o.wake(ordinals[i])
 		}
 	}
 	o.underWay = o.underWay || (m.GetBacklog() && undelivered == nil)

@@ -44,6 +44,9 @@ func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
 func (t *Tx) beginFresh(ctx context.Context) (err error) {
 	m, o, began := t.manager, &t.options, time.Now()
 	if o.fresh == 0 {
+		if t.declared() {
+			m.host.Warm()
+		}
 		if o.fresh, err = m.host.ReadIndex(ctx); err != nil {
 			return err
 		}

@@ -130,7 +130,6 @@ func (m *Manager) sendChains() {
 
 func (m *Manager) buildChain() (*chain, error) {
 	own := m.host.Acknowledged()
-	m.host.Warm()
 	base, err := m.readStale(m.ctx, OwnWritesWait)
 	if err != nil {
 		return nil, err

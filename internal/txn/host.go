@@ -39,7 +39,7 @@ type Host interface {
 	Copying() bool
 	KeepsNoCopy() bool
 
-	// Warm starts looking for the leader, and reports whether there was no need.
+	// Warm has the next read index ready the leader for a write, and reports whether one could be sent without that.
 	Warm() bool
 	// Trip is how long the leader usually takes to answer.
 	Trip() time.Duration

@@ -1,0 +1,83 @@
+package outbox
+
+import (
+	"context"
+	"time"
+
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+)
+
+// A watcher is given the whole list each time, so one that was told of every change would cost the square of the writes.
+// It rests after each list for about twenty times what the list cost, and changes meanwhile share the next.
+const restPerWrite, restPerByte = 200 * time.Microsecond, 100 * time.Nanosecond
+
+// Watch calls show with the list at once, and again after changes, until that returns false.
+func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
+	for {
+		changed := o.changed.Next()
+		writes, err := o.List()
+		var rest time.Duration
+		for _, w := range writes {
+			rest += restPerWrite + time.Duration(len(w.Program))*restPerByte
+		}
+		rested := time.Now().Add(rest)
+		if err != nil || !show(writes) {
+			return err
+		}
+		if err := wait(ctx, o, changed); err != nil {
+			return err
+		}
+		if err := wait(ctx, o, time.After(time.Until(rested))); err != nil {
+			return err
+		}
+	}
+}
+
+// Await returns a write once it has its verdict. Other writes' changes don't wake it.
+func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
+	for {
+		w, settled, err := o.follow(id)
+		if settled == nil {
+			return w, err
+		}
+		if err := wait(ctx, o, settled); err != nil {
+			return Write{}, err
+		}
+	}
+}
+
+// follow returns a write and, if it is still queued, a channel that is closed when it no longer is.
+func (o *Outbox) follow(id string) (Write, <-chan struct{}, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ordinal, w, err := o.find(id)
+	if err != nil || w.GetVerdict() != nil {
+		return describe(w), nil, err
+	}
+	if o.awaited[ordinal] == nil {
+		o.awaited[ordinal] = new(task.Signal)
+	}
+	return describe(w), o.awaited[ordinal].Next(), nil
+}
+
+// wake tells those who await a write that it has its verdict.
+func (o *Outbox) wake(ordinal uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if signal := o.awaited[ordinal]; signal != nil {
+		delete(o.awaited, ordinal)
+		signal.Broadcast()
+	}
+}
+
+func wait[T any](ctx context.Context, o *Outbox, event <-chan T) error {
+	select {
+	case <-event:
+		return nil
+	case <-o.ctx.Done():
+		return store.ErrClosed
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
