@@ -46,9 +46,13 @@ func (s *Strand) Address() (string, error) {
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm.
 func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
 	var lost string
-	result, err := s.Query(ctx, SQL("SELECT issuer_device FROM strand_invitations WHERE id = ?", invite.IDOf(key)), Remote())
+	var usedHere bool
+	result, err := s.Query(ctx, SQL("SELECT issuer_device, device IS strand_device() FROM strand_invitations WHERE id = ?", invite.IDOf(key)), Remote())
 	if err == nil {
-		err = result.Scan(&lost)
+		err = result.Scan(&lost, &usedHere)
+	}
+	if err == nil && !usedHere {
+		return failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused")
 	}
 	if err == nil {
 		_, err = s.Remove(ctx, lost)

@@ -62,6 +62,7 @@ func (a *app) joinCommand() *cobra.Command {
 		Short: "Redeem an invitation, and copy its strand",
 		Long: `Redeems an invitation, and copies its strand. The inviter need not be online.
 If it is interrupted, run it again with the same link. A LINK of - is read from standard input.
+A device that is already in the strand only tries the link's relays, and leaves it unused.
 
 With --recovery-key, this device takes the place of the admin's lost one, which is removed.
 LINK is then the strand's address, or any link to the strand, used or expired.`,
@@ -72,6 +73,10 @@ LINK is then the strand's address, or any link to the strand, used or expired.`,
 			if err := a.fromInput(ctx, &link, &o.RecoveryKey); err != nil {
 				return err
 			}
+			held, err := node.Strands(ctx)
+			if err != nil {
+				return err
+			}
 			s, err := a.join(ctx, node, clean(link), o)
 			if err != nil {
 				return err
@@ -79,6 +84,8 @@ LINK is then the strand's address, or any link to the strand, used or expired.`,
 			if o.RecoveryKey != "" {
 				defer a.note("The lost device is removed, and the key is used up. Make another with `strandline recovery-key %[1]s`,\n"+
 					"and check `strandline members %[1]s` for anyone whom the lost device has let in.", s.Strand)
+			} else if slices.ContainsFunc(held, func(h strandline.Status) bool { return h.ID == s.ID && h.State == strandline.Ready }) {
+				return a.tell(s, "This device is already in %s, and can reach it. It took only the link's relays.", s.Strand)
 			}
 			if o.NoWait && s.State == strandline.CatchingUp {
 				return a.tell(s, "Joined %[1]s. The node is copying it: `strandline status %[1]s` shows how far it is.", s.Strand)

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
@@ -29,12 +28,20 @@ import (
 // oneWay is the delay of every message, on a virtual clock.
 const oneWay = 20 * time.Millisecond
 
+// realFolders holds what devices write to the real disk. Some tests take TMPDIR away.
+var realFolders string
+
 func TestMain(m *testing.M) {
 	// The shared codec's channels must be made outside any bubble.
 	if _, err := pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1); err != nil {
 		panic(err)
 	}
-	os.Exit(m.Run())
+	var err error
+	if realFolders, err = os.MkdirTemp("", "node-test"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(realFolders)
+	m.Run()
 }
 
 // cluster is real nodes on a simulated network and simulated disks.
@@ -55,7 +62,8 @@ type device struct {
 	size uint64
 	// tempDir, if set, is a real folder.
 	tempDir string
-	dir     string // in place of /data
+	// copies is a real folder for abandoned histories.
+	copies string
 	// adapt, if set, changes the configuration of each start.
 	adapt func(*node.Config)
 	// clockError is added to the wall clock.
@@ -165,12 +173,16 @@ func (d *device) start() {
 	d.Helper()
 	logger := slog.New(slog.NewTextHandler(d.Output(), nil)).With("device", d.name)
 	var err error
+	if d.copies == "" {
+		d.copies, err = os.MkdirTemp(realFolders, "")
+		d.must(err)
+	}
 	var fs vfs.FS = d.fs
 	if d.size != 0 {
 		fs = sizedDisk{fs, d.size}
 	}
 	config := node.Config{
-		Dir: cmp.Or(d.dir, "/data"), TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota,
+		Dir: "/data", CopiesDir: d.copies, TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota,
 		Now: func() time.Time { return time.Now().Add(time.Duration(d.clockError.Load())) },
 	}
 	if d.adapt != nil {

@@ -177,9 +177,6 @@ func TestARollbackThatNobodySawLeavesNoStrandStuck(t *testing.T) {
 	for _, forgetsVote := range []bool{false, true} { // if it does, two leaders share a term
 		t.Run(fmt.Sprint("it forgets a vote: ", forgetsVote), func(t *testing.T) {
 			runRelayed(t, 3, nil, func(c *cluster, r *relays) {
-				for _, d := range c.devices {
-					d.useRealFolder()
-				}
 				if !forgetsVote {
 					c.devices[0].mustExec("UPDATE t SET pad = 1")
 					time.Sleep(time.Second)

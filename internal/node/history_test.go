@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -20,23 +19,8 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 )
 
-// useRealFolder makes the device's folder exist on the real disk too, where SQLite writes the copy of an abandoned history.
-func (d *device) useRealFolder() {
-	d.stop()
-	d.dir = d.TempDir()
-	d.must(d.fs.MkdirAll(filepath.Dir(d.dir), 0o700))
-	d.must(d.fs.Rename("/data", d.dir))
-	for dir := d.dir; dir != "/"; {
-		dir = filepath.Dir(dir)
-		folder, err := d.fs.OpenDir(dir)
-		d.must(err)
-		d.must(errors.Join(folder.Sync(), folder.Close()))
-	}
-	d.start()
-}
-
 func (d *device) abandoned() []string {
-	copies, err := filepath.Glob(filepath.Join(d.dir, "abandoned-*.sqlite"))
+	copies, err := filepath.Glob(filepath.Join(d.copies, "abandoned-*.sqlite"))
 	d.must(err)
 	return copies
 }
@@ -57,7 +41,7 @@ func (d *device) restoreAndRecover(backup *vfs.MemFS) strand.Recovery {
 	d.Helper()
 	d.stop()
 	d.fs = backup.CrashClone(vfs.CrashCloneCfg{})
-	d.must(d.fs.Remove(filepath.Join(cmp.Or(d.dir, "/data"), "seal")))
+	d.must(d.fs.Remove("/data/seal"))
 	d.start()
 	recovery, err := d.strand().Recover(d.Context())
 	d.must(err)
@@ -82,7 +66,6 @@ func TestTwoRecoveriesOfOneBackupAreTwoHistories(t *testing.T) {
 			t.Run(fmt.Sprintf("%d commits, with the clock off by %v", commits, clock), func(t *testing.T) {
 				run(t, 1, 1, func(c *cluster) {
 					server, phone := c.devices[0], c.devices[1]
-					phone.useRealFolder()
 					backup := server.image()
 					phone.stop()
 					server.restoreAndRecover(backup)
@@ -128,7 +111,6 @@ func TestAReplicaNoticesThatItsVotersWereRolledBack(t *testing.T) {
 			t.Run(fmt.Sprintf("by %s after %d commits", name, commits), func(t *testing.T) {
 				run(t, 1, 1, func(c *cluster) {
 					server, phone := c.devices[0], c.devices[1]
-					phone.useRealFolder()
 					image := server.image()
 					for range 5 {
 						server.mustExec(increment)
@@ -160,8 +142,6 @@ func TestAReplicaNoticesThatItsVotersWereRolledBack(t *testing.T) {
 // reach. A device that slept through that believes it, and commits a queued write there.
 func (c *cluster) forkSleeper(dismiss func(exAdmin *device)) (exAdmin, sleeper *device, queued string) {
 	exAdmin, sleeper = c.join("admin"), c.join("write")
-	exAdmin.useRealFolder()
-	sleeper.useRealFolder()
 	exAdmin.awaitFresh(0)
 	sleeper.awaitFresh(0)
 	exAdmin.stop()
@@ -253,9 +233,6 @@ func TestADemotedAdminReturnsFromItsOwnRecovery(t *testing.T) {
 func TestOldVotersThatReturnDoNotUndoATrueRecovery(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		phone, admin := c.devices[3], c.join("admin")
-		for _, d := range c.devices {
-			d.useRealFolder()
-		}
 		c.isolate(admin, phone)
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)
@@ -277,8 +254,6 @@ func TestOldVotersThatReturnDoNotUndoATrueRecovery(t *testing.T) {
 func TestTwoAdminsThatRecoverAtOnceEndOnOneHistory(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		first, second := c.join("admin"), c.join("admin")
-		first.useRealFolder()
-		second.useRealFolder()
 		first.awaitFresh(0)
 		c.devices[0].crash()
 		c.isolate(first)

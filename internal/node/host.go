@@ -85,6 +85,10 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	errand := ids.NewStrand()
 	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: []ids.Device{host.Device}})
 	defer n.device.Network.DropCircle(errand)
+	// The address may be older than the host's relays.
+	detour := ids.NewStrand()
+	n.device.Network.SetCircle(detour, link.Circle{Relays: n.config.Relays, Peers: []ids.Device{host.Device}})
+	defer n.device.Network.DropCircle(detour)
 	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
 	for range enlistAttempts {
 		attempt, cancel := context.WithTimeoutCause(ctx, enlistTimeout, silent)

@@ -11,9 +11,11 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
@@ -67,7 +69,7 @@ func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
 	if err := strand.SaveMembership(n.device.Disk, id, m); err != nil {
 		return nil, err
 	}
-	n.device.Network.SetCircle(id, strand.CircleOf(m, n.device.Self))
+	n.device.Network.SetCircle(id, discovery.CircleOf(m, n.device.Self))
 	s := newSlot(id, m, false)
 	n.insert(s)
 	return n.open(s)
@@ -88,12 +90,15 @@ func (n *Node) freeName(wanted string) string {
 }
 
 // Join redeems an invitation, and returns once the device is a member. The copy follows in the background.
+// A device that is one already only takes the link's relays as hints, and leaves it unused.
 // After unknown_outcome the node keeps trying by itself, also across a restart.
 func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
 	memberName = strings.TrimSpace(memberName)
 	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if err := held.ReturnIfRemoved(ctx, l, memberName); err != nil {
+		if isMember, err := held.Revisit(ctx, l, memberName); err != nil {
 			return nil, err
+		} else if isMember {
+			return held, nil
 		}
 	}
 	s, isNew, err := n.invited(l, memberName)
@@ -126,7 +131,7 @@ func (n *Node) invited(l invite.Link, memberName string) (s *strand.Strand, isNe
 			return nil, false, err
 		}
 	}
-	m, err := strand.Invited(l, n.freeName(l.Name), memberName)
+	m, err := join.Invited(l, n.freeName(l.Name), memberName)
 	if err != nil {
 		return nil, false, err
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/consensus"
+	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -44,9 +45,11 @@ type Config struct {
 	Dir string
 	// TempDir, if set, takes the temporary files that don't fit in TMPDIR.
 	TempDir string
+	// CopiesDir, if set, takes the copies of abandoned histories in place of Dir. SQLite writes them, to the real disk.
+	CopiesDir string
 	// FS is nil for the real disk.
 	FS vfs.FS
-	// Relays are given to the strands that this node creates.
+	// Relays are given to the strands that this node creates, and tried by any strand whose own fail.
 	Relays []string
 	// Connect starts the network.
 	Connect func(key ed25519.PrivateKey, h link.Handler) (link.Network, error)
@@ -100,8 +103,9 @@ func Open(c Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.device = &strand.Device{
-		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Dir: c.Dir, Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
-		Now: c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
+		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
+		Relays: c.Relays,
+		Now:    c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
 	}
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
@@ -130,7 +134,7 @@ func (n *Node) start() (err error) {
 				return errors.Join(err, d.Network.Close())
 			}
 		}
-		d.Network.SetCircle(id, strand.CircleOf(s.membership, d.Self))
+		d.Network.SetCircle(id, discovery.CircleOf(s.membership, d.Self))
 		if s.membership.GetSeat() != 0 && !s.membership.GetRemoved() {
 			d.Witness.UseRelays(id, s.membership.GetRelays())
 		}

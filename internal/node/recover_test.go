@@ -92,7 +92,6 @@ func TestRecoveryPrefersCommitsToADeposedLeadersLog(t *testing.T) {
 func TestRecoveryFromADeposedLeadersLogLeavesACopyOfWhatItLacks(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		admin, phone := c.devices[0], c.devices[3]
-		phone.useRealFolder()
 		c.outrunLeader()
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/roster"
@@ -115,11 +114,9 @@ func TestANewLinkBringsBackAnEmptiedPhoneAfterARecovery(t *testing.T) {
 				c.eventually("a ticket", func() bool { return len(phone.node.Strands()) > 0 })
 				if removed {
 					admin.remove(phone)
-					_, err = phone.node.Join(c.Context(), admin.invite("write"), "phone")
-					c.must(err)
-				} else {
-					phone.isRefused(admin.invite("write"), failure.Invalid) // as any member is
 				}
+				_, err = phone.node.Join(c.Context(), admin.invite("write"), "phone")
+				c.must(err)
 				c.converge(2, phone)
 				phone.mustExec(increment)
 			})

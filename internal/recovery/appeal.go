@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// The pause between appeals is a tenth of the newest doubt's age, within these bounds, and settledPause after doubtSettles.
+	// The pause between appeals is a tenth of the newest one's age, within these bounds, and settledPause after appealSettles.
 	leastAppealPause, longestAppealPause = 2 * time.Second, time.Minute
 	settledPause                         = time.Hour
 	// hearingTime covers a circuit's handshake, and a fresh read by a voter whose strand must first elect a leader.
@@ -49,19 +49,19 @@ type hearing struct {
 	relays []string
 }
 
-// Appeal keeps asking the voters that were said to be lost, for as long as the device has doubts. It doesn't block.
-func (a *Arbiter) Appeal() {
-	if len(a.Membership().GetDoubts()) == 0 {
+// appeal keeps asking the voters that were said to be lost, for as long as an appeal is open. It doesn't block.
+func (a *Arbiter) appeal() {
+	if len(a.Membership().GetOpenAppeals()) == 0 {
 		return
 	}
 	a.Go(&a.appealing, func(ctx context.Context) {
 		for a.Awake(ctx) == nil {
-			doubts := a.Membership().GetDoubts()
-			if len(doubts) == 0 {
+			open := a.Membership().GetOpenAppeals()
+			if len(open) == 0 {
 				return
 			}
-			a.appealAll(ctx, doubts)
-			if !task.Sleep(ctx, appealPause(a.Now().Sub(time.UnixMilli(doubts[len(doubts)-1].GetSinceMs())))) {
+			a.appealAll(ctx, open)
+			if !task.Sleep(ctx, appealPause(a.Now().Sub(time.UnixMilli(open[len(open)-1].GetSinceMs())))) {
 				return
 			}
 		}
@@ -72,7 +72,7 @@ func (a *Arbiter) Appeal() {
 func (a *Arbiter) Warnings() []string {
 	const notice = 24 * time.Hour
 	r := a.State().Roster
-	for _, d := range slices.Backward(a.Membership().GetDoubts()) {
+	for _, d := range slices.Backward(a.Membership().GetOpenAppeals()) {
 		founder, _ := ids.DeviceFrom(d.GetFounder())
 		if r != nil && founder != a.Self && a.Now().Sub(time.UnixMilli(d.GetSinceMs())) < notice {
 			return []string{fmt.Sprintf("this device follows a recovery by %q that the former storage members have not confirmed. "+
@@ -83,17 +83,17 @@ func (a *Arbiter) Warnings() []string {
 }
 
 func appealPause(age time.Duration) time.Duration {
-	if age > doubtSettles {
+	if age > appealSettles {
 		return settledPause
 	}
 	return min(max(age/10, leastAppealPause), longestAppealPause)
 }
 
-// appealAll acts on the oldest doubt that is upheld. If that can't be saved, the next appeal finds the same.
-func (a *Arbiter) appealAll(ctx context.Context, doubts []*wire.Doubt) {
-	from, hearings := a.Voters.Voters(), make([]hearing, len(doubts))
+// appealAll acts on the oldest appeal that is upheld. If that can't be saved, the next appeal finds the same.
+func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
+	from, hearings := a.Voters.Voters(), make([]hearing, len(open))
 	var asking sync.WaitGroup
-	for i, d := range doubts {
+	for i, d := range open {
 		asking.Go(func() { hearings[i] = a.hear(ctx, d) })
 	}
 	asking.Wait()
@@ -103,19 +103,19 @@ func (a *Arbiter) appealAll(ctx context.Context, doubts []*wire.Doubt) {
 			_ = a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays})
 			return
 		case removed:
-			_ = a.Remember(func(m *wire.Membership) { m.Removed, m.Doubts = true, nil })
+			_ = a.Remember(func(m *wire.Membership) { m.Removed, m.OpenAppeals = true, nil })
 			return
 		case followed:
 			_ = a.Remember(func(m *wire.Membership) {
-				m.Doubts = slices.DeleteFunc(m.GetDoubts(), func(d *wire.Doubt) bool { return proto.Equal(d, doubts[i]) })
+				m.OpenAppeals = slices.DeleteFunc(m.GetOpenAppeals(), func(d *wire.OpenAppeal) bool { return proto.Equal(d, open[i]) })
 			})
 		case undecided:
 		}
 	}
 }
 
-// hear asks a doubt's voters, or their successors. The recovered roster may list neither them nor their relays.
-func (a *Arbiter) hear(ctx context.Context, d *wire.Doubt) hearing {
+// hear asks an appeal's voters, or their successors. The recovered roster may list neither them nor their relays.
+func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal) hearing {
 	errand := ids.NewStrand()
 	defer a.Network.DropCircle(errand)
 	h := hearing{voters: d.GetFormer(), relays: d.GetRelays()}
@@ -180,7 +180,7 @@ func (a *Arbiter) count(voters *wire.Council, replies map[ids.Device]*wire.Reply
 }
 
 // lookUp returns other devices that claim to store the former history, and adds their relays to the hearing's.
-func (a *Arbiter) lookUp(ctx context.Context, d *wire.Doubt, h *hearing) (found []ids.Device) {
+func (a *Arbiter) lookUp(ctx context.Context, d *wire.OpenAppeal, h *hearing) (found []ids.Device) {
 	ctx, cancel := context.WithTimeout(ctx, hearingTime/2)
 	defer cancel()
 	known := slices.Concat(council.Devices(h.voters), council.Devices(a.Voters.Voters()), []ids.Device{a.Self})
@@ -225,7 +225,7 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 	}
 	if state = a.State(); state.History() == appeal.GetHistory() {
 		// A founder that leads here has been rolled back to before its own recovery, which nobody can continue.
-		reply.Disputed = !isAdmin(state.Roster, founder) || founder == a.Voters.Leader()
+		reply.Disputed = !MayRecover(state.Roster, founder) || founder == a.Voters.Leader()
 		reply.Removed = state.Removed(from)
 	}
 	return reply

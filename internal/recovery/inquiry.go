@@ -47,9 +47,9 @@ func (a *Arbiter) Unproven() bool {
 	return at != nil && time.Since(*at) < claimLife
 }
 
-// Later returns the move to a later history that a chain proves by the roster as it is, with no inquiry.
+// later returns the move to a later history that a chain proves by the roster as it is, with no inquiry.
 // It is for a device that has itself found the voters gone.
-func (a *Arbiter) Later(chain []*wire.Council) (Move, bool) {
+func (a *Arbiter) later(chain []*wire.Council) (Move, bool) {
 	m, ok := a.judge(chain)
 	return m, ok && council.Compare(m.To, m.From) > 0
 }
@@ -58,7 +58,9 @@ func (a *Arbiter) Later(chain []*wire.Council) (Move, bool) {
 func (a *Arbiter) judge(chain []*wire.Council) (m Move, ok bool) {
 	state := a.State()
 	// A device with no roster knows no admins, and takes a voter's word.
-	mayRecover := func(d ids.Device, votes bool) bool { return isAdmin(state.Roster, d) || state.Roster == nil && votes }
+	mayRecover := func(d ids.Device, votes bool) bool {
+		return MayRecover(state.Roster, d) || state.Roster == nil && votes
+	}
 	m.From = a.Voters.Voters()
 	m.Steps = council.Proved(a.Strand, m.From, chain, mayRecover)
 	if !slices.ContainsFunc(m.Steps, council.IsRecovery) {
@@ -128,5 +130,5 @@ func (a *Arbiter) rivalDisputes(ctx context.Context, rival *wire.Council) bool {
 		return false
 	}
 	founder := council.Founder(own[0])
-	return a.hear(ctx, &wire.Doubt{Former: rival, Founder: founder[:], Relays: a.Membership().GetRelays()}).ruling == disputed
+	return a.hear(ctx, &wire.OpenAppeal{Former: rival, Founder: founder[:], Relays: a.Membership().GetRelays()}).ruling == disputed
 }

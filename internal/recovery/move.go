@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// maxDoubts bounds the recoveries that a device goes on appealing against. Most are true ones, whose old voters
-	// will never answer, so a doubt makes way for a new one once it is doubtSettles old.
-	maxDoubts    = 8
-	doubtSettles = 30 * 24 * time.Hour
+	// maxOpenAppeals bounds the recoveries that a device goes on appealing against. Most are true ones, whose old voters
+	// will never answer, so an appeal makes way for a new one once it is appealSettles old.
+	maxOpenAppeals = 8
+	appealSettles  = 30 * 24 * time.Hour
 )
 
 // Move takes a device from the history of one council to that of another.
@@ -41,13 +41,13 @@ func (m Move) Abandons(s *replica.State) bool {
 	return !waiting || !slices.ContainsFunc(m.Steps, func(c *wire.Council) bool { return council.IsChildOf(c, council.History(m.From)) })
 }
 
-// Record notes the move in a membership, with a doubt of each recovery that it crosses.
+// Record notes the move in a membership, with an appeal against each recovery that it crosses.
 func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now time.Time) {
 	to.Council, to.Adopted, to.AdoptedTerm = m.To, 0, 0
 	if len(m.Steps) == 0 {
 		// Whatever was believed after the device left this history went with it, a removal included.
-		if i := slices.IndexFunc(to.GetDoubts(), isAbout(m.To)); i >= 0 {
-			to.Doubts = to.GetDoubts()[:i]
+		if i := slices.IndexFunc(to.GetOpenAppeals(), isAbout(m.To)); i >= 0 {
+			to.OpenAppeals = to.GetOpenAppeals()[:i]
 		}
 		to.Removed = false
 	}
@@ -58,27 +58,27 @@ func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now
 	for _, c := range m.Steps {
 		if council.IsRecovery(c) && s.Roster != nil {
 			founder := council.Founder(c)
-			d := &wire.Doubt{Former: former, Founder: founder[:], Relays: to.GetRelays(), SinceMs: now.UnixMilli()}
+			d := &wire.OpenAppeal{Former: former, Founder: founder[:], Relays: to.GetRelays(), SinceMs: now.UnixMilli()}
 			for _, key := range s.Roster.DiscoveryKeysOf(self) {
 				d.Secrets = append(d.Secrets, key[:])
 			}
-			to.Doubts = withDoubt(to.GetDoubts(), d, now)
+			to.OpenAppeals = withAppeal(to.GetOpenAppeals(), d, now)
 		}
 		former = c
 	}
 }
 
-func isAbout(c *wire.Council) func(*wire.Doubt) bool {
-	return func(d *wire.Doubt) bool { return council.History(d.GetFormer()) == council.History(c) }
+func isAbout(c *wire.Council) func(*wire.OpenAppeal) bool {
+	return func(d *wire.OpenAppeal) bool { return council.History(d.GetFormer()) == council.History(c) }
 }
 
-// withDoubt adds a doubt if there is room. Young ones are never pushed out, or a liar could bury its first lie under more.
-func withDoubt(doubts []*wire.Doubt, d *wire.Doubt, now time.Time) []*wire.Doubt {
-	if len(doubts) >= maxDoubts {
-		if now.Sub(time.UnixMilli(doubts[0].GetSinceMs())) < doubtSettles {
-			return doubts
+// withAppeal opens an appeal if there is room. Young ones are never pushed out, or a liar could bury its first lie under more.
+func withAppeal(open []*wire.OpenAppeal, d *wire.OpenAppeal, now time.Time) []*wire.OpenAppeal {
+	if len(open) >= maxOpenAppeals {
+		if now.Sub(time.UnixMilli(open[0].GetSinceMs())) < appealSettles {
+			return open
 		}
-		doubts = doubts[1:]
+		open = open[1:]
 	}
-	return append(doubts, d)
+	return append(open, d)
 }

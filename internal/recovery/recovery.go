@@ -2,7 +2,7 @@
 //
 // A recovery rests on one admin's signature, and that admin may have been removed while the device slept. So before the
 // device believes one, it holds an inquiry among the voters that are said to be lost. If they stay silent it believes
-// the recovery, but keeps a doubt, and goes on appealing to them. Should they return and dispute it, the device goes back.
+// the recovery, but keeps an appeal to them open. Should they return and dispute it, the device goes back.
 package recovery
 
 import (
@@ -40,6 +40,7 @@ type Options struct {
 	Membership func() *wire.Membership
 	// Remember changes the membership, durably.
 	Remember func(change func(*wire.Membership)) error
+	Send     func(to ids.Device, e *wire.Envelope)
 	Call     func(ctx context.Context, to ids.Device, call *wire.Call) (*wire.Reply, error)
 	// CatchUp returns once the replica holds every commit acknowledged before the call.
 	CatchUp func(ctx context.Context) error
@@ -54,17 +55,25 @@ type Options struct {
 // Arbiter decides which history of a strand a device is on. It is safe for concurrent use.
 type Arbiter struct {
 	Options
-	inquiring, appealing atomic.Bool
+	inquiring, appealing, summoning atomic.Bool
 	// claim is the recovery that was last shown to the device, and that it might believe.
 	claim atomic.Pointer[claim]
 	// unproven is when a recovery was last shown that this device, having no roster, can't check.
 	unproven atomic.Pointer[time.Time]
 }
 
-// NewArbiter returns an Arbiter, which does nothing until it is shown a recovery or told to Appeal.
+// NewArbiter returns an Arbiter, which does nothing until it is shown a recovery or started.
 func NewArbiter(o Options) *Arbiter { return &Arbiter{Options: o} }
 
-func isAdmin(r *roster.Roster, d ids.Device) bool {
+// Start tells others of a recovery that this device made, and appeals against those that it believes. It doesn't block,
+// and may be called again.
+func (a *Arbiter) Start() {
+	a.summon()
+	a.appeal()
+}
+
+// MayRecover reports whether a roster lets a device recover the strand.
+func MayRecover(r *roster.Roster, d ids.Device) bool {
 	if r == nil {
 		return false
 	}

@@ -24,9 +24,10 @@ type Draft struct {
 	head     Snapshot
 }
 
-// Draft starts from the newest snapshot. The caller must Release it.
+// Draft starts from the newest snapshot, even of a replica that has diverged. The caller must Release it.
 func (r *Replica) Draft() (*Draft, error) {
-	head, err := r.Head()
+	r.touch()
+	head, err := r.headIf((*State).whole)
 	if err != nil {
 		return nil, err
 	}

@@ -51,8 +51,11 @@ func (s *State) Point() council.Point {
 
 // Covers reports whether the state holds every commit up to an index that the strand's voters have named.
 func (s *State) Covers(index uint64) bool {
-	return s.Index >= index && s.lineage != nil && !s.lineage.abandoned.Load()
+	return s.Index >= index && !s.Abandoned()
 }
+
+// Abandoned reports whether the replica has diverged since it was in this state, whose index then proves nothing.
+func (s *State) Abandoned() bool { return s.lineage != nil && s.lineage.abandoned.Load() }
 
 // ChecksumAt returns the checksum of the pages at an index, if that is a recent one.
 func (r *Replica) ChecksumAt(index uint64) (sum pages.Checksum, known bool) {
@@ -181,10 +184,9 @@ func (r *Replica) Abandon(keep func(Snapshot) error) error {
 	if err := r.SaveDivergence(); err != nil {
 		return err
 	}
-	state, head := r.State(), r.pages.Head()
-	defer head.Release()
-	if !state.Damaged && head.Mark().Index == state.Index {
-		if err := keep(Snapshot{state, head, r}); err != nil {
+	if last, err := r.headIf((*State).whole); err == nil {
+		defer last.Release()
+		if err := keep(last); err != nil {
 			return err
 		}
 	}

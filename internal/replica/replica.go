@@ -41,7 +41,9 @@ type State struct {
 }
 
 // Usable reports whether the replica holds a whole, sound database of the strand's history.
-func (s *State) Usable() bool { return s.Roster != nil && !s.Damaged && !s.Diverged }
+func (s *State) Usable() bool { return s.whole() && !s.Diverged }
+
+func (s *State) whole() bool { return s.Roster != nil && !s.Damaged }
 
 // Council returns the voters.
 func (s *State) Council() *wire.Council {
@@ -50,6 +52,16 @@ func (s *State) Council() *wire.Council {
 		return nil
 	}
 	return chain[len(chain)-1]
+}
+
+// Seat returns the group's seat with a Raft id, or nil.
+func (s *State) Seat(id uint64) *wire.Seat {
+	for _, seat := range s.Config.GetSeats() {
+		if seat.GetId() == id {
+			return seat
+		}
+	}
+	return nil
 }
 
 // Admits reports whether a device may be given this state, or anything before it.
@@ -295,11 +307,13 @@ func (r *Replica) Head() (Snapshot, error) {
 	return r.head()
 }
 
-func (r *Replica) head() (Snapshot, error) {
+func (r *Replica) head() (Snapshot, error) { return r.headIf((*State).Usable) }
+
+func (r *Replica) headIf(fit func(*State) bool) (Snapshot, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state, head := r.State(), r.pages.Head()
-	if !state.Usable() || head.Mark().Index != state.Index {
+	if !fit(state) || head.Mark().Index != state.Index {
 		head.Release()
 		return Snapshot{}, ErrCopying
 	}

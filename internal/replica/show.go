@@ -19,7 +19,7 @@ func (r *Replica) Show(ctx context.Context, index uint64) (Snapshot, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.safe.Snapshot == nil || !r.State().Usable() || r.safe.lineage.abandoned.Load() {
+	if r.safe.Snapshot == nil || !r.State().Usable() || r.safe.Abandoned() {
 		return Snapshot{}, ErrCopying
 	}
 	r.safe.Retain()

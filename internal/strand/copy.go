@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -23,7 +24,7 @@ const meteredAllowance = 8 << 20
 func (s *Strand) copyPages(ctx context.Context) error {
 	s.exclusive.Lock()
 	defer s.exclusive.Unlock()
-	if !s.needsCopy(s.replica.State()) {
+	if next, _ := role.Next(s.facts()); next != role.Copying {
 		return nil
 	}
 	s.dropRole()
@@ -44,7 +45,7 @@ func (s *Strand) copyPages(ctx context.Context) error {
 		Trusted: s.donors, Failed: s.probeSoon, Lag: s.courier.Lag, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
 	})
 	if err == nil {
-		s.mustCopy.Store(false)
+		s.mustReach.Store(0)
 	}
 	return err
 }
@@ -57,11 +58,11 @@ type catchingUp struct {
 
 // Applied offers the log only to a device that would take it from the feed. One with a seat gets it from Raft.
 func (c catchingUp) Applied() uint64 {
-	s, state := c.strand, c.Replica.State()
-	if !state.Usable() || state.History() != s.history() || seatIn(state, s.seat()) != nil {
+	facts := c.strand.facts()
+	if !facts.Continuable() || facts.Seated() {
 		return 0
 	}
-	return state.Index
+	return facts.Replica.Index
 }
 
 func (c catchingUp) Installed() error {

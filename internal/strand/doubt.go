@@ -27,7 +27,7 @@ const rollCallTime = 2 * time.Second
 // inDoubt reports whether this device has a seat that its disk can't answer for.
 func (s *Strand) inDoubt() bool {
 	seat := s.membership.Load().GetSeat()
-	return seat != 0 && s.seat() == 0 && seatIn(s.replica.State(), seat) != nil
+	return seat != 0 && s.facts().Seat() == 0 && s.replica.State().Seat(seat) != nil
 }
 
 // reclaimSeat calls the roll if this device is in doubt, and takes its seat again if the answers allow.
@@ -184,7 +184,7 @@ func (s *Strand) answerRollCall(ctx context.Context, from ids.Device) (*wire.Rep
 	if c := state.Council(); c != nil {
 		answer.Council = council.Renumbered(c, c.GetNumber())
 	}
-	if seatIn(state, m.GetSeat()) == nil {
+	if state.Seat(m.GetSeat()) == nil {
 		answer.Change = uint32(store.Replaced)
 	}
 	if v := s.voter.Load(); v != nil {

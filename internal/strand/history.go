@@ -3,7 +3,6 @@ package strand
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
@@ -110,20 +109,11 @@ func (s *Strand) newArbiter() *recovery.Arbiter {
 			_, err := s.catchUp(ctx)
 			return err
 		},
+		Send: func(to ids.Device, e *wire.Envelope) { s.send(to, link.Urgent, e) },
 		Call: func(ctx context.Context, to ids.Device, call *wire.Call) (*wire.Reply, error) {
 			return s.device.Call(ctx, to, link.Urgent, s.id, call, nil)
 		},
 	})
-}
-
-// once runs a job in the background, unless running says that one of its kind is.
-func (s *Strand) once(running *atomic.Bool, job func(context.Context)) {
-	if running.CompareAndSwap(false, true) {
-		s.spawn(func() {
-			defer running.Store(false)
-			job(s.ctx)
-		})
-	}
 }
 
 // Awake returns once the device is not suspended.
@@ -136,18 +126,13 @@ var (
 	errRecoveredWithout = errors.New("the strand goes on from an earlier state")
 )
 
-// move puts the device on another history. A copy of the old one may be waiting for voters that are gone, and is ended.
+// move puts the device on another history.
 func (s *Strand) move(ctx context.Context, m recovery.Move) error {
-	for locked := s.exclusive.TryLock(); !locked; locked = s.exclusive.LockWithin(firstRetry) {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if stop := s.stopCopy.Load(); stop != nil {
-			(*stop)()
-		}
+	release, err := s.seize(ctx)
+	if err != nil {
+		return err
 	}
-	defer s.steward.Kick()
-	defer s.exclusive.Unlock()
+	defer release()
 	return s.moveExclusively(m)
 }
 
@@ -187,7 +172,7 @@ func (s *Strand) enterHistory(m recovery.Move, state *replica.State) error {
 	s.courier.Switch(m.To)
 	s.log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
 	s.courier.Probe(wire.Probe_EXPECTANT)
-	s.arbiter.Appeal()
+	s.arbiter.Start()
 	return nil
 }
 
@@ -235,7 +220,9 @@ func (s *Strand) leaveHistory(ctx context.Context) error {
 	})
 }
 
-func (s *Strand) copies() recovery.Copies { return recovery.Copies{Dir: s.device.Dir, Strand: s.id} }
+func (s *Strand) copies() recovery.Copies {
+	return recovery.Copies{Dir: s.device.CopiesDir, Strand: s.id}
+}
 
 // reportLosses lists what an abandoned history held that the strand lacks, once the replica is current again.
 // If that fails the copy is still there, and the next start tries again.

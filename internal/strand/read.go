@@ -46,7 +46,9 @@ func (s *Strand) readFresh(ctx context.Context, reader ids.Device, began time.Ti
 	defer done()
 	if index != 0 && s.verified() {
 		err = s.finishWaiting(ctx, began, index)
-	} else {
+	}
+	// A replica that was replaced during that wait is a new one, and has yet to be verified.
+	if err == nil && (index == 0 || !s.verified()) {
 		_, err = s.catchUp(ctx)
 	}
 	if err != nil {

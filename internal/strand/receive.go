@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
@@ -114,13 +115,8 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if err := s.checkMember(from); err != nil {
 		return nil, err
 	}
-	switch {
-	case call.GetProgress():
-		return progressOf(s.replica.State(), call.GetHistory()), nil
-	case call.GetLogEnd() != nil:
-		return s.serveLogEnd(call.GetLogEnd())
-	case call.GetLogEntries() != nil:
-		return s.serveLogEntries(from, call.GetLogEntries())
+	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
+		return recovery.Answer(s.replica, from, call)
 	}
 	if s.device.Metered.Load() && s.voter.Load() == nil {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")

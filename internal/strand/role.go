@@ -13,23 +13,18 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// A device is in one of these roles, and the steward moves it between them:
-//
-//	joining   it has a link that it has not redeemed
-//	copying   it lacks a sound, recent database, and fetches pages
-//	following it applies a voter's feed
-//	voting    its seat is in the Raft group, as a learner or a voter
-//	removed   it keeps what it has, and gets nothing more
+// Package role says what the device should be doing. The steward, a worker that any change kicks, makes it so.
 
-// chores are the background jobs, of which one of each kind runs at a time.
+// chores say which background jobs are running. One of each kind runs at a time.
 type chores struct {
-	redeem, copy, verify, takeSeat, lookUp, summon, probe, recheck, report, recall, handToHosts atomic.Bool
+	tasks                                               [role.Tasks]atomic.Bool
+	lookUp, probe, recheck, report, recall, handToHosts atomic.Bool
 }
 
 const (
@@ -37,6 +32,16 @@ const (
 	// rivalPause keeps two copies of one device from taking the seat from each other in a tight loop.
 	rivalPause = 30 * time.Second
 )
+
+// once runs a job in the background, unless running says that one of its kind is.
+func (s *Strand) once(running *atomic.Bool, job func(context.Context)) {
+	if running.CompareAndSwap(false, true) {
+		s.spawn(func() {
+			defer running.Store(false)
+			job(s.ctx)
+		})
+	}
+}
 
 // chore repeats fn until it succeeds, and then has the steward look again.
 func (s *Strand) chore(running *atomic.Bool, fn func(context.Context) error) {
@@ -71,46 +76,51 @@ func (s *Strand) adjust() {
 		return
 	}
 	s.noteRoster()
-	state := s.replica.State()
-	switch m := s.membership.Load(); {
-	case m.GetRemoved():
-	case m.GetJoinedAt() == 0:
-		s.chore(&s.chores.redeem, s.resumeJoining)
-	case s.needsCopy(state):
-		s.chore(&s.chores.copy, s.copyPages)
-	case !s.verified():
-		s.chore(&s.chores.verify, s.verify)
-	case s.lacksSeat(state):
-		s.chore(&s.chores.takeSeat, s.takeSeat)
-	case s.mayHandToHosts(state):
+	if _, todo := role.Next(s.facts()); todo != role.None {
+		s.chore(&s.chores.tasks[todo], func(ctx context.Context) error { return s.perform(ctx, todo) })
+	} else if !s.Removed() && s.mayHandToHosts(s.replica.State()) {
 		s.chore(&s.chores.handToHosts, s.handToHosts)
 	}
 }
 
-func (s *Strand) needsCopy(state *replica.State) bool {
-	return !state.Usable() || s.mustCopy.Load() || state.History() != s.history()
-}
-
-// verified reports whether the replica has been current at some time since its disk was last restored or copied.
-func (s *Strand) verified() bool {
-	return s.membership.Load().GetVerifiedDisk() == s.device.Witness.Disk()
-}
-
-// seat returns this device's Raft id, or 0 if it has none that this disk can answer for.
-func (s *Strand) seat() uint64 {
-	if m := s.membership.Load(); m.GetSeatDisk() == s.device.Witness.Disk() {
-		return m.GetSeat()
+func (s *Strand) perform(ctx context.Context, todo role.Task) error {
+	switch todo {
+	case role.Redeem:
+		return s.joiner.Resume(ctx)
+	case role.Copy:
+		return s.copyPages(ctx)
+	case role.Verify:
+		return s.verify(ctx)
+	case role.TakeSeat:
+		return s.takeSeat(ctx)
+	default:
+		return nil
 	}
-	return 0
 }
 
-func seatIn(state *replica.State, id uint64) *wire.Seat {
-	for _, seat := range state.Config.GetSeats() {
-		if seat.GetId() == id {
-			return seat
+func (s *Strand) facts() role.Facts {
+	return role.Facts{
+		Self: s.device.Self, Disk: s.device.Witness.Disk(), Membership: s.membership.Load(),
+		Replica: s.replica.State(), Voters: s.courier.Voters(), TooFarBehind: s.mustReach.Load() != 0,
+	}
+}
+
+// verified is [role.Facts.Verified], without the locks that the other facts need.
+func (s *Strand) verified() bool {
+	return role.Facts{Disk: s.device.Witness.Disk(), Membership: s.membership.Load()}.Verified()
+}
+
+// seize takes s.exclusive, and ends a copy that holds it, which may be waiting for voters that are gone.
+func (s *Strand) seize(ctx context.Context) (release func(), err error) {
+	for locked := s.exclusive.TryLock(); !locked; locked = s.exclusive.LockWithin(firstRetry) {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if stop := s.stopCopy.Load(); stop != nil {
+			(*stop)()
 		}
 	}
-	return nil
+	return func() { s.exclusive.Unlock(); s.steward.Kick() }, nil
 }
 
 // takeRole starts or stops voting or following. The caller holds s.exclusive.
@@ -122,23 +132,23 @@ func (s *Strand) takeRole() {
 		s.recoverFrom(v)
 		v = nil
 	}
-	state, seat := s.replica.State(), s.seat()
-	if !state.Diverged {
+	if state := s.replica.State(); !state.Diverged {
 		s.courier.Adopt(state.Council())
 	}
-	switch {
-	case s.Removed() || s.needsCopy(state):
-		s.dropRole()
-	case seatIn(state, seat) == nil:
+	facts := s.facts()
+	switch next, _ := role.Next(facts); {
+	case next == role.Following:
 		if s.follower.Load() == nil {
 			s.dropRole()
 			s.follow()
 		}
-	case v == nil || v.seat != seat:
+	case next != role.Voting:
 		s.dropRole()
-		s.vote(seat)
+	case v == nil || v.seat != facts.Seat():
+		s.dropRole()
+		s.vote(facts.Seat())
 	default:
-		v.group.SetStorage(storageSeats(state.Roster))
+		v.group.SetStorage(storageSeats(facts.Replica.Roster))
 	}
 }
 
@@ -149,7 +159,7 @@ func (s *Strand) inherit() {
 	state, proved := s.replica.State(), s.courier.Voters()
 	pair := state.Council()
 	if len(pair.GetDevices()) != 2 || len(proved.GetDevices()) != 1 || !council.Has(proved, s.device.Self) ||
-		!state.Usable() || !seatIn(state, s.seat()).GetVoting() || !council.HandsOver(s.id, pair, proved) {
+		!state.Usable() || !state.Seat(s.facts().Seat()).GetVoting() || !council.HandsOver(s.id, pair, proved) {
 		return
 	}
 	s.dropRole()
@@ -187,8 +197,7 @@ func (s *Strand) follow() {
 
 // fellBehind starts a copy that must gain something, or a voter that lags too could answer it again and again.
 func (s *Strand) fellBehind(committed uint64) {
-	s.mustReach.Store(min(committed, s.replica.State().Index+1))
-	s.mustCopy.Store(true)
+	s.mustReach.Store(max(min(committed, s.replica.State().Index+1), 1))
 	s.steward.Kick()
 }
 
@@ -214,13 +223,10 @@ func (s *Strand) sources(failed bool) []ids.Device {
 
 // probeSoon asks the voters how things stand without waking them, and at most a few times a second.
 func (s *Strand) probeSoon() {
-	if s.chores.probe.CompareAndSwap(false, true) {
-		s.spawn(func() {
-			defer s.chores.probe.Store(false)
-			s.courier.Probe(wire.Probe_CURIOUS)
-			task.Sleep(s.ctx, 2*max(firstRetry, s.courier.Lag()))
-		})
-	}
+	s.once(&s.chores.probe, func(ctx context.Context) {
+		s.courier.Probe(wire.Probe_CURIOUS)
+		task.Sleep(ctx, 2*max(firstRetry, s.courier.Lag()))
+	})
 }
 
 // need tells the feed that the strand is being read, and that index is committed.
@@ -237,14 +243,9 @@ func (s *Strand) verify(ctx context.Context) error {
 	return err
 }
 
-func (s *Strand) lacksSeat(state *replica.State) bool {
-	me := state.Roster.Devices[s.device.Self]
-	return me.Storage && (me.Seat == 0 || me.Seat != s.seat())
-}
-
 // takeSeat announces a Raft id. The leader then adds it as a learner, and later lets it vote.
 func (s *Strand) takeSeat(ctx context.Context) error {
-	if state := s.replica.State(); state.Roster.Devices[s.device.Self].Seat != 0 && seatIn(state, s.seat()) != nil && s.lacksSeat(state) {
+	if f := s.facts(); f.Replica.Roster.Devices[f.Self].Seat != 0 && f.Seated() && f.LacksSeat() {
 		s.log.Warn("another copy of this device has asked for its vote; stop one of them")
 		task.Sleep(ctx, rivalPause)
 	}
@@ -265,17 +266,17 @@ func (s *Strand) chooseSeat() (uint64, error) {
 	s.exclusive.Lock()
 	defer s.steward.Kick()
 	defer s.exclusive.Unlock()
-	state := s.replica.State()
-	if !state.Usable() || !s.lacksSeat(state) {
+	facts := s.facts()
+	if !facts.Replica.Usable() || !facts.LacksSeat() {
 		return 0, nil
 	}
 	// An id that has left the group never returns, so nothing said under it can count again.
-	if seatIn(state, s.seat()) == nil {
+	if !facts.Seated() {
 		if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk = ids.Nonce(), s.device.Witness.Disk() }); err != nil {
 			return 0, err
 		}
 	}
-	return s.seat(), nil
+	return s.facts().Seat(), nil
 }
 
 // learned records voters that the replica doesn't know of yet.
@@ -304,6 +305,9 @@ func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
 		f.Poke()
 	}
 	if standing.GetLeading() {
+		if state := s.replica.State(); state.Usable() && standing.GetApplied() > 0 {
+			s.presence.Reached(standing.GetApplied(), state.Index)
+		}
 		s.outbox.Retry()
 	}
 	v := s.voter.Load()

@@ -45,7 +45,7 @@ func (s *Strand) Status() Status {
 	if v != nil {
 		status.Leader = v.group.Status().Leader
 	}
-	if v == nil || !seatIn(state, v.seat).GetVoting() {
+	if v == nil || !state.Seat(v.seat).GetVoting() {
 		status.Storage = slices.DeleteFunc(status.Storage, func(d ids.Device) bool { return d == s.device.Self })
 	}
 	return status
@@ -64,7 +64,7 @@ func (s *Strand) Reach(ctx context.Context) error {
 // Idle reports whether this device is a sound voter in a strand that is asleep.
 func (s *Strand) Idle() bool {
 	v := s.voter.Load()
-	return v != nil && !v.group.Status().Awake && s.verified() && seatIn(s.replica.State(), v.seat).GetVoting()
+	return v != nil && !v.group.Status().Awake && s.verified() && s.replica.State().Seat(v.seat).GetVoting()
 }
 
 // Poll returns once a majority of the voters has answered, or says why it hasn't. It wakes none of them.
@@ -93,7 +93,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	if cause := s.voting.failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}
-	warn(state.Roster != nil && state.Roster.Devices[s.device.Self].Storage && !seatIn(state, s.seat()).GetVoting(),
+	warn(state.Roster != nil && state.Roster.Devices[s.device.Self].Storage && !state.Seat(s.facts().Seat()).GetVoting(),
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
 	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
 	warn(s.device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
@@ -102,7 +102,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
 	warn(s.device.Quota.Over(s.id), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
 		"Raise --host-bytes, or have the strand use another host")
-	for _, warning := range s.historyWarnings() {
+	for _, warning := range append(s.presence.Warnings(), s.historyWarnings()...) {
 		warn(true, "%s", warning)
 	}
 	return warnings

@@ -18,10 +18,12 @@ import (
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/quota"
@@ -38,17 +40,19 @@ import (
 
 // Device is what all the strands of one node share.
 type Device struct {
-	Key     ed25519.PrivateKey
-	Self    ids.Device
-	Dir     string
-	Disk    *store.Store
-	Pool    *engine.Pool
-	Witness *witness.Witness
-	Donor   *catchup.Donor
-	Quota   *quota.Quota
-	Network link.Network
-	Now     func() time.Time
-	Logger  *slog.Logger
+	Key       ed25519.PrivateKey
+	Self      ids.Device
+	CopiesDir string
+	Disk      *store.Store
+	Pool      *engine.Pool
+	Witness   *witness.Witness
+	Donor     *catchup.Donor
+	Quota     *quota.Quota
+	Network   link.Network
+	Now       func() time.Time
+	Logger    *slog.Logger
+	// Relays are the node's own, which any strand may try if those that it lists fail.
+	Relays  []string
 	Metrics *Metrics
 	// RemoteReads comes from [NewRemoteReads].
 	RemoteReads *task.Turns[ids.Device]
@@ -84,11 +88,13 @@ type Strand struct {
 	ctx    context.Context //nolint:containedctx // the strand's lifetime
 	cancel context.CancelCauseFunc
 	// steward makes every change of role, one at a time.
-	steward *task.Worker
-	busy    sync.WaitGroup
-	chores  chores
-	arbiter *recovery.Arbiter
-	voting  voting
+	steward  *task.Worker
+	busy     sync.WaitGroup
+	chores   chores
+	arbiter  *recovery.Arbiter
+	joiner   *join.Joiner
+	presence *discovery.Presence
+	voting   voting
 
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]
@@ -96,9 +102,8 @@ type Strand struct {
 	copying   atomic.Pointer[catchup.Progress]
 	stopCopy  atomic.Pointer[context.CancelFunc]
 	opened    atomic.Bool
-	mustCopy  atomic.Bool
+	// mustReach, unless 0, is an index that only a copy can bring the replica to.
 	mustReach atomic.Uint64
-	redeeming atomic.Int32
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
 	exclusive task.LongLock
 	// noting is held while the roster is passed on.
@@ -115,7 +120,6 @@ type Strand struct {
 
 	mu     sync.Mutex
 	askers map[ids.Device]asker
-	presence
 }
 
 // ErrClosed ends whatever is waiting on a strand when its node stops.
@@ -150,9 +154,11 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.courier = courier.New(courier.Options{
 			Paths: d.Network, Budget: &d.retries,
 			Strand: id, Send: s.post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
-			Learned: s.learned, Heard: s.heard, LookUp: s.lookUp, Crowded: s.isCrowded,
+			Learned: s.learned, Heard: s.heard, Crowded: s.isCrowded,
+			LookUp: func() { s.once(&s.chores.lookUp, s.presence.LookUp) },
 		})
-		s.arbiter = s.newArbiter()
+		s.arbiter, s.presence = s.newArbiter(), s.newPresence()
+		s.joiner = s.newJoiner()
 		s.outbox, err = outbox.Open(outbox.Options{
 			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend, Settled: s.settled,
 		})
@@ -169,6 +175,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.exclusive.Lock()
 	s.takeRole()
 	s.exclusive.Unlock()
+	s.noteRoster()
 	s.opened.Store(true)
 	s.reportLosses()
 	s.steward.Kick()
@@ -187,8 +194,7 @@ func (s *Strand) Start() {
 		s.courier.Probe(wire.Probe_CURIOUS)
 	}
 	s.outbox.Kick()
-	s.summon()
-	s.arbiter.Appeal()
+	s.arbiter.Start()
 }
 
 // Close stops the strand. Transactions still in doubt go to the outbox first.
@@ -212,7 +218,7 @@ func (s *Strand) Close() error {
 // Erase closes the strand, and deletes its replica.
 func (s *Strand) Erase() error {
 	_ = s.Close() // its last checkpoint no longer matters
-	s.withdraw()
+	s.presence.Withdraw()
 	return replica.Erase(s.device.Disk, s.id)
 }
 

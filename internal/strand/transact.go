@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -34,7 +35,10 @@ func (h txnHost) Prospects(position uint64) ([]*wire.QueuedWrite, error) {
 	return h.s.outbox.Prospects(position)
 }
 
-func (h txnHost) Copying() bool { return !h.s.Removed() && h.s.needsCopy(h.s.replica.State()) }
+func (h txnHost) Copying() bool {
+	next, _ := role.Next(h.s.facts())
+	return next == role.Copying || next == role.Joining
+}
 
 func (h txnHost) Env(snapshot replica.Snapshot) (engine.Env, error) {
 	return h.s.env(snapshot, h.s.device.Self)

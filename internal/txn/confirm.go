@@ -43,7 +43,7 @@ func (m *Manager) confirm(ctx context.Context, r *Reading, tx *wire.Transaction,
 			if q.err != nil {
 				return Receipt{}, q.err
 			}
-			if m.host.Copying() || m.farFrom(q.index) {
+			if m.host.Copying() || r.Snapshot.Abandoned() || m.farFrom(q.index) {
 				return m.host.Submit(ctx, tx, false)
 			}
 			m.host.Need(q.index)

@@ -100,7 +100,7 @@ func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Rec
 		return p.collect(ctx, write)
 	case write:
 		return m.host.Submit(ctx, tx, true)
-	case fresh != 0 && r.Snapshot.Index >= fresh && !r.Base.Provisional:
+	case fresh != 0 && r.Snapshot.Covers(fresh) && !r.Base.Provisional:
 		return Receipt{Position: r.Env.Position, Index: fresh}, nil
 	}
 	return m.confirm(ctx, r, tx, t.asked)

@@ -533,7 +533,9 @@ type Membership struct {
 	FloorTerm  uint64 `protobuf:"varint,40,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
-	Doubts        []*Doubt `protobuf:"bytes,30,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
+	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
+	RelayHints    []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,15 +710,22 @@ func (x *Membership) GetFloorIndex() uint64 {
 	return 0
 }
 
-func (x *Membership) GetDoubts() []*Doubt {
+func (x *Membership) GetOpenAppeals() []*OpenAppeal {
 	if x != nil {
-		return x.Doubts
+		return x.OpenAppeals
 	}
 	return nil
 }
 
-// Doubt is how to find the voters that a recovery went on without.
-type Doubt struct {
+func (x *Membership) GetRelayHints() []string {
+	if x != nil {
+		return x.RelayHints
+	}
+	return nil
+}
+
+// OpenAppeal is how to find the voters that a recovery went on without.
+type OpenAppeal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Former *Council               `protobuf:"bytes,1,opt,name=former,proto3" json:"former,omitempty"`
 	// The device that made the recovery.
@@ -729,20 +738,20 @@ type Doubt struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Doubt) Reset() {
-	*x = Doubt{}
+func (x *OpenAppeal) Reset() {
+	*x = OpenAppeal{}
 	mi := &file_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Doubt) String() string {
+func (x *OpenAppeal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Doubt) ProtoMessage() {}
+func (*OpenAppeal) ProtoMessage() {}
 
-func (x *Doubt) ProtoReflect() protoreflect.Message {
+func (x *OpenAppeal) ProtoReflect() protoreflect.Message {
 	mi := &file_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -754,40 +763,40 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
-func (*Doubt) Descriptor() ([]byte, []int) {
+// Deprecated: Use OpenAppeal.ProtoReflect.Descriptor instead.
+func (*OpenAppeal) Descriptor() ([]byte, []int) {
 	return file_records_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Doubt) GetFormer() *Council {
+func (x *OpenAppeal) GetFormer() *Council {
 	if x != nil {
 		return x.Former
 	}
 	return nil
 }
 
-func (x *Doubt) GetFounder() []byte {
+func (x *OpenAppeal) GetFounder() []byte {
 	if x != nil {
 		return x.Founder
 	}
 	return nil
 }
 
-func (x *Doubt) GetRelays() []string {
+func (x *OpenAppeal) GetRelays() []string {
 	if x != nil {
 		return x.Relays
 	}
 	return nil
 }
 
-func (x *Doubt) GetSecrets() [][]byte {
+func (x *OpenAppeal) GetSecrets() [][]byte {
 	if x != nil {
 		return x.Secrets
 	}
 	return nil
 }
 
-func (x *Doubt) GetSinceMs() int64 {
+func (x *OpenAppeal) GetSinceMs() int64 {
 	if x != nil {
 		return x.SinceMs
 	}
@@ -1082,7 +1091,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x9b\x05\n" +
+	"\x04KEPT\x10\x02\"\xcc\x05\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1109,9 +1118,12 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"floor_term\x18( \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18) \x01(\x04R\n" +
-	"floorIndex\x12.\n" +
-	"\x06doubts\x18\x1e \x03(\v2\x16.strandline.wire.DoubtR\x06doubts\"\xa0\x01\n" +
-	"\x05Doubt\x120\n" +
+	"floorIndex\x12>\n" +
+	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x12\x1f\n" +
+	"\vrelay_hints\x18\x1f \x03(\tR\n" +
+	"relayHints\"\xa5\x01\n" +
+	"\n" +
+	"OpenAppeal\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +
 	"\afounder\x18\x02 \x01(\fR\afounder\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
@@ -1161,7 +1173,7 @@ var file_records_proto_goTypes = []any{
 	(*SeatChange)(nil),       // 5: strandline.wire.SeatChange
 	(*LogState)(nil),         // 6: strandline.wire.LogState
 	(*Membership)(nil),       // 7: strandline.wire.Membership
-	(*Doubt)(nil),            // 8: strandline.wire.Doubt
+	(*OpenAppeal)(nil),       // 8: strandline.wire.OpenAppeal
 	(*Session)(nil),          // 9: strandline.wire.Session
 	(*Outcome)(nil),          // 10: strandline.wire.Outcome
 	(*QueuedWrite)(nil),      // 11: strandline.wire.QueuedWrite
@@ -1176,8 +1188,8 @@ var file_records_proto_depIdxs = []int32{
 	12, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
 	0,  // 3: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
 	12, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	8,  // 5: strandline.wire.Membership.doubts:type_name -> strandline.wire.Doubt
-	12, // 6: strandline.wire.Doubt.former:type_name -> strandline.wire.Council
+	8,  // 5: strandline.wire.Membership.open_appeals:type_name -> strandline.wire.OpenAppeal
+	12, // 6: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
 	10, // 7: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
 	13, // 8: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
 	14, // 9: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction

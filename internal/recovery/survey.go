@@ -1,4 +1,4 @@
-package strand
+package recovery
 
 import (
 	"bytes"
@@ -13,12 +13,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
@@ -40,7 +37,7 @@ type progress struct {
 	device ids.Device
 	index  uint64
 	// move is set if the device is on a later history than this one.
-	move *recovery.Move
+	move *Move
 }
 
 // voters returns the council of a later history that the device is on, or nil.
@@ -61,27 +58,27 @@ func progressOf(state *replica.State, asker uint64) *wire.Reply {
 }
 
 // holders lists the other devices that are known to have a replica, the voters first.
-func (s *Strand) holders() []ids.Device {
-	list := council.Devices(s.courier.Voters())
-	for _, d := range s.replica.State().Roster.Active(func(d roster.Device) bool { return !slices.Contains(list, d.ID) }) {
+func (s Survivor) holders() []ids.Device {
+	list := council.Devices(s.Voters.Voters())
+	for _, d := range s.Replica.State().Roster.Active(func(d roster.Device) bool { return !slices.Contains(list, d.ID) }) {
 		list = append(list, d.ID)
 	}
-	return slices.DeleteFunc(list, func(d ids.Device) bool { return d == s.device.Self })
+	return slices.DeleteFunc(list, func(d ids.Device) bool { return d == s.Self })
 }
 
 // survey lists the devices that answer, the furthest first, and equals in the order given.
-func (s *Strand) survey(ctx context.Context, devices []ids.Device) []progress {
+func (s Survivor) survey(ctx context.Context, devices []ids.Device) []progress {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	answers := make([]progress, len(devices))
 	var asking sync.WaitGroup
 	for i, d := range devices {
 		asking.Go(func() {
-			call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: s.history()}
-			reply, _ := s.device.Call(ctx, d, link.Urgent, s.id, call, nil) // silence counts as 0
+			call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
+			reply, _ := s.Call(ctx, d, call) // silence counts as 0
 			if reply.GetHistory() == call.GetHistory() {
 				answers[i] = progress{d, reply.GetIndex(), nil}
-			} else if move, ok := s.arbiter.Later(reply.GetCouncils()); ok {
+			} else if move, ok := s.later(reply.GetCouncils()); ok {
 				answers[i] = progress{d, reply.GetIndex(), &move}
 			}
 		})
@@ -95,37 +92,29 @@ func (s *Strand) survey(ctx context.Context, devices []ids.Device) []progress {
 
 // adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
 // It names the member whose replica it copied, if that is another member and the device doesn't store the strand.
-func (s *Strand) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
-	defer s.copying.Store(nil)
+func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
 	for {
 		asked := s.holders()
 		answers = s.survey(ctx, asked)
-		state := s.replica.State()
+		state := s.Replica.State()
 		if len(answers) > 0 && answers[0].move != nil {
-			if err := s.moveExclusively(*answers[0].move); err != nil {
+			if err := s.Leave(*answers[0].move); err != nil {
 				return nil, "", err
 			}
 			continue
 		}
-		sound := state.Usable() && state.History() == s.history()
+		sound := state.Usable() && state.History() == council.History(s.Voters.Voters())
 		if len(answers) == 0 || sound && answers[0].index <= state.Index {
 			return answers, unvouched, nil
 		}
-		if err := s.leaveHistory(ctx); err != nil {
-			return nil, "", err
-		}
 		best := answers[0]
-		if d := state.Roster.Devices[best.device]; !d.Storage && !council.Has(s.courier.Voters(), best.device) && d.Member != s.Member() {
+		if d := state.Roster.Devices[best.device]; !d.Storage && !council.Has(s.Voters.Voters(), best.device) && d.Member != state.Roster.Devices[s.Self].Member {
 			unvouched = state.Roster.Members[d.Member].Name
 		}
-		if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{best.device} }, AtLeast: best.index}); err != nil {
-			return nil, "", err
-		}
-		if err := s.replica.Replaced(); err != nil {
+		if err := s.Copy(ctx, best.device, best.index); err != nil {
 			return nil, "", err
 		}
 		// The copy may name devices that joined since this one last heard, and they may hold more.
-		s.noteRoster()
 		if !slices.ContainsFunc(s.holders(), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			return answers, unvouched, nil
 		}
@@ -133,14 +122,14 @@ func (s *Strand) adoptCommitted(ctx context.Context) (answers []progress, unvouc
 }
 
 // adoptStored continues the draft with the best log within reach.
-func (s *Strand) adoptStored(ctx context.Context, draft *replica.Draft, answers []progress) error {
-	own := s.replica.Log().State()
-	best, end := s.device.Self, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
+func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers []progress) error {
+	own := s.Replica.Log().State()
+	best, end := s.Self, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
 	for _, a := range answers {
 		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
 			continue
 		}
-		reply, err := s.askSurvivor(ctx, a.device, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: endOf(draft)}})
+		reply, err := s.askHolder(ctx, a.device, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: endOf(draft)}})
 		if err != nil {
 			return err
 		}
@@ -148,11 +137,11 @@ func (s *Strand) adoptStored(ctx context.Context, draft *replica.Draft, answers 
 			best, end = a.device, reply
 		}
 	}
-	if best == s.device.Self {
+	if best == s.Self {
 		return draft.AddStored()
 	}
 	for draft.Index < end.GetIndex() {
-		reply, err := s.askSurvivor(ctx, best, entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: endOf(draft)}})
+		reply, err := s.askHolder(ctx, best, entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: endOf(draft)}})
 		if err != nil {
 			return err
 		}
@@ -176,16 +165,28 @@ var errLogChanged = failure.New(failure.Overloaded, "a storage device's log chan
 
 func endOf(d *replica.Draft) *wire.LogAfter { return &wire.LogAfter{Index: d.Index, Term: d.Term} }
 
-// askSurvivor calls a device that has answered the survey. Going on without it would lose what it holds, so its silence is an error.
-func (s *Strand) askSurvivor(ctx context.Context, d ids.Device, patience time.Duration, call *wire.Call) (*wire.Reply, error) {
+// askHolder calls a device that has answered the survey. Going on without it would lose what it holds, so its silence is an error.
+func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Duration, call *wire.Call) (*wire.Reply, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, failure.New(failure.NoQuorum, "a storage device stopped answering during the recovery; try again"))
 	defer cancel()
-	return s.device.Call(ctx, d, link.Urgent, s.id, call, nil)
+	return s.Call(ctx, d, call)
+}
+
+// Answer serves a member's survey.
+func Answer(r *replica.Replica, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+	switch {
+	case call.GetLogEnd() != nil:
+		return serveLogEnd(r, call.GetLogEnd())
+	case call.GetLogEntries() != nil:
+		return serveLogEntries(r, from, call.GetLogEntries())
+	default:
+		return progressOf(r.State(), call.GetHistory()), nil
+	}
 }
 
 // serveLogEnd gives the log's last entry, or nothing if the log lacks the asker's.
-func (s *Strand) serveLogEnd(after *wire.LogAfter) (*wire.Reply, error) {
-	log := s.replica.Log()
+func serveLogEnd(r *replica.Replica, after *wire.LogAfter) (*wire.Reply, error) {
+	log := r.Log()
 	switch term, err := log.Term(after.GetIndex()); {
 	case errors.Is(err, raft.ErrUnavailable), err == nil && term != after.GetTerm():
 		return new(wire.Reply), nil
@@ -197,16 +198,16 @@ func (s *Strand) serveLogEnd(after *wire.LogAfter) (*wire.Reply, error) {
 }
 
 // serveLogEntries gives stored entries, committed or not, to an admin.
-func (s *Strand) serveLogEntries(to ids.Device, after *wire.LogAfter) (*wire.Reply, error) {
-	end, err := s.serveLogEnd(after)
+func serveLogEntries(r *replica.Replica, to ids.Device, after *wire.LogAfter) (*wire.Reply, error) {
+	end, err := serveLogEnd(r, after)
 	if err != nil || end.GetIndex() <= after.GetIndex() {
 		return new(wire.Reply), err
 	}
-	entries, err := s.replica.Log().Entries(after.GetIndex()+1, end.GetIndex()+1, entriesBytes)
+	entries, err := r.Log().Entries(after.GetIndex()+1, end.GetIndex()+1, entriesBytes)
 	if err != nil {
 		return nil, errLogChanged
 	}
-	draft, err := s.replica.Draft()
+	draft, err := r.Draft()
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,335 @@
+// Package discovery tells the network who belongs to a strand and where, and looks further afield when its voters
+// can't be found.
+//
+// A relay is trusted with nothing, so any hint of one may be used: the node's own relays, those of a fresh link, and
+// those in a rendezvous record. But fellow members work out where a device is from the strand's list alone, so hints
+// never join that list. They form a second circle, which lasts only while the listed relays don't lead to the voters.
+package discovery
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	lookUpTime  = 3 * time.Second
+	lookUpPause = 2 * time.Second
+	// maxFound bounds the devices, and the relays, that rendezvous may add to those in the roster.
+	maxFound = 64
+)
+
+// Network is the part of [link.Network] that discovery uses.
+type Network interface {
+	SetCircle(strand ids.Strand, circle link.Circle)
+	DropCircle(strand ids.Strand)
+	Publish(secret [32]byte, relays []string, record []byte)
+	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
+	Relays(strand ids.Strand) []link.RelayState
+}
+
+// Options configure a Presence.
+type Options struct {
+	Strand  ids.Strand
+	Self    ids.Device
+	Network Network
+	// OwnRelays are those that the node was started with.
+	OwnRelays []string
+	Now       func() time.Time
+	Logger    *slog.Logger
+	// Introduce is called with each device that may store the strand. It must still prove that it descends from the voters.
+	Introduce func(ids.Device)
+	// Changed is called with the strand's circle, and the node's own relays, whenever that has changed. It must not call the Presence.
+	Changed func(link.Circle)
+}
+
+// View is what a device knows of a strand.
+type View struct {
+	Membership *wire.Membership
+	Voters     *wire.Council
+	// Roster is nil until the database has been copied.
+	Roster *roster.Roster
+}
+
+// Presence is one strand's standing in the network. It is safe for concurrent use.
+type Presence struct {
+	Options
+	// detour names the circle of hinted relays.
+	detour ids.Strand
+
+	mu   sync.Mutex
+	view View
+	// lost says that the voters were missed, and have not been reached through the listed relays since.
+	lost bool
+	// listedAt is the leader's log index when it was first reached again.
+	listedAt uint64
+	// foundPeers and foundRelays came from rendezvous records and tickets.
+	foundPeers  []ids.Device
+	foundRelays []string
+	// The rest is what the network has been told.
+	circle, hinted link.Circle
+	published      map[[32]byte]bool
+}
+
+// New returns a Presence. Its first call must be Update.
+func New(o Options) *Presence { return &Presence{Options: o, detour: ids.NewStrand()} }
+
+// CircleOf is the part of the network that a strand uses, as far as its membership alone tells.
+func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
+	return link.Circle{Relays: m.GetRelays(), Peers: council.Devices(m.GetCouncil()), Storage: council.Has(m.GetCouncil(), self)}
+}
+
+// Update passes on what the device now knows, and returns the devices that have been removed since the last call.
+func (p *Presence) Update(v View) (removed []ids.Device) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	republish := v.Roster != p.view.Roster || v.Membership.GetRemoved() != p.view.Membership.GetRemoved()
+	if v.Roster != p.view.Roster {
+		p.foundPeers = nil // the roster has caught up, or they will be found again
+		removed = removedBetween(p.view.Roster, v.Roster)
+	}
+	p.view = v
+	p.announce(republish)
+	return removed
+}
+
+func removedBetween(before, now *roster.Roster) (removed []ids.Device) {
+	if before == nil || now == nil {
+		return nil
+	}
+	for id, d := range now.Devices {
+		if d.Removed && !before.Devices[id].Removed {
+			removed = append(removed, id)
+		}
+	}
+	return removed
+}
+
+// announce brings the network up to date. The caller holds p.mu.
+func (p *Presence) announce(republish bool) {
+	circle, hinted := p.circles()
+	if !sameCircle(circle, p.circle) {
+		republish = republish || !slices.Equal(circle.Relays, p.circle.Relays)
+		p.circle = circle
+		p.Network.SetCircle(p.Strand, circle)
+		p.Changed(link.Circle{Relays: slices.Concat(circle.Relays, p.OwnRelays), Peers: circle.Peers, Storage: circle.Storage})
+	}
+	if !sameCircle(hinted, p.hinted) {
+		republish = republish || !slices.Equal(hinted.Relays, p.hinted.Relays)
+		p.hinted = hinted
+		if len(hinted.Relays) > 0 {
+			p.Network.SetCircle(p.detour, hinted)
+		} else {
+			p.Network.DropCircle(p.detour)
+		}
+	}
+	if republish {
+		p.publish(p.secretsToPublish())
+	}
+}
+
+func sameCircle(a, b link.Circle) bool {
+	return a.Storage == b.Storage && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers)
+}
+
+// circles returns the strand's own circle, and that of the hints, which is empty unless they are needed.
+func (p *Presence) circles() (circle, hinted link.Circle) {
+	m, r := p.view.Membership, p.view.Roster
+	circle.Peers = append(council.Devices(p.view.Voters), p.foundPeers...)
+	if r != nil && !m.GetRemoved() {
+		circle.Peers = slices.Grow(circle.Peers, len(r.Devices))
+		for id, d := range r.Devices {
+			if !d.Removed {
+				circle.Peers = append(circle.Peers, id)
+			}
+		}
+		circle.Storage = r.Devices[p.Self].Storage
+	}
+	slices.SortFunc(circle.Peers, ids.Device.Compare)
+	circle.Peers = slices.DeleteFunc(slices.Compact(circle.Peers), func(d ids.Device) bool { return d == p.Self })
+
+	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.GetRelayHints(), p.OwnRelays, p.foundRelays))
+	circle.Relays = slices.Concat(m.GetRelays(), aliases)
+	if p.lost && len(others) > 0 && !m.GetRemoved() {
+		hinted = link.Circle{Relays: others, Peers: circle.Peers, Storage: circle.Storage}
+	}
+	return circle, hinted
+}
+
+// sortHints separates other addresses of listed relays from the addresses of other relays, and drops repeats.
+// The former can always be used: a relay's key decides who lives there, wherever it listens and whatever its pass.
+func sortHints(listed, hints []string) (aliases, others []string) {
+	if len(hints) == 0 {
+		return nil, nil
+	}
+	seen, weights := map[relay.Address]bool{}, map[ids.Device]int{}
+	for i, text := range slices.Concat(listed, hints) {
+		a, err := relay.ParseAddress(text)
+		weight := a.Weight
+		a.Weight = 0
+		switch {
+		case err != nil || seen[a]:
+		case i < len(listed):
+			seen[a], weights[a.Key] = true, weight
+		case weights[a.Key] != 0:
+			seen[a] = true
+			a.Weight = weights[a.Key]
+			aliases = append(aliases, a.String())
+		default:
+			seen[a], others = true, append(others, text)
+		}
+	}
+	return aliases, others
+}
+
+// secretsToPublish returns each secret by which a member or an invited device may look for this one.
+func (p *Presence) secretsToPublish() map[[32]byte]bool {
+	secrets := map[[32]byte]bool{}
+	if r := p.view.Roster; r != nil && p.circle.Storage {
+		for _, key := range r.DiscoveryKeys {
+			secrets[key] = true
+		}
+		for _, invitation := range r.Invitations {
+			if invitation.Expires.After(p.Now()) {
+				secrets[invitation.Secret] = true
+			}
+		}
+	}
+	return secrets
+}
+
+// publish files the device's whereabouts under these secrets, and under no others.
+func (p *Presence) publish(secrets map[[32]byte]bool) {
+	maps.DeleteFunc(p.published, func(secret [32]byte, _ bool) bool { return secrets[secret] })
+	for secret := range p.published {
+		p.Network.Publish(secret, nil, nil)
+	}
+	// A record names only the listed relays. The passes of the node's own are not the strand's to know.
+	record := wire.Marshal(&wire.Whereabouts{Relays: p.view.Membership.GetRelays()})
+	for secret := range secrets {
+		p.Network.Publish(secret, p.allRelays(), record)
+	}
+	p.published = secrets
+}
+
+func (p *Presence) allRelays() []string { return slices.Concat(p.circle.Relays, p.hinted.Relays) }
+
+// Withdraw ends the strand's use of the network.
+func (p *Presence) Withdraw() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.publish(nil)
+	p.Network.DropCircle(p.Strand)
+	p.Network.DropCircle(p.detour)
+	p.Changed(link.Circle{})
+}
+
+// Lost says that too few voters answer, so that the hints are worth trying.
+func (p *Presence) Lost() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.lost {
+		p.lost = true
+		p.announce(false)
+	}
+}
+
+// Reached says that a leader has answered, and gives its log index and the replica's. The hints are dropped once the
+// replica is as current as the first such answer, and so has the present list of relays, if one of those works.
+func (p *Presence) Reached(leader, own uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.lost {
+		return
+	}
+	if p.listedAt == 0 || leader < p.listedAt {
+		p.listedAt = leader
+	}
+	if own >= p.listedAt && (len(p.hinted.Relays) == 0 || p.listedRelayWorks()) {
+		p.lost, p.listedAt, p.foundRelays = false, 0, nil
+		p.announce(false)
+	}
+}
+
+func (p *Presence) listedRelayWorks() bool {
+	return slices.ContainsFunc(p.Network.Relays(p.Strand), func(r link.RelayState) bool { return r.Reserved })
+}
+
+// LookUp asks the relays who stores the strand now. It pauses before it returns, so it may be called in a loop.
+func (p *Presence) LookUp(ctx context.Context) {
+	p.Lost()
+	p.mu.Lock()
+	view, relays := p.view, p.allRelays()
+	p.mu.Unlock()
+	var secrets [][32]byte
+	if view.Roster != nil {
+		secrets = view.Roster.DiscoveryKeysOf(p.Self)
+	} else if l, err := invite.Parse(view.Membership.GetLink()); err == nil {
+		secrets = append(secrets, l.Secret())
+	}
+	for _, secret := range secrets {
+		ctx, cancel := context.WithTimeout(ctx, lookUpTime)
+		if err := p.Network.Lookup(ctx, secret, relays, p.follow); err != nil {
+			p.Logger.Debug("rendezvous failed", "error", err)
+		}
+		cancel()
+	}
+	task.Sleep(ctx, lookUpPause)
+}
+
+func (p *Presence) follow(publisher ids.Device, record []byte) {
+	if where := new(wire.Whereabouts); wire.Unmarshal(record, where) == nil {
+		p.Hint(publisher, where.GetRelays())
+	}
+}
+
+// Hint says that a device at these relays may store the strand.
+func (p *Presence) Hint(device ids.Device, relays []string) {
+	if device == p.Self || len(relays) > maxFound {
+		return
+	}
+	p.mu.Lock()
+	p.lost = true
+	p.foundPeers, p.foundRelays = remember(p.foundPeers, device), remember(p.foundRelays, relays...)
+	p.announce(false)
+	p.mu.Unlock()
+	p.Introduce(device)
+}
+
+// remember adds to a list, and forgets its oldest items beyond maxFound.
+func remember[T comparable](list []T, items ...T) []T {
+	for _, item := range items {
+		if !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list[max(len(list)-maxFound, 0):]
+}
+
+// Warnings tells the user if the strand is reached only through a hint, which other members may not have.
+func (p *Presence) Warnings() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.hinted.Relays) == 0 || p.listedRelayWorks() {
+		return nil
+	}
+	for _, r := range p.Network.Relays(p.detour) {
+		if r.Reserved {
+			return []string{"none of the strand's relays works, so this device is using " + r.Address + " instead. " +
+				"An admin should add that relay with `strandline relays`, and give a fresh link to members who can't reach the strand"}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package recovery
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Result says where a recovered strand went on from.
+type Result struct {
+	// Adopted is the last position that was kept, and Position the first of the new history.
+	Adopted, Position uint64
+	// Unvouched names the other member whose replica was adopted, unless that was a storage device's.
+	// Nothing is left to check its pages against, so the name is from the roster as it was before.
+	Unvouched string
+}
+
+// Survivor is an admin's device that has found no majority. Nothing else may change its replica while it recovers.
+type Survivor struct {
+	*Arbiter
+	Key     ed25519.PrivateKey
+	Replica *replica.Replica
+	// Disk is the present identity of the device's disk.
+	Disk uint64
+	// Copy brings the replica up to an index of another device's.
+	Copy func(ctx context.Context, from ids.Device, index uint64) error
+	// Abandon saves a copy of a replica that has diverged.
+	Abandon func(ctx context.Context) error
+	// Leave puts the device on another's history, and Enter on the one that it has just started, given the state before.
+	Leave func(Move) error
+	Enter func(m Move, before *replica.State) error
+}
+
+// ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
+var ErrNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand")
+
+// checkStillAdmin looks beyond what has been applied: a removal that is only stored may have been acknowledged.
+func checkStillAdmin(draft *replica.Draft, d ids.Device) error {
+	r, err := draft.Roster()
+	if err == nil && !MayRecover(r, d) {
+		return ErrNotAdmin
+	}
+	return err
+}
+
+// Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
+// Commits that no such replica holds are lost.
+func (s Survivor) Recover(ctx context.Context) (Result, error) {
+	answers, unvouched, err := s.adoptCommitted(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	// If the history that the replica was to make way for is gone too, the replica is the best that is left.
+	if s.Replica.State().Diverged {
+		if err := s.Abandon(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	draft, err := s.Replica.Draft()
+	if err != nil {
+		return Result{}, err
+	}
+	defer draft.Release()
+	if err := s.adoptStored(ctx, draft, answers); err != nil {
+		return Result{}, err
+	}
+	if err := s.startHistory(ctx, draft); err != nil {
+		return Result{}, err
+	}
+	return Result{Adopted: draft.Position, Position: s.Replica.State().Position, Unvouched: unvouched}, nil
+}
+
+func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
+	if err := checkStillAdmin(head, s.Self); err != nil {
+		return err
+	}
+	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()
+	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position}
+	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], known, from, s.Now())
+	// The seat is saved first: after a crash in between, the recovery has either not happened or is whole.
+	if err := s.Remember(func(m *wire.Membership) { m.Seat, m.SeatDisk, m.VerifiedDisk = seat, s.Disk, s.Disk }); err != nil {
+		return err
+	}
+	first := replica.Beginning{
+		From: head, Councils: append(slices.Clone(councils), next), Seat: seat,
+		Change: func(sys engine.System) error { return roster.Recover(sys, s.Self, seat) },
+	}
+	if err := first.Install(ctx, s.Replica.Pool, s.Replica.Pages()); err != nil {
+		return err
+	}
+	if err := s.Replica.Replaced(); err != nil {
+		return err
+	}
+	// The admin may have been removed without knowing it, so it appeals against its own recovery as others do.
+	return s.Enter(Move{From: known, To: next, Steps: []*wire.Council{next}}, before)
+}
+
+// summon keeps telling the other devices of a recovery made here, for some hours after each start,
+// so that old voters that return don't carry on by themselves.
+func (a *Arbiter) summon() {
+	const rounds = 100
+	isFounder := func() bool {
+		state := a.State()
+		own := council.SinceRecovery(state.Config.GetCouncils())
+		return state.Usable() && len(own) > 0 && council.Founder(own[0]) == a.Self && !a.Membership().GetRemoved()
+	}
+	if !isFounder() {
+		return
+	}
+	a.Go(&a.summoning, func(ctx context.Context) {
+		for round := 1; round <= rounds && a.Awake(ctx) == nil && isFounder(); round++ {
+			for _, d := range a.State().Roster.Active(func(d roster.Device) bool { return d.ID != a.Self }) {
+				a.Send(d.ID, &wire.Envelope{Body: &wire.Envelope_Summons{Summons: new(wire.Summons)}})
+			}
+			if !task.Sleep(ctx, task.Backoff(round/4, time.Second, 5*time.Minute)) {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Beginning is the first state of a history: of a new strand, or of a recovered one.
+type Beginning struct {
+	// From is the database, to which the system makes one Change.
+	From   pages.Source
+	Change func(engine.System) error
+	// Councils ends with the history's first, whose only voter takes Seat.
+	Councils []*wire.Council
+	Seat     uint64
+}
+
+// Install makes the state the head of p, in one step.
+func (b Beginning) Install(ctx context.Context, pool *engine.Pool, p *store.Pages) error {
+	writer, err := pool.NewWriter(b.From)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	if err := writer.System(b.Change); err != nil {
+		return err
+	}
+	changes, _ := writer.Cut()
+	whole := pages.Overlay{Base: b.From, Changes: changes}
+	staging, err := p.Stage()
+	if err != nil {
+		return err
+	}
+	var page pages.Page
+	for n := range whole.Count() {
+		if err := errors.Join(ctx.Err(), whole.Read(n, &page), staging.Write(n, &page)); err != nil {
+			return err
+		}
+	}
+	sum, err := pages.Sum(whole)
+	if err != nil {
+		return err
+	}
+	voters := b.Councils[len(b.Councils)-1]
+	first := voters.GetEpoch()<<council.EpochShift + 1
+	config := &wire.Config{Seats: []*wire.Seat{{Id: b.Seat, Device: voters.GetDevices()[0], Voting: true}}, Councils: b.Councils}
+	mark := store.Mark{Index: first, Term: first, Position: max(voters.GetOrigin(), first), Checksum: sum, Meta: wire.Marshal(config)}
+	return staging.Install(mark, whole.Count())
+}
