@@ -48,6 +48,13 @@ An only voter's copy first resumed unless a mark spoke against it. The tests of 
 Two traps were found by reading, before any test. A leader's log is written in parallel with its followers', so its answer waits for what it has accepted; and the answer is synced, or a crash could leave a floor that no log reaches.
 And a voter in doubt follows the feed meanwhile, which used to cut its log at the fed entry. A lagging source could so have erased the very entries that it was about to vouch with.
 
+## Errors that prove nothing
+
+Two more false alarms came from the simulation, once it had repeated recoveries and passing read errors.
+
+- A restored admin that had not been a voter asked its relays for a mark only after `recover` had made it one, and dropped the new seat. A seat taken since the start can have forgotten nothing, so it is now kept.
+- One EIO made a page damaged for good, which stopped a strand whose only disk had merely been reset. Never believing EIO would leave a bad sector unrepaired. It is now believed after 5 s, and only while the rest of the file can be read and the disk takes a synced write.
+
 ## What stays undetectable
 
 A rollback that leaves file identity alone, when no relay and no voter that saw later work can be reached. The voter then receives exactly what one that merely restarted would. If it helps to elect a leader

@@ -25,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -348,6 +349,25 @@ func TestTheOnlyVoterCanBeMovedButNotCloned(t *testing.T) {
 	})
 }
 
+func TestLateNewsOfARollbackSparesTheSeatThatARecoveryMade(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		admin := c.newDevice()
+		admin.adapt = c.devices[0].adapt
+		_, err := admin.node.Join(c.Context(), c.devices[0].invite("admin"), admin.name)
+		c.must(err)
+		admin.awaitCount(0)
+		backup := admin.image()
+		c.devices[0].crash()
+		for range 2 {
+			admin.restoreAndRecover(backup)
+			time.Sleep(5 * time.Second)
+			admin.mustExec(increment)
+			admin.wantCount(strand.Fresh, 1)
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
 type panicky struct {
 	link.Network
 	armed *atomic.Bool
@@ -419,6 +439,62 @@ func TestAShortageOfDescriptorsPasses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// failingReads makes reads of page files give EIO where it says so.
+func failingReads(fails func(device string, offset int64) bool) func(*device, *node.Config) {
+	return func(d *device, config *node.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/pages/") && fails(d.name, op.Offset) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+}
+
+func TestADiskThatDropsOutForAWhileLosesNothing(t *testing.T) {
+	var out atomic.Bool
+	runRelayed(t, 1, failingReads(func(string, int64) bool { return out.Load() }), func(c *cluster, _ *relays) {
+		d := c.devices[0]
+		for _, restart := range []bool{false, true} {
+			time.Sleep(time.Minute) // the replica forgets its pages
+			out.Store(true)
+			if restart {
+				d.crash()
+				d.start()
+			}
+			for range 30 {
+				if s, err := d.node.Strand("s"); err == nil {
+					if _, err := s.Submit(c.Context(), strand.Request{Program: d.program("UPDATE t SET pad = 1")}); err == nil {
+						c.Fatal("the disk's absence had no effect")
+					}
+				}
+				time.Sleep(2 * time.Second)
+			}
+			out.Store(false)
+			time.Sleep(5 * time.Second)
+			d.mustExec(increment)
+		}
+		d.wantCount(strand.Fresh, 2)
+	})
+}
+
+func TestABadSectorIsRepairedFromAPeer(t *testing.T) {
+	var bad atomic.Int64 // the next place past the roots that is read, once this is -1
+	fails := func(device string, offset int64) bool {
+		return device == "d1" && offset >= 2*pages.Size && (bad.CompareAndSwap(-1, offset) || bad.Load() == offset)
+	}
+	runRelayed(t, 3, failingReads(fails), func(c *cluster, _ *relays) {
+		victim := c.devices[1]
+		time.Sleep(time.Minute)
+		bad.Store(-1)
+		if _, err := victim.count(strand.Stale); err == nil {
+			c.Fatal("the bad sector had no effect")
+		}
+		c.devices[0].mustExec(increment)
+		c.converge(1, victim)
+	})
 }
 
 func TestAStrandThatWaitsForTheDiskHoldsUpNoMessage(t *testing.T) {

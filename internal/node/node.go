@@ -127,7 +127,9 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	d.Liveness = consensus.NewLiveness(d.Network)
+	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {
+		d.OldSeats[s.membership.GetSeat()] = true
 		if d.Disk.Rebuilt() {
 			s.membership.SalvagedMs = d.Now().UnixMilli()
 			if err := strand.SaveMembership(d.Disk, id, s.membership); err != nil {

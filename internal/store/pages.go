@@ -40,7 +40,7 @@ type Pages struct {
 }
 
 func openPages(s *Store, strand ids.Strand) (*Pages, error) {
-	p := &Pages{store: s, limits: defaultLimits, file: slotFile{folder: s.folder.sub(pagesFolder), name: strand.String()}}
+	p := &Pages{store: s, limits: defaultLimits, file: slotFile{folder: s.folder.sub(pagesFolder), name: strand.String(), unreadable: &s.unreadable}}
 	p.root.file = &p.file
 	p.saved = state{head: p.emptyTable(), staged: p.emptyTable()}
 	if p.file.folder.has(p.file.name) {

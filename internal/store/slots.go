@@ -34,8 +34,9 @@ type pointer struct {
 
 // slotFile is a strand's file: an array of page-sized slots. It is opened when it is used.
 type slotFile struct {
-	folder folder
-	name   string
+	folder     folder
+	name       string
+	unreadable *unreadable
 
 	mu     sync.RWMutex // held for reading while file is in use
 	file   vfs.File
@@ -94,14 +95,18 @@ func offset(slot uint32) int64 { return int64(slot) * pages.Size }
 
 // readSlot reads a slot without checking its contents.
 func (f *slotFile) readSlot(slot uint32, dst *pages.Page) error {
-	err := f.use(func(file vfs.File) error {
-		_, err := file.ReadAt(dst[:], offset(slot))
-		return err
-	})
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
+	err := f.readAt(slot, dst)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) && f.unreadable.isBadSector(f, slot) {
 		return fmt.Errorf("%w: slot %d: %w", ErrDamaged, slot, err)
 	}
 	return err
+}
+
+func (f *slotFile) readAt(slot uint32, dst *pages.Page) error {
+	return f.use(func(file vfs.File) error {
+		_, err := file.ReadAt(dst[:], offset(slot))
+		return err
+	})
 }
 
 // read returns what a pointer points to, or [ErrDamaged].

@@ -49,6 +49,7 @@ type Store struct {
 	key    ed25519.PrivateKey
 	// interrupted says that the last run left no finishedFile.
 	interrupted bool
+	unreadable  unreadable
 
 	mu      sync.Mutex
 	strands map[ids.Strand]*Pages // nil once closed

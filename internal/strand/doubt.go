@@ -39,6 +39,15 @@ func (s *Strand) reclaimSeat(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
 	defer cancel()
 	before, disk, voters := s.membership.Load(), s.device.Witness.Disk(), s.courier.Voters()
+	if !s.device.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 {
+		// News of a rollback has come late. The seat was taken after it, for instance by a recovery.
+		_ = s.remember(func(m *wire.Membership) { // if this fails, the caller tries again
+			if m.GetSeat() == before.GetSeat() {
+				m.SeatDisk = disk
+			}
+		})
+		return
+	}
 	roll, err := s.callRoll(ctx, voters)
 	if err != nil {
 		s.log.Debug("not every storage device answered the roll call", "error", err)

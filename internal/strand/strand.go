@@ -63,6 +63,9 @@ type Device struct {
 	Liveness  *consensus.Liveness
 	elections consensus.Elections
 
+	// OldSeats are those that were on the disk when the node started. No other can have forgotten anything.
+	OldSeats map[uint64]bool
+
 	backlogs backlogs
 	retries  courier.Budget
 	sessions txn.Sessions

@@ -177,7 +177,7 @@ func (w *Witness) disown(witness string, seen uint64) {
 	}
 	w.mu.Unlock()
 	if first {
-		w.log.Error("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", witness)
+		w.log.Warn("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", witness)
 		w.changed()
 	}
 	w.Worked()
