@@ -25,6 +25,17 @@ func remove(ctx context.Context, c call) (any, error) {
 	return committed(c.strand.Remove(ctx, c.PathValue("who")))
 }
 
+func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) {
+	return committed(c.strand.NameDevice(ctx, c.PathValue("who"), q.Name))
+}
+
+func newRecoveryKey(ctx context.Context, c call) (any, error) { return c.strand.NewRecoveryKey(ctx) }
+
+func strandAddress(_ context.Context, c call) (any, error) {
+	address, err := c.strand.Address()
+	return jsonapi.Address{Address: address}, err
+}
+
 func leave(ctx context.Context, c call) (any, error) { return committed(c.strand.Leave(ctx)) }
 
 func invitations(ctx context.Context, c call) (any, error) {
