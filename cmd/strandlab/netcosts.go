@@ -6,15 +6,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline/internal/lab/rehome"
+	"github.com/strandline/strandline/internal/lab/relaycost"
 )
 
 func relayCostCommand() *cobra.Command {
-	c := &rehome.RelayCost{}
-	cmd := scenario("relay-cost", "Fills one relay on loopback with reservations and circuits, and measures it", c.Run)
-	cmd.Flags().IntVar(&c.Devices, "devices", wholeCrowdedRelay, "reservations; each takes a socket and about 0.5 MB in this process")
-	cmd.Flags().IntVar(&c.CircuitsEach, "circuits-each", 2, "circuits that each device opens")
-	cmd.Flags().IntVar(&c.Extras, "extras", 0, "further reservations, made afterwards by other processes")
-	cmd.Args = positive("devices", "circuits-each")
+	s := &relaycost.Scenario{}
+	cmd := scenario("relay-cost", "Finds the messages and wakings that one relay carries on one core, and its memory", s.Run)
+	cmd.Flags().IntVar(&s.Devices, "devices", wholeCrowdedRelay, "devices with reservations; each takes a socket in this process")
+	cmd.Flags().IntVar(&s.Servers, "servers", 30, "servers that they talk to")
+	cmd.Flags().IntVar(&s.Extras, "extras", 0, "further reservations, made afterwards by other processes")
+	cmd.Flags().Float64Var(&s.From, "from", 40_000, "the first rate to try, in messages a second")
+	cmd.Flags().Float64Var(&s.Most, "most", 1e6, "the highest rate to try")
+	cmd.Flags().DurationVar(&s.Trial, "trial", 4*time.Second, "how long each rate is offered")
+	cmd.Args = positive("devices", "servers", "from", "most", "trial")
 	return cmd
 }
 

@@ -130,6 +130,7 @@ func (m *Mesh) flush(a *awake) {
 	}
 	m.relays.Tend(now)
 	if batch := m.relays.Take(); batch != nil {
+		m.counts.sentPackets += int64(len(batch.Packets))
 		for _, p := range batch.Packets {
 			m.counts.sentBytes += int64(len(p.Data))
 		}

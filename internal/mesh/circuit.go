@@ -115,6 +115,7 @@ func (c *circuit) setRoute(now time.Time, way route, chosen bool) {
 		c.peer.mesh.peers.byRoute[way] = c.peer
 	}
 	if moved {
+		c.peer.mesh.counts.routes++
 		c.punch.messages = 0
 		c.Rerouted(now, chosen)
 	}
@@ -188,6 +189,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		m.send(now, p, way, class, packet)
 		c.activeAt = now.Round(0)
 	}
+	m.counts.resentBytes += int64(c.TakeResent())
 	return packets
 }
 

@@ -11,9 +11,10 @@ import (
 
 // counts are plain numbers, which cost a Mesh nothing unless someone collects them.
 type counts struct {
-	sentBytes, receivedBytes int64
-	dropped, refused         int64
-	handshakes, stalls       int64
+	sentBytes, receivedBytes   int64
+	sentPackets, resentBytes   int64
+	dropped, refused           int64
+	handshakes, routes, stalls int64
 }
 
 type metric struct {
@@ -31,6 +32,9 @@ const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 
 var allMetrics = []metric{
 	{describe("sent_bytes_total", "Bytes sent in packets."), counter, func(m *Mesh) int64 { return m.counts.sentBytes }},
+	{describe("sent_packets_total", "Packets sent."), counter, func(m *Mesh) int64 { return m.counts.sentPackets }},
+	{describe("resent_bytes_total", "Bytes of messages that were sent again."), counter, func(m *Mesh) int64 { return m.counts.resentBytes }},
+	{describe("routes_total", "Times that a session took a new route."), counter, func(m *Mesh) int64 { return m.counts.routes }},
 	{describe("received_bytes_total", "Bytes received in packets."), counter, func(m *Mesh) int64 { return m.counts.receivedBytes }},
 	{describe("dropped_total", "Messages dropped for want of room or a path."), counter, func(m *Mesh) int64 { return m.counts.dropped }},
 	{describe("refused_total", "Calls and messages over a stranger's limits."), counter, func(m *Mesh) int64 { return m.counts.refused }},

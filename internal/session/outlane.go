@@ -57,6 +57,8 @@ type outLane struct {
 	// The receiver must be told the floor, below which nothing more will come, once that has passed an abandoned chunk.
 	// Then floorOwed adds it to the next packet, and floorDue asks for such a packet.
 	floorOwed, floorDue bool
+	// resent counts bytes, until they are collected.
+	resent int
 }
 
 func (l *outLane) floor() uint64 {
@@ -103,6 +105,7 @@ func (l *outLane) take(now time.Time, waiting *fifo, room int) *chunk {
 			return nil
 		}
 		l.resend, c.queued = dropFront(l.resend, 1), false
+		l.resent += len(c.data)
 		return c
 	}
 	if !l.hasRoom() {

@@ -143,6 +143,14 @@ func (s *Session) Busy() bool {
 // Unsent is how much of the message that a lane is cutting up has yet to leave.
 func (s *Session) Unsent(lane link.Lane) int { return len(s.out[lane].rest) }
 
+// TakeResent returns how many bytes have been sent again since it was last called.
+func (s *Session) TakeResent() (bytes int) {
+	for l := range s.out {
+		bytes, s.out[l].resent = bytes+s.out[l].resent, 0
+	}
+	return bytes
+}
+
 // Deadline returns when [Session.Expire] and [Session.Next] must be called again, or the zero time.
 func (s *Session) Deadline() (at time.Time) {
 	for c, out := range s.senders {

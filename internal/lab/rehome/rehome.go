@@ -1,5 +1,5 @@
 // Package rehome measures the network layer: how the devices of a crowded relay come back when it fails,
-// and what relays and idle phones cost.
+// and what an idle phone costs.
 package rehome
 
 import (

@@ -1,4 +1,4 @@
-package rehome
+package relaycost
 
 import (
 	"bufio"
@@ -15,7 +15,7 @@ import (
 const (
 	// extrasVariable marks a process that only holds reservations, since one process has too few files for them all.
 	extrasVariable   = "STRANDLAB_EXTRAS"
-	extrasPerProcess = 5000
+	extrasPerProcess = 15000
 )
 
 // extras is a batch of devices that reserve and do nothing else.
@@ -53,8 +53,8 @@ func holdExtras(ctx context.Context, env rig.Env, encoded string) error {
 		return err
 	}
 	host := fmt.Sprint("127.0.1.", e.Batch) // one address has too few ports
-	if err := crowd.Each(ctx, bareDevices(env.Random(e.Batch), e.Count), func(ctx context.Context, d *bareDevice) error {
-		return d.reserve(ctx, host, e.Relay)
+	if err := crowd.Each(ctx, new(network).devices(env.Random(e.Batch), e.Count), func(ctx context.Context, d *device) error {
+		return d.start(ctx, host, e.Relay, false)
 	}); err != nil {
 		return err
 	}
