@@ -19,11 +19,12 @@ import (
 
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
 
-// maxInput is well above any transaction's limit. It only stops an endless pipe.
-const maxInput = 256 << 20
+// maxInput is twice what a transaction may hold, which leaves room for a script's comments.
+const maxInput = 2 * engine.MaxProgram
 
 // clean trims what copying and pasting leaves around a link, address or id: spaces, line ends and invisible marks.
 func clean(text string) string {
@@ -39,9 +40,10 @@ func readText(ctx context.Context, r io.Reader) (string, error) {
 		return "", err
 	}
 	if len(data) > maxInput {
-		return "", failure.New(failure.TooLarge, "the input is longer than %d MiB", maxInput>>20)
+		return "", withHint(failure.New(failure.TooLarge, "the input is longer than %d MiB", maxInput>>20),
+			"Run it in parts, or start a new strand from it with `strandline create NAME --from FILE`.")
 	}
-	return string(data), checkText(data)
+	return engine.AsTyped(string(data)), checkText(data)
 }
 
 // spool replaces the path of a pipe, or - for standard input, by that of a copy that the node can open.

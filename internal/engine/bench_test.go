@@ -100,6 +100,35 @@ func benchWriter(b *testing.B, s *testStrand, env Env, programs [][]byte) {
 	b.ReportMetric(float64(changed)/float64(b.N), "pages/op")
 }
 
+// BenchmarkColdPayment times the first payment in a strand that holds no connection, from opening one to closing it.
+func BenchmarkColdPayment(b *testing.B) {
+	s, env := newWallet(b), member("bob", walletCaps)
+	s.exec(`UPDATE accounts SET credit = 1000`)
+	pay := stmt(`INSERT INTO pay VALUES('0190a000-0000-7000-8000-000000000000', 'ann', 1)`)
+	b.Run("leader", func(b *testing.B) {
+		b.ReportAllocs()
+		program := oneShot(b, pay)
+		for b.Loop() {
+			w, err := s.pool.NewWriter(s.head)
+			must(b, err)
+			must(b, w.Run(env, program, sequencerBudget).Err)
+			w.Close()
+		}
+	})
+	b.Run("device", func(b *testing.B) {
+		b.ReportAllocs()
+		base := s.base()
+		for b.Loop() {
+			tx, err := s.pool.Begin(base, env, true)
+			must(b, err)
+			s.run(tx, `SELECT balance + credit >= 1 FROM accounts WHERE member = strand_member()`)
+			s.run(tx, pay.SQL)
+			tx.Close()
+			s.pool.Rest(base.Strand)
+		}
+	})
+}
+
 func BenchmarkSystemUpsert(b *testing.B) {
 	s := newStrand(b, "")
 	b.ReportAllocs()

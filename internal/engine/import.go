@@ -94,15 +94,17 @@ func seekable(input *os.File, contents io.Reader, spare string) (string, error) 
 
 // runScript streams the script, since a dump can be larger than memory.
 func (f *plainFile) runScript(script io.Reader) error {
-	if err := errors.Join(f.exec(`PRAGMA synchronous=OFF; PRAGMA journal_mode=MEMORY`), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
+	// A dump fills unique indexes in random order, so with a small cache each row would cost a read and a write.
+	settings := fmt.Sprintf(`PRAGMA synchronous=OFF; PRAGMA journal_mode=MEMORY; PRAGMA cache_size=-%d`, MaxMemory/4>>10)
+	if err := errors.Join(f.exec(settings), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
 		return err
 	}
 	chunks := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
 	chunks.Buffer(make([]byte, 1<<20), math.MaxInt32)
 	chunks.Split(splitWholeStatements)
 	for line := 1; chunks.Scan(); {
-		rest := chunks.Text()
-		if err := checkComments(rest); err != nil {
+		rest := AsTyped(chunks.Text())
+		if err := checkScript(rest); err != nil {
 			return err
 		}
 		for rest != "" {
@@ -153,7 +155,7 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, v
 		return sqlite3.AUTH_DENY
 	case sqlite3.AUTH_PRAGMA:
 		switch strings.ToLower(name) {
-		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "temp_store_directory":
+		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "cache_size", "temp_store_directory":
 			if value != "" { // R*Tree reads the page size
 				return sqlite3.AUTH_IGNORE
 			}

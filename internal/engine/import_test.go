@@ -71,6 +71,8 @@ func TestImportScript(t *testing.T) {
 	must(t, err)
 	importStrand(t, writeFile(t, utf16)).want(`SELECT * FROM t`, "Zoë")
 
+	importStrand(t, writeFile(t, "CREATE TABLE t AS SELECT 'a\r\nb\u00a0\n.c'\r\n")).want(`SELECT * FROM t`, "a\nb\u00a0\n.c")
+
 	// The rows outgrow the buffer that the script is read through. The virtual table is spelled as the sqlite3 shell dumps it.
 	dump := byteOrderMark + "PRAGMA page_size=1024; PRAGMA journal_mode=WAL; PRAGMA foreign_keys=OFF;\r\nBEGIN TRANSACTION;\r\n" + wallet +
 		"CREATE TABLE t(v CHECK(require(v != '', 'empty')));\n" + strings.Repeat("INSERT INTO t VALUES('a;"+strings.Repeat("b", 998)+"');\r\n", 1500) +
@@ -92,12 +94,14 @@ func TestImportExplainsBadInput(t *testing.T) {
 		"CREATE TABLE t(v); CREATE TRIGGER g BEFORE DELETE ON t BEGIN SELECT md5(1); END":       {Code: failure.SQL, Message: "the trigger g (no such function"},
 		"CREATE TABLE t(v); CREATE VIEW spy AS SELECT 1 FROM t, 'strand_private_keys' USING(v)": {Code: failure.SQL, Message: "the view spy"},
 		"CREATE TABLE t(v); INSERT INTO t VALUES(zeroblob(17e6))":                               {Code: failure.SQL, Message: "the table t (one of its values"},
-		"\x89PNG\x00\x00":                                               {Code: failure.Invalid, Message: "neither"},
-		sqliteMagic + strings.Repeat("x", 5000):                         {Code: failure.Invalid, Message: "not a database"},
-		"ATTACH '" + outside + "' AS o":                                 {Code: failure.SQL, Message: "ATTACH"},
-		"ATTACH '" + outside + "' || '' AS o":                           {Code: failure.SQL, Message: "ATTACH"},
-		"VACUUM INTO '" + outside + "'":                                 {Code: failure.SQL, Message: "ATTACH"},
-		"CREATE TABLE t(m REFERENCES strand_members ON DELETE CASCADE)": {Code: failure.Forbidden, Message: "foreign key"},
+		"CREATE TABLE t(id\u00a0INTEGER PRIMARY KEY)":                                           {Code: failure.SQL, Message: "no-break"},
+		"CREATE TABLE t(v);\n.import rows.csv t":                                                {Code: failure.SQL, Message: ".import is a command"},
+		"\x89PNG\x00\x00":                                                                       {Code: failure.Invalid, Message: "neither"},
+		sqliteMagic + strings.Repeat("x", 5000):                                                 {Code: failure.Invalid, Message: "not a database"},
+		"ATTACH '" + outside + "' AS o":                                                         {Code: failure.SQL, Message: "ATTACH"},
+		"ATTACH '" + outside + "' || '' AS o":                                                   {Code: failure.SQL, Message: "ATTACH"},
+		"VACUUM INTO '" + outside + "'":                                                         {Code: failure.SQL, Message: "ATTACH"},
+		"CREATE TABLE t(m REFERENCES strand_members ON DELETE CASCADE)":                         {Code: failure.Forbidden, Message: "foreign key"},
 	} {
 		tmp := t.TempDir()
 		_, _, err := Import(background, writeFile(t, contents), tmp)

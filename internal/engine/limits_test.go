@@ -251,3 +251,18 @@ func TestWaitingSpendsNoneOfTheBudget(t *testing.T) {
 	must(t, w.Run(admin, script(t, `UPDATE accounts SET balance = balance`), Budget{Time: budget}).Err)
 	equal(t, disk.stall, time.Duration(0))
 }
+
+// Each part costs a few microseconds if it is independent of those before it, and the whole takes minutes if not.
+func TestALongScriptTakesLinearTime(t *testing.T) {
+	texts, err := Split(strings.Repeat(`BEGIN; INSERT INTO t VALUES(0); ROLLBACK; BEGIN; SAVEPOINT a; INSERT INTO t VALUES(1); COMMIT;`, 30_000))
+	must(t, err)
+	flat, _ := new(Session).Flatten(texts)
+	statements := make([]Statement, len(flat))
+	for i, sql := range flat {
+		statements[i] = stmt(sql)
+	}
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	s.budget.Time = 30 * time.Second
+	must(t, s.submit(admin, oneShot(t, statements...)).Err)
+	s.want(`SELECT count(*), sum(v) FROM t`, "30000|30000")
+}

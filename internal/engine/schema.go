@@ -47,9 +47,14 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		c.checkForeignKeys = c.checkForeignKeys || p.pragma == "defer_foreign_keys"
 		return c.execute(p, args, &c.out)
 	}
-	before, err := c.systemSchema()
-	if err != nil {
-		return err
+	// Reading the whole schema after each statement would make a long migration quadratic.
+	var before [][]any
+	namesSystem := strings.Contains(caps.Fold(p.sql), strings.TrimSuffix(systemPrefix, "_")) // FTS5 adds the underscore
+	if namesSystem {
+		var err error
+		if before, err = c.systemSchema(); err != nil {
+			return err
+		}
 	}
 	if err := c.execute(p, args, &c.out); err != nil {
 		return err
@@ -75,6 +80,9 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	}
 	if p.analyze {
 		return c.announceSchema() // new statistics change query plans
+	}
+	if !namesSystem {
+		return nil
 	}
 	return c.checkSystemSchema(before)
 }

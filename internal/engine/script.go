@@ -2,6 +2,7 @@ package engine
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -96,7 +97,7 @@ func (l *lexer) pragmaKind() Kind {
 
 // Split cuts a script into statements, without their semicolons. Triggers are kept whole.
 func Split(script string) ([]string, error) {
-	if err := checkComments(script); err != nil {
+	if err := checkScript(script); err != nil {
 		return nil, err
 	}
 	var statements []string
@@ -115,19 +116,36 @@ func Split(script string) ([]string, error) {
 
 var commentPastItsLine = regexp.MustCompile(`--[^\r\n]*\r[ \t\r]*\S`)
 
-// checkComments refuses a script that would be cut short without a word: to SQLite only a line feed ends a comment.
-func checkComments(script string) error {
-	if !commentPastItsLine.MatchString(script) {
+// falseSpaces come with text that is copied from a page. To SQLite they are letters, so "id INTEGER" becomes one name.
+var falseSpaces = []string{"\u00a0", "\u202f", "\u200b", "\u3000"}
+
+// checkScript refuses a script that SQLite would misread without a word, or whose error wouldn't name the cause.
+func checkScript(script string) error {
+	hasFalseSpace := func(text string) bool {
+		return slices.ContainsFunc(falseSpaces, func(space string) bool { return strings.Contains(text, space) })
+	}
+	hasReturn := strings.Contains(script, "\r") && commentPastItsLine.MatchString(script)
+	if !hasReturn && !hasFalseSpace(script) && !strings.HasPrefix(script, ".") && !strings.Contains(script, "\n.") {
 		return nil
 	}
-	for l := (lexer{text: script}); l.end < len(script); {
+	for l, last := (lexer{text: script}), (token{tokenOther, ";"}); l.end < len(script); {
 		gap := l.end
-		if l.next(); commentPastItsLine.MatchString(script[gap:l.start]) {
+		t := l.next()
+		switch {
+		case hasReturn && commentPastItsLine.MatchString(script[gap:l.start]): // only a line feed ends a comment
 			return failure.New(failure.SQL, "a comment ends in a bare carriage return, which would hide the lines after it: save the script with Unix or Windows line ends")
+		case t.kind == tokenWord && hasFalseSpace(t.text):
+			return failure.New(failure.SQL, "%+q holds a no-break or invisible space, which SQL takes for a letter: type a plain one", shorten(t.text, 60))
+		case t.is(".") && last.is(";"):
+			return failure.New(failure.SQL, ".%s is a command of the sqlite3 shell, and not SQL: remove its line", shorten(l.next().text, 60))
 		}
+		last = t
 	}
 	return nil
 }
+
+// AsTyped gives a script from a file the line ends that the sqlite3 shell would, inside its strings too.
+func AsTyped(script string) string { return strings.ReplaceAll(script, "\r\n", "\n") }
 
 // Complete reports whether text ends with a whole statement and its semicolon, as a shell needs to know.
 func Complete(text string) bool {

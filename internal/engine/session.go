@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -11,6 +13,14 @@ const (
 	switchKeysOff     = "PRAGMA foreign_keys = OFF"
 	switchKeysOn      = "PRAGMA foreign_keys = ON"
 	switchLegacyAlter = "PRAGMA legacy_alter_table = ON"
+)
+
+// A script's transaction that ends in ROLLBACK becomes a savepoint. The engine follows undoPart with releasePart,
+// since every write costs more for each savepoint that is left open.
+const (
+	beginPart   = "SAVEPOINT strand_script"
+	undoPart    = "ROLLBACK TO strand_script"
+	releasePart = "RELEASE strand_script"
 )
 
 // Session holds the settings that a SQLite connection keeps from one transaction to the next. The engine keeps none,
@@ -173,18 +183,19 @@ func (f *flattener) end(i int, kind Kind) {
 	case begin == BeginReadOnly && slices.ContainsFunc(f.script[f.opener:i], Writes):
 		f.whole = false
 	case kind == Rollback:
-		if begin != Savepoint {
-			*opener = "SAVEPOINT strand_script"
+		if f.flat[i] = undoPart; begin == Savepoint {
+			f.flat[i] = "ROLLBACK TO " + sqlite3.QuoteIdentifier(f.savepoints[0])
+		} else {
+			*opener = beginPart
 		}
-		l := lexer{text: *opener}
-		l.next()
-		f.flat[i] = "ROLLBACK TO " + l.next().text
 	default:
 		if begin != Savepoint {
 			*opener = "-- BEGIN"
 		}
 		if f.flat[i] = "-- COMMIT"; f.switchedOff {
 			f.flat[i] = switchKeysOn
+		} else if len(f.savepoints) > 0 {
+			f.flat[i] = "RELEASE " + sqlite3.QuoteIdentifier(f.savepoints[0])
 		}
 	}
 	f.opener, f.savepoints, f.switchedOff = -1, nil, false

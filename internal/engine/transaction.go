@@ -206,6 +206,8 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	default:
 		if err = c.execute(p, args, &c.out); err == nil && p.pragma != "" {
 			err = c.applyPragma(p)
+		} else if err == nil && p.sql == undoPart {
+			err = c.exec(releasePart)
 		}
 	}
 	if c.rows.violation != nil {

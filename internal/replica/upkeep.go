@@ -37,6 +37,9 @@ func (r *Replica) tidy() {
 			resting = false
 		}
 	}
+	if _, pinned := r.KeepLog(); pinned < r.checkpointed.Load() {
+		resting = false // until the transfer that holds the log is over, and the log can be trimmed
+	}
 	if !resting {
 		r.restTimer.Reset(restAfter)
 		return
@@ -57,8 +60,10 @@ func (r *Replica) rest() {
 }
 
 func (r *Replica) checkpoint() error {
-	if state := r.State(); state.Damaged || state.Diverged || state.Index == r.checkpointed.Load() {
+	if state := r.State(); state.Damaged || state.Diverged {
 		return nil
+	} else if state.Index == r.checkpointed.Load() {
+		return r.trimLog(state.Index)
 	}
 	mark, err := r.pages.Checkpoint()
 	if err != nil {
@@ -66,14 +71,19 @@ func (r *Replica) checkpoint() error {
 	}
 	r.checkpointed.Store(mark.Index)
 	r.securing.Kick() // so that no older pages are kept for readers
+	return r.trimLog(mark.Index)
+}
+
+// trimLog drops the entries up to a checkpoint that no peer is likely to need.
+func (r *Replica) trimLog(checkpointed uint64) error {
 	keep, pinned := r.KeepLog()
 	if !keep {
-		return r.log.trim(mark.Index, 0)
+		return r.log.trim(checkpointed, 0)
 	}
 	head := r.pages.Head()
 	defer head.Release()
 	if r.log.State().GetBytes() > 2*maxLogBytes {
-		pinned = mark.Index // no receiver may hold the log for ever
+		pinned = checkpointed // no receiver may hold the log for ever
 	}
-	return r.log.trim(min(mark.Index, pinned), min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes))
+	return r.log.trim(min(checkpointed, pinned), min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes))
 }
