@@ -125,7 +125,7 @@ func (p *Proxy) absorbStep(d *decoder) error {
 		}
 	} else {
 		*s.result = d.result(p.statements)
-		p.noteRows(p.statements, len(s.result.Columns), s.result.Rows)
+		p.noteRows(p.statements, s.result.Columns, s.result.Rows)
 	}
 	if d.bad {
 		return p.End(errMalformedAnswer)

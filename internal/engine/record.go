@@ -17,12 +17,13 @@ type Record struct {
 	sawValues  bool   // a query answered with more than that
 }
 
-func (t *Record) noteRows(statement, columns int, rows [][]any) {
-	if len(rows) == 1 && columns == 1 && (rows[0][0] == int64(0) || rows[0][0] == int64(1)) {
+func (t *Record) noteRows(statement int, columns []Column, rows [][]any) {
+	guard := len(rows) == 1 && len(columns) == 1 && (rows[0][0] == int64(0) || rows[0][0] == int64(1))
+	if guard {
 		t.guards |= 1 << statement
-	} else if columns > 0 {
-		t.sawValues = true
 	}
+	// A column of a table is a value even while it happens to be 0 or 1.
+	t.sawValues = t.sawValues || len(columns) > 0 && (!guard || columns[0].DeclType != "")
 }
 
 // Statements counts those that have run, failed ones included.

@@ -80,7 +80,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	}
 	d := decoder{rest: c.out.buf[len(p.header):]}
 	rows := d.rows(len(p.result))
-	t.noteRows(c.world.statement, len(p.result), rows)
+	t.noteRows(c.world.statement, p.result, rows)
 	return &Result{
 		Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows,
 		RowsAffected: e.rowsAffected, LastInsertID: e.lastInsertID, HasLastInsertID: e.inserted && e.declaredID,
