@@ -21,6 +21,8 @@ const (
 	maxWastedTurns = 3
 	// Hushes take at most one part in hushShare of the time.
 	hushShare = 100
+	// A loser that is more than restMargin rounds from the front rests for half of the others, and at most maxRest.
+	restMargin, maxRest = 2, 2 * time.Second
 	// forgetAfter is how long a silent device keeps its place.
 	forgetAfter = 10 * time.Second
 )
@@ -54,6 +56,7 @@ type place struct {
 	answered time.Time
 	trip     time.Duration
 	arrived  time.Time // zero unless its chain is held or running
+	rest     time.Duration
 	lost     bool
 	sent     int
 	wasted   int
@@ -72,7 +75,7 @@ func (r *Rounds[T]) Hold(now time.Time, from ids.Device, chain T) bool {
 	if !p.arrived.IsZero() {
 		return false
 	}
-	if p.awaited {
+	if p.awaited && p.rest == 0 {
 		p.trip = now.Sub(p.answered)
 	}
 	p.arrived = now
@@ -95,7 +98,7 @@ func (r *Rounds[T]) Due(now time.Time) (time.Duration, bool) {
 	for _, p := range r.places {
 		away := p.arrived.IsZero()
 		// A device that missed the last round has built on the state before it, so waiting for it would be in vain.
-		if !p.awaited || !p.answered.Equal(r.finished) || away && !now.Before(p.deadline()) {
+		if !p.awaited || p.rest > 0 && away || !p.answered.Equal(r.finished) || away && !now.Before(p.deadline()) {
 			continue
 		}
 		if usual := p.answered.Add(p.usualTrip() + p.grace()); away && usual.After(allBack) {
@@ -146,7 +149,7 @@ func (r *Rounds[T]) Ran(from ids.Device, sent int, lost bool) {
 
 // Finish ends the round, and hands out the turns for the next.
 func (r *Rounds[T]) Finish(now time.Time) {
-	turnsUsed := 0
+	turnsUsed, issued, length := 0, r.tickets, now.Sub(r.finished)
 	r.finished, r.hushUntil = now, time.Time{}
 	for i, p := range r.running {
 		if p.lost && p.turn && i == 0 {
@@ -171,9 +174,32 @@ func (r *Rounds[T]) Finish(now time.Time) {
 	for i, p := range r.running {
 		p.turn = i < max(2*turnsUsed-1, 1)
 	}
+	r.prescribeRest(int(r.tickets-issued), length)
 	r.running = nil
 	maps.DeleteFunc(r.places, func(_ ids.Device, p *place) bool { return p.arrived.IsZero() && now.Sub(p.answered) > forgetAfter })
 }
+
+// prescribeRest spares those at the back from running transactions that would only lose. It is given how many
+// devices the round has served, and how long it took. They keep their places, and come back well before their turns.
+func (r *Rounds[T]) prescribeRest(served int, length time.Duration) {
+	var line []uint64
+	for _, p := range r.places {
+		if p.awaited && r.finished.Sub(p.answered) < p.rest+maxPatience {
+			line = append(line, p.ticket)
+		}
+	}
+	slices.Sort(line)
+	for _, p := range r.running {
+		ahead, _ := slices.BinarySearch(line, p.ticket)
+		rounds := ahead/max(served, 1) - restMargin
+		if p.rest = 0; p.lost && rounds > 1 {
+			p.rest = min(time.Duration(rounds/2)*min(length, p.usualTrip()), maxRest)
+		}
+	}
+}
+
+// Rest returns how long a device should wait before it builds its next chain.
+func (r *Rounds[T]) Rest(d ids.Device) time.Duration { return r.places[d].rest }
 
 // Hush returns for how much longer only rounds should run, so that a starving device's reads stay true.
 func (r *Rounds[T]) Hush(now time.Time) time.Duration { return max(r.hushUntil.Sub(now), 0) }

@@ -115,7 +115,7 @@ func (h *head) finishRound() {
 	h.rounds.Finish(time.Now())
 	for _, c := range h.round.chains {
 		for _, v := range c.verdicts {
-			v.Turn = h.rounds.HasTurn(c.from)
+			v.Turn, v.RestMs = h.rounds.HasTurn(c.from), uint32(h.rounds.Rest(c.from).Milliseconds())
 			h.open.add(c.from, v)
 		}
 	}

@@ -212,8 +212,9 @@ func (m *Manager) sendChain(c *chain) error {
 	}
 	verdicts, index, err := c.delivery.Run(m.ctx)
 	c.err = err
-	conflicts, turn := 0, false
+	conflicts, turn, rest := 0, false, time.Duration(0)
 	for _, v := range verdicts {
+		rest = max(rest, time.Duration(v.GetRestMs())*time.Millisecond)
 		if turn = turn || v.GetTurn(); v.GetFailure().Is(failure.Conflict) {
 			conflicts++
 		}
@@ -223,12 +224,12 @@ func (m *Manager) sendChain(c *chain) error {
 	if c.err != nil {
 		return c.err
 	}
-	return m.awaitRound(index)
+	return m.awaitRound(index, rest)
 }
 
-// awaitRound waits for the replica to reach a committed index. Whoever is in line is owed a prompt no_quorum if the
+// awaitRound rests, and waits for the replica to reach a committed index. Whoever is in line is owed a prompt no_quorum if the
 // majority has gone meanwhile, and would otherwise begin to look for it only after this wait.
-func (m *Manager) awaitRound(index uint64) error {
+func (m *Manager) awaitRound(index uint64, rest time.Duration) error {
 	const late = 250 * time.Millisecond
 	ctx, stop := context.WithCancelCause(m.ctx)
 	defer stop(nil)
@@ -242,5 +243,8 @@ func (m *Manager) awaitRound(index uint64) error {
 		}
 	})
 	m.host.Need(index)
+	if rest > 0 && !task.Sleep(ctx, rest) {
+		return context.Cause(ctx)
+	}
 	return m.replica.Wait(ctx, index)
 }

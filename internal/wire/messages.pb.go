@@ -1233,6 +1233,8 @@ type Verdict struct {
 	ResultsLost bool `protobuf:"varint,8,opt,name=results_lost,json=resultsLost,proto3" json:"results_lost,omitempty"`
 	// The device is near the front of the next round, so a long chain is worth sending.
 	Turn bool `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The device is so far from the front that its chains would lose for this long.
+	RestMs uint32 `protobuf:"varint,20,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
 	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
 	Missing       bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1330,6 +1332,13 @@ func (x *Verdict) GetTurn() bool {
 		return x.Turn
 	}
 	return false
+}
+
+func (x *Verdict) GetRestMs() uint32 {
+	if x != nil {
+		return x.RestMs
+	}
+	return 0
 }
 
 func (x *Verdict) GetMissing() bool {
@@ -2935,7 +2944,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\"\xb4\x02\n" +
+	"notLeading\"\xcd\x02\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -2945,7 +2954,8 @@ const file_messages_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x16\n" +
 	"\x06cancel\x18\a \x01(\bR\x06cancel\x12!\n" +
 	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x12\n" +
-	"\x04turn\x18\t \x01(\bR\x04turn\x12\x18\n" +
+	"\x04turn\x18\t \x01(\bR\x04turn\x12\x17\n" +
+	"\arest_ms\x18\x14 \x01(\rR\x06restMs\x12\x18\n" +
 	"\amissing\x18\n" +
 	" \x01(\bR\amissing\"K\n" +
 	"\x05Check\x12B\n" +
