@@ -51,11 +51,12 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if m.host.KeepsNoCopy() || t.declared() && !m.reaches(ctx, o.fresh) {
-		t.goRemote(o.fresh)
+	needs := max(o.fresh, m.host.Acknowledged()) // a retry's index may be older than other transactions of this device
+	if m.host.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs) {
+		t.goRemote(needs)
 		return nil
 	}
-	if t.reading, err = m.host.ReadAt(ctx, began, o.fresh); err == nil {
+	if t.reading, err = m.host.ReadAt(ctx, began, needs); err == nil {
 		t.reading.Env.Stale = o.Level != Fresh // a level has one label on the local replica
 	}
 	return err

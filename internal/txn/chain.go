@@ -210,6 +210,14 @@ func (m *Manager) sendChain(c *chain) error {
 	if close(c.sent); c.delivery == nil {
 		return c.err
 	}
+	// The chain may have to wait out its callers' deadlines, but whoever is in line is owed a prompt no_quorum.
+	ctx, stop := m.whileQuorum(m.ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() {
+		if cause := context.Cause(ctx); errors.Is(cause, failure.NoQuorum) {
+			m.gate.Refuse(cause)
+		}
+	})
 	verdicts, index, err := c.delivery.Run(m.ctx)
 	c.err = err
 	conflicts, turn, rest := 0, false, time.Duration(0)
@@ -224,24 +232,13 @@ func (m *Manager) sendChain(c *chain) error {
 	if c.err != nil {
 		return c.err
 	}
-	return m.awaitRound(index, rest)
+	return m.awaitRound(ctx, index, rest)
 }
 
-// awaitRound rests, and waits for the replica to reach a committed index. Whoever is in line is owed a prompt no_quorum if the
-// majority has gone meanwhile, and would otherwise begin to look for it only after this wait.
-func (m *Manager) awaitRound(index uint64, rest time.Duration) error {
-	const late = 250 * time.Millisecond
-	ctx, stop := context.WithCancelCause(m.ctx)
-	defer stop(nil)
-	m.host.Spawn(func() {
-		for began := time.Now(); task.Sleep(ctx, late); {
-			if _, err := m.host.ReadIndex(ctx); err != nil {
-				stop(err)
-			} else if time.Since(began) > courier.GiveUpAfter {
-				stop(replica.ErrCopying)
-			}
-		}
-	})
+// awaitRound rests, and waits for the replica to reach a committed index.
+func (m *Manager) awaitRound(ctx context.Context, index uint64, rest time.Duration) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, courier.GiveUpAfter+time.Second, replica.ErrCopying) // after any search has failed
+	defer cancel()
 	m.host.Need(index)
 	if rest > 0 && !task.Sleep(ctx, rest) {
 		return context.Cause(ctx)

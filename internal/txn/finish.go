@@ -95,9 +95,11 @@ func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Rec
 	p := t.place
 	chained := p != nil && ctx.Err() == nil && p.leave(tx)
 	t.release()
-	switch {
+	switch unreached := t.asked.justFailed(); {
 	case chained:
 		return p.collect(ctx, write)
+	case unreached != nil:
+		return Receipt{}, unreached
 	case write:
 		return m.host.Submit(ctx, tx, true)
 	case fresh != 0 && r.Snapshot.Covers(fresh) && !r.Base.Provisional:

@@ -3,14 +3,17 @@ package txn
 import (
 	"context"
 	"time"
+
+	"github.com/strandline/strandline/internal/task"
 )
 
 // question is a request for a read index.
 type question struct {
 	asked  time.Time
 	cancel context.CancelFunc
-	// index or err is set before answered is closed.
+	// ended, and index or err, are set before answered is closed.
 	answered chan struct{}
+	ended    time.Time
 	index    uint64
 	err      error
 }
@@ -22,6 +25,7 @@ func (m *Manager) ask() *question {
 	m.host.Spawn(func() {
 		defer close(q.answered)
 		q.index, q.err = m.host.ReadIndex(ctx)
+		q.ended = time.Now()
 	})
 	return q
 }
@@ -35,9 +39,33 @@ func (q *question) failed() bool {
 	}
 }
 
+// justFailed returns the error of a search for the voters that has only now ended, since another would double
+// its caller's wait. q may be nil.
+func (q *question) justFailed() error {
+	const recently = time.Second
+	if q == nil || !q.failed() || time.Since(q.ended) > recently {
+		return nil
+	}
+	return q.err
+}
+
 // drop stops asking. q may be nil.
 func (q *question) drop() {
 	if q != nil {
 		q.cancel()
 	}
+}
+
+// whileQuorum returns a context that also ends, with the reason, if a long wait turns out to have no majority behind it.
+func (m *Manager) whileQuorum(ctx context.Context) (_ context.Context, stop func()) {
+	const late = 500 * time.Millisecond // which leaves a search time to fail within five seconds
+	ctx, cancel := context.WithCancelCause(ctx)
+	m.host.Spawn(func() {
+		for task.Sleep(ctx, late) {
+			if _, err := m.host.ReadIndex(ctx); err != nil {
+				cancel(err)
+			}
+		}
+	})
+	return ctx, func() { cancel(nil) }
 }

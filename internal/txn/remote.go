@@ -15,7 +15,7 @@ import (
 // the transaction goes on with any voter on whose snapshot the answers so far still hold.
 type remote struct {
 	*engine.Proxy
-	host     Host
+	manager  *Manager
 	readOnly bool
 	// needs is the least log index that a session may show, or 0 if the voter is to get a read index.
 	needs    uint64
@@ -33,7 +33,7 @@ type remote struct {
 func (t *Tx) goRemote(readIndex uint64) {
 	var env engine.Env
 	t.manager.host.Freshen(&env)
-	t.remote = &remote{Proxy: engine.NewProxy(env), host: t.manager.host, readOnly: t.options.ReadOnly, needs: readIndex}
+	t.remote = &remote{Proxy: engine.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, needs: readIndex}
 }
 
 func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefer bool) (results []*engine.Result, err error) {
@@ -110,7 +110,10 @@ func (r *remote) describe(ctx context.Context, sql string) (engine.Description, 
 // ask sends the open statements, or one to describe, to the session. If that is gone, it opens another.
 func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, err error) {
 	if r.session != 0 {
-		reply, err = r.host.AskVoter(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
+		var stop func()
+		ctx, stop = r.manager.whileQuorum(ctx) // so that the silence and the search after it aren't waited for in turn
+		defer stop()
+		reply, err = r.manager.host.AskVoter(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
 		if !Passing(err) || ctx.Err() != nil {
 			return reply, err
 		}
@@ -119,7 +122,7 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 	step := &wire.Step{
 		Session: ids.Nonce(), Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe),
 	}
-	reply, voter, err := r.host.AskAny(ctx, step)
+	reply, voter, err := r.manager.host.AskAny(ctx, step)
 	if err == nil {
 		r.voter, r.session, r.position, r.needs = voter, step.GetSession(), reply.GetPosition(), max(r.needs, reply.GetIndex())
 	}
@@ -133,10 +136,10 @@ func (r *remote) hangUp() {
 	}
 	voter, step := r.voter, &wire.Step{Session: r.session}
 	r.session = 0
-	r.host.Spawn(func() {
+	r.manager.host.Spawn(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		_, _ = r.host.AskVoter(ctx, voter, step)
+		_, _ = r.manager.host.AskVoter(ctx, voter, step)
 	})
 }
 

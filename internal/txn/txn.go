@@ -7,7 +7,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -110,6 +109,6 @@ func (m *Manager) Retry(ctx context.Context, o Options, attempt func(*Tx) (Recei
 			return receipt, err
 		}
 		// A verdict was given after the call began, so its index is as good as a read index.
-		o.fresh, o.careful = cmp.Or(o.fresh, receipt.Index), o.careful || t.remote != nil && t.remote.misjudged
+		o.fresh, o.careful = max(o.fresh, receipt.Index), o.careful || t.remote != nil && t.remote.misjudged
 	}
 }

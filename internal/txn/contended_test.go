@@ -1,0 +1,109 @@
+package txn_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/txn"
+)
+
+// together runs n fresh transactions at once, as an ORM would, each until it commits. It returns the conflicts.
+func (w *world) together(n int, fn func(*txn.Tx)) (conflicts int) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for range n {
+		all.Go(func() {
+			for {
+				tx := must(w.phone.Transactions().Begin(w.Context(), txn.Options{}))
+				fn(tx)
+				if stamp := tx.Stamp(); stamp.Stale || stamp.Provisional {
+					w.Errorf("a fresh transaction was stamped %+v", stamp)
+				}
+				_, err := tx.Finish(w.Context(), true)
+				if !errors.Is(err, failure.Conflict) {
+					must(0, err)
+					return
+				}
+				mu.Lock()
+				conflicts++
+				mu.Unlock()
+			}
+		})
+	}
+	all.Wait()
+	return conflicts
+}
+
+const opening = "SELECT count(*) > 0 FROM account"
+
+func TestCheckoutsThatReadBackTheirIDsShareARound(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, opening)
+		w.within(8*commitTrip, func() {
+			conflicts := w.together(30, func(tx *txn.Tx) {
+				must(w.run(tx, opening))
+				id, _ := tx.LastInsertID(w.Context(), must(w.run(tx, "INSERT INTO orders VALUES (NULL, '')")))
+				item := must(w.run(tx, "INSERT INTO items(orders) VALUES (?) RETURNING id", id)).Rows[0][0]
+				must(w.run(tx, "UPDATE orders SET note = ? WHERE id = ?", item, id))
+			})
+			if conflicts > 3 {
+				w.Errorf("%d conflicts", conflicts)
+			}
+		})
+		w.want("SELECT count(*), max(items.id) FROM orders JOIN items ON items.id = note AND orders = orders.id AND orders = items.id", "[[30 30]]")
+	})
+}
+
+func TestAStatementWaitsForPendingWritesThatWouldChangeItsAnswer(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, opening)
+		var seen sync.Map
+		conflicts := w.together(8, func(tx *txn.Tx) {
+			must(w.run(tx, opening))
+			had := must(w.run(tx, balance)).Rows[0][0].(int64)
+			seen.Store(had, tx.Stamp().Position)
+			must(w.run(tx, "UPDATE account SET balance = ? WHERE id = 1", had-10))
+		})
+		if w.want(balance, "[[20]]"); conflicts > 0 {
+			w.Errorf("%d conflicts", conflicts)
+		}
+		// Each balance was shown only at the position of the commit that left it.
+		first, _ := seen.Load(int64(100))
+		for had, position := range seen.Range {
+			if want := first.(uint64) + uint64(100-had.(int64))/10; position != want {
+				w.Errorf("%d was shown at %d, want %d", had, position, want)
+			}
+		}
+	})
+}
+
+// After it has been shown a speculated id, such a transaction can't wait. Its retry must not follow others again.
+func TestATransactionThatCountsAfterItsInsertStillCommits(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, opening)
+		conflicts := w.together(8, func(tx *txn.Tx) {
+			must(w.run(tx, opening))
+			id, _ := tx.LastInsertID(w.Context(), must(w.run(tx, "INSERT INTO orders VALUES (NULL, '')")))
+			must(w.run(tx, "UPDATE orders SET note = ? WHERE id = ?", must(w.run(tx, "SELECT count(*) FROM orders")).Rows[0][0], id))
+		})
+		if w.want("SELECT count(*) FROM orders WHERE id = note", "[[8]]"); conflicts > 8 {
+			w.Errorf("%d conflicts", conflicts)
+		}
+	})
+}
+
+func TestOtherTransactionsOfAContendedDeviceDoNotLineUp(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, opening)
+		var busy sync.WaitGroup
+		busy.Go(func() {
+			w.together(8, func(tx *txn.Tx) { must(w.run(tx, opening)); must(w.run(tx, balance)); must(w.run(tx, debit)) })
+		})
+		for range 4 {
+			w.within(commitTrip, func() { must(w.run(w.begin(txn.Options{}), balance)) })
+		}
+		busy.Wait()
+	})
+}

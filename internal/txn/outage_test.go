@@ -1,0 +1,64 @@
+package txn_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/txn"
+)
+
+const refusalLimit = 5 * time.Second
+
+func (w *world) cutOffPhone() { w.cut.Store(new(w.phone.node.Device())) }
+
+// contend makes the phone conflict until it chains its transactions.
+func (w *world) contend(o txn.Options, opening string) {
+	for range 12 {
+		tx := w.begin(o)
+		must(w.run(tx, opening))
+		must(w.run(tx, "SELECT count(*) + 2 FROM noise"))
+		must(w.run(tx, credit))
+		w.exec("INSERT INTO noise VALUES (1)")
+		w.wantCode(errOf(tx.Finish(w.Context(), true)), failure.Conflict)
+	}
+}
+
+func TestOneSearchForAMajorityIsAllThatACallWaitsFor(t *testing.T) {
+	for name, ending := range map[string]error{"a payment": nil, "a decline": errors.New("declined")} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.cutOffPhone()
+				time.Sleep(time.Minute)
+				w.within(refusalLimit, func() {
+					_, err := w.update(optimistic, func(tx *txn.Tx) error {
+						return errors.Join(errOf(w.run(tx, balance)), errOf(w.run(tx, debit)), ending)
+					})
+					w.wantCode(err, failure.NoQuorum)
+				})
+			})
+		})
+	}
+	t.Run("on a voter", func(t *testing.T) {
+		farBehind(t, func(w *world) {
+			tx := w.begin(declared)
+			w.sees(tx, balance, "[[70]]")
+			w.cutOffPhone()
+			w.within(refusalLimit, func() { w.wantCode(errOf(w.run(tx, balance)), failure.NoQuorum) })
+		})
+	})
+}
+
+func TestTheLineIsRefusedWhileItsChainIsInDoubt(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(optimistic, balance)
+		inDoubt, done := w.begin(optimistic), make(chan error)
+		must(w.run(inDoubt, debit))
+		w.cutOffPhone()
+		go func() { done <- errOf(inDoubt.Finish(w.Context(), true)) }()
+		time.Sleep(trip)
+		w.within(refusalLimit, func() { w.wantCode(errOf(w.phone.Transactions().Begin(w.Context(), optimistic)), failure.NoQuorum) })
+		w.wantCode(<-done, failure.UnknownOutcome)
+	})
+}
