@@ -43,6 +43,20 @@ func (s *Strand) Address() (string, error) {
 	return l.Address(), nil
 }
 
+// RecoverWithKey is [Strand.Recover] for any member's device, when the admin's own was lost along with the majority.
+// It leaves the key unused, for the admin to [Node.Join] with at once, given this device's new [Strand.Address].
+func (s *Strand) RecoverWithKey(ctx context.Context, key string) (Recovery, error) {
+	k, err := invite.ParseRecoveryKey(key)
+	if err != nil {
+		return Recovery{}, err
+	}
+	private, err := k.Private(s.strand().ID())
+	if err != nil {
+		return Recovery{}, err
+	}
+	return recoveryOf(s.strand().RecoverWith(ctx, private))
+}
+
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm.
 func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
 	var lost string

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 // Relays lists the addresses of the strand's relays.
@@ -106,7 +107,10 @@ type Recovery struct {
 // Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
 // Commits that only the lost devices held are lost.
 func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
-	r, err := s.strand().Recover(ctx)
+	return recoveryOf(s.strand().Recover(ctx))
+}
+
+func recoveryOf(r strand.Recovery, err error) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}

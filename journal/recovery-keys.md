@@ -20,6 +20,13 @@ So the rule that a removal cancels a device's invitations has no exception, and 
 
 **Removing the lost device is a second commit.** A voter must be demoted before it is removed, so one commit can't always do both, and we kept one path. The join fails if the removal does, and is safe to repeat.
 
+## When the lost phone was the majority
+
+That is the default set-up, and an invitation is no help there, since redeeming it is a commit. We could have had the new phone fetch the data from members on the key's word, and recover by itself.
+But every device would then serve a stranger outside any commit. Instead the key signs an ordinary recovery made on a member's device, which already has the data and the right to survey the others.
+Believing, doubting and undoing it are unchanged: they ask about the recovery's first signer in place of its founder (`TestARecoveryByARevokedKeyIsUndone`).
+The price is that the member's device sees the key. It is about to be the only voter, so it is trusted with everything anyway.
+
 ## Where names live
 
 A `name` column in `strand_devices` would have made `SELECT name FROM strand_members JOIN strand_devices …` ambiguous in existing apps. The settings row is read again at each change of roster, and would have grown with every device.

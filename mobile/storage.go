@@ -2,6 +2,8 @@ package mobile
 
 import (
 	"context"
+
+	"github.com/strandline/strandline"
 )
 
 // RelaysJSON lists the addresses of the strand's relays.
@@ -42,8 +44,18 @@ type Recovery struct {
 // Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
 // Commits that only the lost devices held are lost. It may have to copy the whole strand, so it has its own time limit.
 func (s *Strand) Recover(timeoutMillis int64) (*Recovery, error) {
+	return s.runRecovery(timeoutMillis, s.strand.Recover)
+}
+
+// RecoverWithKey is Recover for any member's device, when the admin's own was lost along with the majority.
+// It leaves the key unused, for the admin to pass to [Node.JoinWithRecoveryKey] with this device's new [Strand.Address].
+func (s *Strand) RecoverWithKey(key string, timeoutMillis int64) (*Recovery, error) {
+	return s.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) { return s.strand.RecoverWithKey(ctx, key) })
+}
+
+func (s *Strand) runRecovery(timeoutMillis int64, run func(context.Context) (strandline.Recovery, error)) (*Recovery, error) {
 	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (*Recovery, error) {
-		r, err := s.strand.Recover(ctx)
+		r, err := run(ctx)
 		if err != nil {
 			return nil, err
 		}

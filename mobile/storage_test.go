@@ -91,6 +91,7 @@ func TestExportAndRecoverWithNoMajority(t *testing.T) {
 	equal(t, coins(must(p.phoneNode.Create("copy", &mobile.CreateOptions{From: path})), mobile.ReadFresh), 7)
 	equal(t, decode[[]strandline.Finding](p.phone.DoctorJSON())[0].Severity, strandline.Problem)
 
+	wantCode(t, errOf(p.phone.RecoverWithKey("ABCD", patience)), "invite_invalid")
 	equal(t, strings.Contains(must(p.phone.Recover(2*patience)).Warning, "is lost"), true)
 	must(p.phone.Exec(take(1)))
 	equal(t, coins(p.phone, mobile.ReadFresh), 6)

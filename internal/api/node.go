@@ -62,7 +62,12 @@ func (s *Server) forget(_ context.Context, c call) (any, error) {
 
 func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.Status(ctx) }
 
-func recoverStrand(ctx context.Context, c call) (any, error) { return c.strand.Recover(ctx) }
+func recoverStrand(ctx context.Context, c call, q jsonapi.Recover) (any, error) {
+	if q.RecoveryKey != "" {
+		return c.strand.RecoverWithKey(ctx, q.RecoveryKey)
+	}
+	return c.strand.Recover(ctx)
+}
 
 func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
 	if err := checkPath(q.Path); err != nil {

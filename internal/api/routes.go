@@ -26,7 +26,7 @@ func (s *Server) routeJSON() {
 		"GET" + strand + "/watch":    watchQuery,
 		"POST" + strand + "/watch":   with(watch),
 		"POST" + strand + "/export":  with(export),
-		"POST" + strand + "/recover": recoverStrand,
+		"POST" + strand + "/recover": with(recoverStrand),
 
 		"GET" + strand + "/outbox":              outbox,
 		"POST" + strand + "/outbox":             s.admitted(with(queue)),

@@ -191,7 +191,10 @@ const recoverWarning = `Recover only when most of the strand's storage devices a
 Commits that only they held will be lost, and this device will be the strand's only storage.`
 
 func (a *app) recoverCommand() *cobra.Command {
-	var agreed bool
+	var (
+		agreed bool
+		key    string
+	)
 	cmd := &cobra.Command{
 		Use: "recover NAME", Short: "As an admin, continue a strand whose storage majority is lost", Long: recoverWarning,
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
@@ -199,9 +202,16 @@ func (a *app) recoverCommand() *cobra.Command {
 			if err := a.confirm(ctx, agreed, recoverWarning); err != nil {
 				return err
 			}
-			r, err := s.Recover(ctx)
+			if err := a.fromInput(ctx, &key); err != nil {
+				return err
+			}
+			r, err := s.RecoverWithKey(ctx, key)
 			if err != nil {
 				return uncertain(err)
+			}
+			if key != "" {
+				defer a.note("The key is still unused. Give the admin what `strandline address %s` prints now,\n"+
+					"to run `strandline join ADDRESS --recovery-key KEY` on their new device.", args[0])
 			}
 			return a.tell(r, "Recovered %[1]s from position %[2]d. It continues at %[3]d.\n%[4]s\n"+
 				"Add storage again with `strandline grant %[1]s DEVICE storage` or `strandline hosts %[1]s add ADDR`.",
@@ -209,5 +219,6 @@ func (a *app) recoverCommand() *cobra.Command {
 		}),
 	}
 	yesFlag(cmd, &agreed)
+	cmd.Flags().StringVar(&key, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
 	return cmd
 }

@@ -129,6 +129,6 @@ func (a *Arbiter) rivalDisputes(ctx context.Context, rival *wire.Council) bool {
 	if len(own) == 0 {
 		return false
 	}
-	founder := council.Founder(own[0])
+	founder := council.Authority(own[0])
 	return a.hear(ctx, &wire.OpenAppeal{Former: rival, Founder: founder[:], Relays: a.Membership().GetRelays()}).ruling == disputed
 }

@@ -57,7 +57,7 @@ func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now
 	former := m.From
 	for _, c := range m.Steps {
 		if council.IsRecovery(c) && s.Roster != nil {
-			founder := council.Founder(c)
+			founder := council.Authority(c)
 			d := &wire.OpenAppeal{Former: former, Founder: founder[:], Relays: to.GetRelays(), SinceMs: now.UnixMilli()}
 			for _, key := range s.Roster.DiscoveryKeysOf(self) {
 				d.Secrets = append(d.Secrets, key[:])

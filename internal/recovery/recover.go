@@ -25,11 +25,13 @@ type Result struct {
 	Unvouched string
 }
 
-// Survivor is an admin's device that has found no majority. Nothing else may change its replica while it recovers.
+// Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
 type Survivor struct {
 	*Arbiter
-	Key     ed25519.PrivateKey
-	Replica *replica.Replica
+	Key ed25519.PrivateKey
+	// RecoveryKey is nil unless the recovery is to rest on that.
+	RecoveryKey ed25519.PrivateKey
+	Replica     *replica.Replica
 	// Disk is the present identity of the device's disk.
 	Disk uint64
 	// Copy brings the replica up to an index of another device's.
@@ -42,15 +44,28 @@ type Survivor struct {
 }
 
 // ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
-var ErrNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand")
+var ErrNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand, on their own device or with a recovery key that is still valid")
 
 // checkStillAdmin looks beyond what has been applied: a removal that is only stored may have been acknowledged.
-func checkStillAdmin(draft *replica.Draft, d ids.Device) error {
+func checkStillAdmin(draft *replica.Draft, d, authority ids.Device) error {
 	r, err := draft.Roster()
-	if err == nil && !MayRecover(r, d) {
+	if err != nil {
+		return err
+	}
+	if _, _, err := r.Authority(d); err != nil || !MayRecover(r, authority) {
 		return ErrNotAdmin
 	}
-	return err
+	return nil
+}
+
+// authority returns the device or recovery key that the recovery rests on.
+func (s Survivor) authority() ids.Device { return council.Behind(s.Strand, s.Self, s.warrant()) }
+
+func (s Survivor) warrant() *wire.Signature {
+	if s.RecoveryKey == nil {
+		return nil
+	}
+	return council.Warrant(s.RecoveryKey, s.Strand, s.Self)
 }
 
 // Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
@@ -81,19 +96,22 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 }
 
 func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
-	if err := checkStillAdmin(head, s.Self); err != nil {
+	if err := checkStillAdmin(head, s.Self, s.authority()); err != nil {
 		return err
 	}
 	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()
 	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position}
 	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], known, from, s.Now())
+	if s.RecoveryKey != nil {
+		council.Authorize(s.RecoveryKey, s.Strand, next)
+	}
 	// The seat is saved first: after a crash in between, the recovery has either not happened or is whole.
 	if err := s.Remember(func(m *wire.Membership) { m.Seat, m.SeatDisk, m.VerifiedDisk = seat, s.Disk, s.Disk }); err != nil {
 		return err
 	}
 	first := replica.Beginning{
 		From: head, Councils: append(slices.Clone(councils), next), Seat: seat,
-		Change: func(sys engine.System) error { return roster.Recover(sys, s.Self, seat) },
+		Change: func(sys engine.System) error { return roster.Recover(sys, s.Self, s.authority(), seat) },
 	}
 	if err := first.Install(ctx, s.Replica.Pool, s.Replica.Pages()); err != nil {
 		return err

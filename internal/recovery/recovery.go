@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
@@ -72,11 +71,7 @@ func (a *Arbiter) Start() {
 	a.appeal()
 }
 
-// MayRecover reports whether a roster lets a device recover the strand.
-func MayRecover(r *roster.Roster, d ids.Device) bool {
-	if r == nil {
-		return false
-	}
-	_, allowed, err := r.Authority(d)
-	return err == nil && allowed.Has(caps.Admin)
+// MayRecover reports whether a roster lets a device or recovery key authorize a recovery.
+func MayRecover(r *roster.Roster, authority ids.Device) bool {
+	return r != nil && r.MayRecover(authority)
 }

@@ -129,7 +129,7 @@ func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers
 		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
 			continue
 		}
-		reply, err := s.askHolder(ctx, a.device, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: endOf(draft)}})
+		reply, err := s.askHolder(ctx, a.device, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: s.endOf(draft)}})
 		if err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers
 		return draft.AddStored()
 	}
 	for draft.Index < end.GetIndex() {
-		reply, err := s.askHolder(ctx, best, entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: endOf(draft)}})
+		reply, err := s.askHolder(ctx, best, entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: s.endOf(draft)}})
 		if err != nil {
 			return err
 		}
@@ -163,7 +163,9 @@ func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers
 
 var errLogChanged = failure.New(failure.Overloaded, "a storage device's log changed during the recovery; try again")
 
-func endOf(d *replica.Draft) *wire.LogAfter { return &wire.LogAfter{Index: d.Index, Term: d.Term} }
+func (s Survivor) endOf(d *replica.Draft) *wire.LogAfter {
+	return &wire.LogAfter{Index: d.Index, Term: d.Term, Warrant: s.warrant()}
+}
 
 // askHolder calls a device that has answered the survey. Going on without it would lose what it holds, so its silence is an error.
 func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Duration, call *wire.Call) (*wire.Reply, error) {
@@ -173,12 +175,12 @@ func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Dur
 }
 
 // Answer serves a member's survey.
-func Answer(r *replica.Replica, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+func Answer(strand ids.Strand, r *replica.Replica, from ids.Device, call *wire.Call) (*wire.Reply, error) {
 	switch {
 	case call.GetLogEnd() != nil:
 		return serveLogEnd(r, call.GetLogEnd())
 	case call.GetLogEntries() != nil:
-		return serveLogEntries(r, from, call.GetLogEntries())
+		return serveLogEntries(strand, r, from, call.GetLogEntries())
 	default:
 		return progressOf(r.State(), call.GetHistory()), nil
 	}
@@ -197,8 +199,8 @@ func serveLogEnd(r *replica.Replica, after *wire.LogAfter) (*wire.Reply, error) 
 	return &wire.Reply{Index: end.GetLastIndex(), Term: end.GetLastTerm()}, nil
 }
 
-// serveLogEntries gives stored entries, committed or not, to an admin.
-func serveLogEntries(r *replica.Replica, to ids.Device, after *wire.LogAfter) (*wire.Reply, error) {
+// serveLogEntries gives stored entries, committed or not, to a device that may recover the strand.
+func serveLogEntries(strand ids.Strand, r *replica.Replica, to ids.Device, after *wire.LogAfter) (*wire.Reply, error) {
 	end, err := serveLogEnd(r, after)
 	if err != nil || end.GetIndex() <= after.GetIndex() {
 		return new(wire.Reply), err
@@ -215,7 +217,7 @@ func serveLogEntries(r *replica.Replica, to ids.Device, after *wire.LogAfter) (*
 	if err := draft.AddStored(); err != nil {
 		return nil, err
 	}
-	if err := checkStillAdmin(draft, to); err != nil {
+	if err := checkStillAdmin(draft, to, council.Behind(strand, to, after.GetWarrant())); err != nil {
 		return nil, err
 	}
 	reply := new(wire.Reply)

@@ -246,7 +246,7 @@ func TestRecoverLeavesOneStorageDevice(t *testing.T) {
 	w.ok(w.redeem("host", w.link("root", Offer{Kind: NewHost})))
 	w.holds("host", "read,storage")
 	by := func(name string) error {
-		return w.writer.System(func(s engine.System) error { return Recover(s, device(name), 9) })
+		return w.writer.System(func(s engine.System) error { return Recover(s, device(name), device(name), 9) })
 	}
 	w.is(by("host"), failure.Forbidden)
 	w.ok(by("ada"))

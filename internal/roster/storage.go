@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 )
 
 func (c *change) takeSeat(seat uint64, endorsement []byte) error {
@@ -100,18 +101,24 @@ func (c *change) setStorage(d ids.Device, seat uint64) error {
 	return c.write(`UPDATE strand_private_devices SET seat = ?2 WHERE id = ?1`, d.String(), seat)
 }
 
-// Recover leaves survivor, which must be an admin's device, as the only storage device.
-func Recover(s engine.System, survivor ids.Device, seat uint64) error {
+// MayRecover reports whether authority is an admin's device, or the public half of a recovery key that would work.
+func (r *Roster) MayRecover(authority ids.Device) bool {
+	_, holds, _ := r.Authority(authority) // a stranger holds nothing
+	secret := invite.SecretOf(authority[:])
+	return holds.Has(caps.Admin) || slices.ContainsFunc(r.RecoveryKeys(), func(v Invitation) bool { return v.Secret == secret })
+}
+
+// Recover leaves survivor as the only storage device, if [Roster.MayRecover] accepts the authority.
+func Recover(s engine.System, survivor, authority ids.Device, seat uint64) error {
 	r, err := Load(s)
 	if err != nil {
 		return err
 	}
-	_, holds, err := r.Authority(survivor)
-	if err != nil {
+	if _, _, err := r.Authority(survivor); err != nil {
 		return err
 	}
-	if err := need(holds, caps.Admin, "recovering a strand"); err != nil {
-		return err
+	if !r.MayRecover(authority) {
+		return failure.New(failure.Forbidden, "recovering a strand needs the admin capability, or a recovery key")
 	}
 	c := &change{Roster: r, db: s}
 	for _, d := range r.Active(func(d Device) bool { return d.Storage }) {

@@ -116,7 +116,7 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return nil, err
 	}
 	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
-		return recovery.Answer(s.replica, from, call)
+		return recovery.Answer(s.id, s.replica, from, call)
 	}
 	if s.device.Metered.Load() && s.voter.Load() == nil {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")

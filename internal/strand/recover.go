@@ -2,6 +2,7 @@ package strand
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 
 	"github.com/strandline/strandline/internal/catchup"
@@ -14,13 +15,16 @@ import (
 type Recovery = recovery.Result
 
 // Recover continues a strand whose majority is gone for good. See [recovery.Survivor.Recover].
-func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
+func (s *Strand) Recover(ctx context.Context) (Recovery, error) { return s.RecoverWith(ctx, nil) }
+
+// RecoverWith is Recover on the authority of an admin's recovery key, unless that is nil.
+func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey) (Recovery, error) {
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}
 	defer done()
-	if err := s.checkRecoverable(ctx); err != nil {
+	if err := s.checkRecoverable(ctx, key); err != nil {
 		return Recovery{}, err
 	}
 	release, err := s.seize(ctx)
@@ -30,7 +34,7 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	defer release()
 	s.dropRole()
 	result, err := recovery.Survivor{
-		Arbiter: s.arbiter, Key: s.device.Key, Replica: s.replica, Disk: s.device.Witness.Disk(),
+		Arbiter: s.arbiter, Key: s.device.Key, RecoveryKey: key, Replica: s.replica, Disk: s.device.Witness.Disk(),
 		Copy: s.copyFrom, Abandon: s.leaveHistory, Leave: s.moveExclusively, Enter: s.enterHistory,
 	}.Recover(ctx)
 	if err == nil {
@@ -39,12 +43,16 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
 	return result, err
 }
 
-func (s *Strand) checkRecoverable(ctx context.Context) error {
+func (s *Strand) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) error {
 	r, err := s.Roster()
 	if err != nil {
 		return err
 	}
-	if s.Removed() || !recovery.MayRecover(r, s.device.Self) {
+	authority := s.device.Self
+	if key != nil {
+		authority = ids.DeviceOf(key)
+	}
+	if s.Removed() || !recovery.MayRecover(r, authority) {
 		return recovery.ErrNotAdmin
 	}
 	switch _, err := s.courier.ReadIndex(ctx); {

@@ -2419,6 +2419,7 @@ type LogAfter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Warrant       *Signature             `protobuf:"bytes,3,opt,name=warrant,proto3" json:"warrant,omitempty"` // by a recovery key, for an asker that is no admin
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2465,6 +2466,13 @@ func (x *LogAfter) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *LogAfter) GetWarrant() *Signature {
+	if x != nil {
+		return x.Warrant
+	}
+	return nil
 }
 
 // Enlist asks a host to store a strand.
@@ -3040,10 +3048,11 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x1b\n" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x14\n" +
 	"\x05needs\x18\x06 \x01(\x04R\x05needs\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"4\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"j\n" +
 	"\bLogAfter\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"H\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x124\n" +
+	"\awarrant\x18\x03 \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\"H\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
@@ -3151,14 +3160,15 @@ var file_messages_proto_depIdxs = []int32{
 	24, // 29: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
 	24, // 30: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
 	22, // 31: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	2,  // 32: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 33: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 34: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	4,  // 32: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	2,  // 33: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 34: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 35: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

@@ -174,7 +174,12 @@ func (s *Strand) Export(ctx context.Context, path string, level Level) (strandli
 
 // Recover continues a strand whose storage majority is gone for good.
 func (s *Strand) Recover(ctx context.Context) (strandline.Recovery, error) {
-	return call[strandline.Recovery](ctx, s.client, http.MethodPost, s.path+"/recover", nil)
+	return s.RecoverWithKey(ctx, "")
+}
+
+// RecoverWithKey is Recover on the authority of an admin's recovery key, unless that is empty.
+func (s *Strand) RecoverWithKey(ctx context.Context, key string) (strandline.Recovery, error) {
+	return call[strandline.Recovery](ctx, s.client, http.MethodPost, s.path+"/recover", jsonapi.Recover{RecoveryKey: key})
 }
 
 func (s *Strand) commit(ctx context.Context, method, path string, request any) (strandline.Position, error) {

@@ -4,3 +4,8 @@ package jsonapi
 type DeviceName struct {
 	Name string `json:"name"`
 }
+
+// Recover asks for a recovery. The key is needed only on a device that is no admin's.
+type Recover struct {
+	RecoveryKey string `json:"recovery_key,omitempty"`
+}
