@@ -1,6 +1,8 @@
 package strandline_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -56,4 +58,21 @@ func TestTheNodesRelayLeadsToAStrandThatMovedWhileItSlept(t *testing.T) {
 	ben.restartWith(fresh)
 	n.awaitCommit(ben)
 	must(n.open(strandline.Config{Relays: []string{fresh}}).node.Join(n.ctx, oldLink, strandline.JoinOptions{As: "cleo"}))
+}
+
+func TestAVoterListsARelaysNewPass(t *testing.T) {
+	n := newNetwork(t)
+	config := strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}
+	relay := must(strandline.StartRelay(config))
+	must(n.root.AddRelay(n.ctx, relay.Address()+"/3"))
+	must(n.root.RemoveRelay(n.ctx, n.relay.Address()))
+	config.Listen, _, _ = strings.Cut(relay.Address(), "/")
+	relay.Close()
+	n.is(os.Remove(filepath.Join(config.Dir, "relay.pass")), nil)
+	relay = must(strandline.StartRelay(config))
+	defer relay.Close()
+
+	n.root.restartWith(relay.Address())
+	n.eventually("the list has the new pass", func() bool { return slices.Equal(must(n.root.Relays()), []string{relay.Address() + "/3"}) })
+	n.awaitCommit(n.join("ben", "write"))
 }

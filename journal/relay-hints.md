@@ -18,3 +18,4 @@ The first end-to-end test failed, and showed a second loop. A voter asks its rel
 With the listed relay dead and every voter restarted, none ever did. The mark is now also kept at the node's own relays.
 
 The list is not mended from `--relay` by itself. An operator on the relay's machine may well give `127.0.0.1`, which works for it and for nobody else. `status` tells the admin what to add.
+Two changes can't be wrong in that way, and a voter commits them: a successor that the relay itself names, and a pass that works at the very host that refused the listed one.

@@ -78,6 +78,14 @@ func (s *Strand) Export(path, level string, timeoutMillis int64) (*Stamp, error)
 	})
 }
 
+// Restore puts an export's data back, in one commit, and keeps the members. It returns the commit's position.
+func (s *Strand) Restore(path string, timeoutMillis int64) (int64, error) {
+	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (int64, error) {
+		position, err := s.strand.Restore(ctx, path)
+		return int64(position), err
+	})
+}
+
 // DoctorJSON lists, in plain words, whatever stands between the node and this strand.
 func (s *Strand) DoctorJSON() (string, error) {
 	return call(s, func(ctx context.Context) (string, error) { return toJSON(s.strand.Doctor(ctx), nil) })

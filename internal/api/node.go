@@ -79,3 +79,11 @@ func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
 	}
 	return c.strand.Export(ctx, q.Path, opts...)
 }
+
+func restore(ctx context.Context, c call, q jsonapi.Restore) (any, error) {
+	if err := checkPath(q.Path); err != nil {
+		return nil, err
+	}
+	position, err := c.strand.Restore(ctx, q.Path)
+	return jsonapi.Committed{Position: position}, err
+}

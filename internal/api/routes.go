@@ -26,6 +26,7 @@ func (s *Server) routeJSON() {
 		"GET" + strand + "/watch":    watchQuery,
 		"POST" + strand + "/watch":   with(watch),
 		"POST" + strand + "/export":  with(export),
+		"POST" + strand + "/restore": with(restore),
 		"POST" + strand + "/recover": with(recoverStrand),
 
 		"GET" + strand + "/outbox":              outbox,

@@ -267,6 +267,25 @@ func (p *Presence) listedRelayWorks() bool {
 	return slices.ContainsFunc(p.Network.Relays(p.Strand), func(r link.RelayState) bool { return r.Reserved })
 }
 
+// Replacements maps each listed relay, without its pass, to the address that the network has found to work in its place.
+func (p *Presence) Replacements() map[string]string {
+	p.mu.Lock()
+	listed := p.view.Membership.GetRelays()
+	p.mu.Unlock()
+	replacements := map[string]string{}
+	for _, r := range p.Network.Relays(p.Strand) {
+		next, err := relay.ParseAddress(r.Replacement)
+		needsIt := func(text string) bool {
+			a, _ := relay.ParseAddress(text) // one that doesn't parse matches nothing
+			return a.Public() == r.Address && (a.Public() != next.Public() || a.Pass != next.Pass)
+		}
+		if err == nil && slices.ContainsFunc(listed, needsIt) {
+			replacements[r.Address] = r.Replacement
+		}
+	}
+	return replacements
+}
+
 // LookUp asks the relays who stores the strand now. It pauses before it returns, so it may be called in a loop.
 func (p *Presence) LookUp(ctx context.Context) {
 	p.Lost()

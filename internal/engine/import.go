@@ -26,10 +26,9 @@ const sqliteMagic = "SQLite format 3\x00"
 // strand. An export's system tables are dropped, and any other object that a strand can't use is an error.
 // The pages live in a folder under tmpDir until cleanUp is called.
 func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp func() error, err error) {
-	_ = os.Mkdir(tmpDir, 0o700) // it may exist, and any other failure shows below
-	dir, err := os.MkdirTemp(tmpDir, "import-")
+	dir, err := importFolder(path, tmpDir)
 	if err != nil {
-		return nil, nil, fmt.Errorf("import %s: %w", path, err)
+		return nil, nil, err
 	}
 	file, err := importInto(ctx, path, filepath.Join(dir, "pages"))
 	if err != nil {
@@ -37,6 +36,15 @@ func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp
 		return nil, nil, describeImportError(ctx, path, err)
 	}
 	return file, func() error { return errors.Join(file.Close(), os.RemoveAll(dir)) }, nil
+}
+
+func importFolder(path, tmpDir string) (string, error) {
+	_ = os.Mkdir(tmpDir, 0o700) // it may exist, and any other failure shows below
+	dir, err := os.MkdirTemp(tmpDir, "import-")
+	if err != nil {
+		return "", fmt.Errorf("import %s: %w", path, err)
+	}
+	return dir, nil
 }
 
 func describeImportError(ctx context.Context, path string, err error) error {

@@ -30,6 +30,7 @@ const (
 	flagSeed
 	flagPosition
 	flagForeignKeysOff
+	flagRestore
 	flagsKnown = 1<<iota - 1
 )
 
@@ -204,7 +205,7 @@ func (r *programReader) open(program []byte) error {
 		r.position, r.stale = r.uvarint(), r.byte() != 0
 	}
 	r.taken = r.bytes()
-	choosesEnv := r.mode == modeOneShot && r.flags&^flagForeignKeysOff != 0
+	choosesEnv := r.mode == modeOneShot && r.flags&^(flagForeignKeysOff|flagRestore) != 0
 	if r.bad || r.mode > modeAbandoned || r.flags&^flagsKnown != 0 || choosesEnv {
 		return errMalformed()
 	}

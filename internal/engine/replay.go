@@ -70,6 +70,11 @@ func (c *conn) finishProgram(r *programReader, now time.Time) (committed bool, e
 			return false, err
 		}
 	}
+	if r.flags&flagRestore != 0 {
+		if err := c.beginRestore(); err != nil {
+			return false, err
+		}
+	}
 	if err := c.runSteps(r); err != nil {
 		return false, err
 	}

@@ -107,6 +107,7 @@ func Open(c Config) (*Node, error) {
 		Relays: c.Relays,
 		Now:    c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
 	}
+	n.device.Storing = sync.OnceFunc(func() { n.spawn(n.mendRelays) })
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()

@@ -117,6 +117,12 @@ func RemoveRelay(address string) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_RemoveRelay{RemoveRelay: text(address)}})
 }
 
+// ReplaceRelay lists a relay's successor, or its new pass, in its place. A storage device may send it.
+func ReplaceRelay(listed, replacement string) []byte {
+	m := &rosterpb.ReplaceRelay{Listed: text(listed), Replacement: text(replacement)}
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_ReplaceRelay{ReplaceRelay: m}})
+}
+
 // TakeSeat announces the acting storage device's Raft id, and its [Device.Endorsement] if it has one.
 func TakeSeat(seat uint64, endorsement []byte) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_TakeSeat{TakeSeat: seat}, Endorsement: endorsement})

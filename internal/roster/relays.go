@@ -31,6 +31,33 @@ func (r *Roster) listRelay(address string) error {
 	return nil
 }
 
+// replaceRelay does nothing if another storage device, or an admin, has changed the entry first.
+func (c *change) replaceRelay(listed, replacement string) error {
+	if err := need(c.holds, caps.Storage, "following a relay to its new address"); err != nil {
+		return err
+	}
+	next, err := relay.ParseAddress(replacement)
+	if err != nil {
+		return failure.New(failure.Invalid, "%v", err)
+	}
+	before := len(c.Relays)
+	c.dropRelays(func(a relay.Address) bool {
+		if a.Public() == listed {
+			next.Weight = a.Weight
+		}
+		return a.Public() == listed
+	})
+	if len(c.Relays) == before {
+		return nil
+	}
+	// A relay that names one which is listed already has no say in its address.
+	isListed := func(text string) bool { return strings.Contains(text, next.Key.String()) }
+	if !slices.ContainsFunc(c.Relays, isListed) {
+		c.Relays = append(c.Relays, next.String())
+	}
+	return c.saveSettings(c.db)
+}
+
 func (c *change) removeRelay(address string) error {
 	if err := need(c.holds, caps.Admin, "changing the strand's relays"); err != nil {
 		return err

@@ -1,9 +1,13 @@
 package strand
 
 import (
+	"context"
+
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -11,7 +15,13 @@ func (s *Strand) newPresence() *discovery.Presence {
 	d := s.device
 	return discovery.New(discovery.Options{
 		Strand: s.id, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Now: d.Now, Logger: s.log,
-		Introduce: s.courier.Introduce, Changed: s.markAt,
+		Introduce: s.courier.Introduce,
+		Changed: func(c link.Circle) {
+			s.markAt(c)
+			if c.Storage {
+				d.Storing()
+			}
+		},
 	})
 }
 
@@ -35,3 +45,16 @@ func (s *Strand) noteRoster() {
 
 // Hint says that a device at these relays may store the strand. It must still prove that it descends from the voters.
 func (s *Strand) Hint(device ids.Device, relays []string) { s.presence.Hint(device, relays) }
+
+// MendRelays commits the replacements that the network has found for the strand's listed relays, if this device votes.
+func (s *Strand) MendRelays(ctx context.Context) error {
+	if s.voter.Load() == nil {
+		return nil
+	}
+	for listed, replacement := range s.presence.Replacements() {
+		if _, err := s.Submit(ctx, Request{Op: roster.ReplaceRelay(listed, replacement), Harmless: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -54,6 +54,8 @@ type Device struct {
 	// Relays are the node's own, which any strand may try if those that it lists fail.
 	Relays  []string
 	Metrics *Metrics
+	// Storing is called when the device finds that it stores a strand. It must not block.
+	Storing func()
 	// RemoteReads comes from [NewRemoteReads].
 	RemoteReads *task.Turns[ids.Device]
 	// Call sends one request and waits for its reply. Only a remote read is promised anything.

@@ -172,6 +172,15 @@ func (s *Strand) Export(ctx context.Context, path string, level Level) (strandli
 	return call[strandline.Stamp](ctx, s.client, http.MethodPost, s.path+"/export", jsonapi.Export{Path: path, Read: level})
 }
 
+// Restore has the node put a file's data back into the strand. A relative path is taken from this process's working folder.
+func (s *Strand) Restore(ctx context.Context, path string) (strandline.Position, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return 0, err
+	}
+	return s.commit(ctx, http.MethodPost, "/restore", jsonapi.Restore{Path: path})
+}
+
 // Recover continues a strand whose storage majority is gone for good.
 func (s *Strand) Recover(ctx context.Context) (strandline.Recovery, error) {
 	return s.RecoverWithKey(ctx, "")

@@ -152,6 +152,11 @@ type Export struct {
 	Read Level  `json:"read,omitempty"`
 }
 
+// Restore asks for a strand's data to be replaced with a file's, at an absolute path on the node's machine.
+type Restore struct {
+	Path string `json:"path"`
+}
+
 // Committed answers a request that made one commit.
 type Committed struct {
 	Position strandline.Position `json:"position"`

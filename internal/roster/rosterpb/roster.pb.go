@@ -37,6 +37,7 @@ type Op struct {
 	//	*Op_TakeSeat
 	//	*Op_NameDevice
 	//	*Op_HandToHosts
+	//	*Op_ReplaceRelay
 	Change        isOp_Change `protobuf_oneof:"change"`
 	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
 	unknownFields protoimpl.UnknownFields
@@ -186,6 +187,15 @@ func (x *Op) GetHandToHosts() bool {
 	return false
 }
 
+func (x *Op) GetReplaceRelay() *ReplaceRelay {
+	if x != nil {
+		if x, ok := x.Change.(*Op_ReplaceRelay); ok {
+			return x.ReplaceRelay
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -241,6 +251,10 @@ type Op_HandToHosts struct {
 	HandToHosts bool `protobuf:"varint,21,opt,name=hand_to_hosts,json=handToHosts,proto3,oneof"`
 }
 
+type Op_ReplaceRelay struct {
+	ReplaceRelay *ReplaceRelay `protobuf:"bytes,30,opt,name=replace_relay,json=replaceRelay,proto3,oneof"`
+}
+
 func (*Op_Invite) isOp_Change() {}
 
 func (*Op_Revoke) isOp_Change() {}
@@ -262,6 +276,8 @@ func (*Op_TakeSeat) isOp_Change() {}
 func (*Op_NameDevice) isOp_Change() {}
 
 func (*Op_HandToHosts) isOp_Change() {}
+
+func (*Op_ReplaceRelay) isOp_Change() {}
 
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,11 +789,63 @@ func (x *DiscoveryKey) GetKey() []byte {
 	return nil
 }
 
+type ReplaceRelay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Listed        string                 `protobuf:"bytes,1,opt,name=listed,proto3" json:"listed,omitempty"` // without its pass
+	Replacement   string                 `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceRelay) Reset() {
+	*x = ReplaceRelay{}
+	mi := &file_roster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceRelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceRelay) ProtoMessage() {}
+
+func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
+func (*ReplaceRelay) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplaceRelay) GetListed() string {
+	if x != nil {
+		return x.Listed
+	}
+	return ""
+}
+
+func (x *ReplaceRelay) GetReplacement() string {
+	if x != nil {
+		return x.Replacement
+	}
+	return ""
+}
+
 var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xff\x03\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xc7\x04\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -792,7 +860,8 @@ const file_roster_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\btakeSeat\x12@\n" +
 	"\vname_device\x18\x14 \x01(\v2\x1d.strandline.roster.NameDeviceH\x00R\n" +
 	"nameDevice\x12$\n" +
-	"\rhand_to_hosts\x18\x15 \x01(\bH\x00R\vhandToHosts\x12 \n" +
+	"\rhand_to_hosts\x18\x15 \x01(\bH\x00R\vhandToHosts\x12F\n" +
+	"\rreplace_relay\x18\x1e \x01(\v2\x1f.strandline.roster.ReplaceRelayH\x00R\freplaceRelay\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
@@ -836,7 +905,10 @@ const file_roster_proto_rawDesc = "" +
 	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03keyB;Z9github.com/strandline/strandline/internal/roster/rosterpbb\x06proto3"
+	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
+	"\fReplaceRelay\x12\x16\n" +
+	"\x06listed\x18\x01 \x01(\tR\x06listed\x12 \n" +
+	"\vreplacement\x18\x02 \x01(\tR\vreplacementB;Z9github.com/strandline/strandline/internal/roster/rosterpbb\x06proto3"
 
 var (
 	file_roster_proto_rawDescOnce sync.Once
@@ -850,7 +922,7 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
@@ -860,18 +932,20 @@ var file_roster_proto_goTypes = []any{
 	(*Issued)(nil),       // 5: strandline.roster.Issued
 	(*Settings)(nil),     // 6: strandline.roster.Settings
 	(*DiscoveryKey)(nil), // 7: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil), // 8: strandline.roster.ReplaceRelay
 }
 var file_roster_proto_depIdxs = []int32{
 	1, // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2, // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3, // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
 	4, // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	7, // 4: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	7, // 5: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -891,6 +965,7 @@ func file_roster_proto_init() {
 		(*Op_TakeSeat)(nil),
 		(*Op_NameDevice)(nil),
 		(*Op_HandToHosts)(nil),
+		(*Op_ReplaceRelay)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -898,7 +973,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

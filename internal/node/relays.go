@@ -1,0 +1,51 @@
+package node
+
+import (
+	"maps"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
+)
+
+const (
+	// A node that stores strands looks at its relays this often, which is well within a relay's drain.
+	checkRelaysEvery = 5 * time.Second
+	// While the same replacements stay on offer, it goes through its strands less and less often.
+	longestMendPause = time.Hour
+	// maxMending bounds the strands that are woken at once to commit a replacement.
+	maxMending = 16
+)
+
+// mendRelays has the strands that this node stores follow a relay that has named a successor or changed its pass,
+// so that their admins needn't each act.
+func (n *Node) mendRelays() {
+	var offered map[string]string
+	var due time.Time
+	for rounds := 0; task.Sleep(n.ctx, task.OnGrid(checkRelaysEvery/2, checkRelaysEvery)) && n.device.Awake(n.ctx) == nil; {
+		replacements := map[string]string{}
+		for _, r := range n.device.Network.Relays(ids.Strand{}) {
+			if r.Replacement != "" {
+				replacements[r.Address] = r.Replacement
+			}
+		}
+		if !maps.Equal(replacements, offered) {
+			offered, rounds, due = replacements, 0, time.Time{}
+		}
+		if len(replacements) == 0 || time.Now().Before(due) {
+			continue
+		}
+		var mending errgroup.Group
+		mending.SetLimit(maxMending)
+		for _, s := range n.Strands() {
+			mending.Go(func() error { return s.MendRelays(n.ctx) })
+		}
+		if err := mending.Wait(); err != nil {
+			n.device.Logger.Debug("a strand's relays could not be mended yet", "error", err)
+		}
+		rounds++
+		due = time.Now().Add(task.Backoff(rounds, checkRelaysEvery, longestMendPause))
+	}
+}
