@@ -22,8 +22,11 @@ func idleCommand() *cobra.Command {
 	flags.DurationVar(&s.Rest, "rest", time.Minute, "the wait before the idle cost is measured")
 	flags.DurationVar(&s.Watch, "watch", 30*time.Second, "the length of that measurement, and of each event")
 	flags.StringSliceVar(&s.Events, "events", idle.Events, "what happens beside the busy strand")
+	flags.Float64Var(&s.ColdRate, "cold-rate", 0, "after the events, pay once into each idle strand, so many a second, and measure the servers' cost")
+	flags.IntVar(&s.ColdRounds, "cold-rounds", 1, "how often to go round the strands with those payments")
+	flags.StringVar(&s.CPUProfile, "cpu-profile", "", "a file for one server's CPU profile during those payments")
 	flags.StringVar(&s.Data, "data", "", "keep the servers' data in this folder, and reuse the strands that are there")
-	cmd.Args = cobra.MatchAll(positive("strands", "rate", "watch"), func(*cobra.Command, []string) error {
+	cmd.Args = cobra.MatchAll(positive("strands", "rate", "watch", "cold-rounds"), func(*cobra.Command, []string) error {
 		return among("events", s.Events, idle.Events)
 	})
 	return cmd

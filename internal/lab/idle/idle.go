@@ -26,6 +26,10 @@ type Scenario struct {
 	// Rest is the wait before the idle cost is measured, and Watch the length of that and of each event.
 	Rest, Watch time.Duration
 	Events      []string
+	// ColdRate, unless 0, is how many of the idle strands get one payment each second. CPUProfile may name a file for a profile of that.
+	ColdRate   float64
+	ColdRounds int
+	CPUProfile string
 	// Data, if set, keeps the servers' folders, and carries on with the strands that are there.
 	Data string
 }
@@ -38,6 +42,7 @@ type Result struct {
 	Cost
 	CostAfter   Cost             `json:"after_events"`
 	ServingMs   int64            `json:"serving_ms"`
+	Cold        *Cold            `json:"cold,omitempty"`
 	Events      map[string]Event `json:"events"`
 	LoadAverage float64          `json:"load_average"`
 	rig.Verdict
@@ -99,6 +104,15 @@ func (r *run) measure(ctx context.Context) (err error) {
 	for _, name := range r.Events {
 		if err := r.event(ctx, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if r.ColdRate > 0 {
+		device := r.bed.Processes(devnet.Device)[0]
+		if err := r.joinEverywhere(ctx, device); err != nil {
+			return err
+		}
+		if r.result.Cold, err = r.payCold(ctx, device); err != nil {
+			return err
 		}
 	}
 	if r.result.CostAfter, err = r.idleCost(ctx); err != nil {
