@@ -228,6 +228,10 @@ func (g *Group) maybeBeginTenure() {
 	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.handingOver() {
 		return
 	}
+	if time.Now().Before(g.resumeAt) {
+		g.lookAt(g.resumeAt)
+		return
+	}
 	g.leading, g.tenure = true, Tenure{Term: g.term, serial: g.tenure.serial + 1}
 	g.changeIndex = min(g.changeIndex, g.Applied) // a later one was overwritten
 	tenure := g.tenure
@@ -260,6 +264,7 @@ func (g *Group) Abandon(t Tenure) {
 		if g.leading && g.tenure == t {
 			g.abandoned++
 			g.endTenure()
+			g.resumeAt = time.Now().Add(task.Backoff(g.abandoned, grid, overdue))
 			g.lookIn(0)
 		}
 	})

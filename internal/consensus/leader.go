@@ -22,8 +22,9 @@ type leadership struct {
 	// committing and applying tell how long the commit index and the replica have stood still with work to do.
 	committing, applying stall
 	proposed             time.Time // when the last entry was
-	// abandoned counts the tenures in a row that ended with nothing proposed.
+	// abandoned counts the tenures in a row that ended with nothing proposed. The next begins no sooner than resumeAt.
 	abandoned int
+	resumeAt  time.Time
 	// heir is the voter that was last asked to take over, at handedOver.
 	heir       uint64
 	handedOver time.Time

@@ -37,14 +37,15 @@ func (r *Replica) tidy() {
 			resting = false
 		}
 	}
-	if _, pinned := r.KeepLog(); pinned < r.checkpointed.Load() {
-		resting = false // until the transfer that holds the log is over, and the log can be trimmed
-	}
 	if !resting {
 		r.restTimer.Reset(restAfter)
 		return
 	}
 	r.rest()
+	if _, pinned := r.KeepLog(); pinned < r.checkpointed.Load() {
+		r.restTimer.Reset(restAfter) // to trim the log once the transfer that holds it is over
+		return
+	}
 	r.awake.Store(false)
 	if r.used.Load() {
 		r.touch()
