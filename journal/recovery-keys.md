@@ -46,6 +46,12 @@ A founder with three hosts made four voters, who need three. While her phone sle
 
 Strands from before this rule don't record who has storage by default, so they are left alone, and `status` warns of an even number of voters.
 
+## Under load
+
+On one busy machine, twelve writers on four devices inserted rows through a relay. Three hosts were added, the founder was paused while a host was killed, and then the key was used while another host was killed and the "lost" device went on writing.
+In three runs of about 5,000 commits none was lost or doubled, and none of the lost device's came after the join. The founder's vote ended at most 2.2 s after the third `hosts add`,
+and at least 1,941 commits were made in the 5 s with both the founder and a host away.
+
 ## Links as they are pasted
 
 The reader trimmed a list of punctuation, so `LINK!`, a Markdown link and any word before or after the link all failed. A wrapped link can't end at white space, so the words after it look like more link.

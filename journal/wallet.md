@@ -1,0 +1,14 @@
+# The wallet example
+
+Used as a member would, for more than a few minutes, the example failed in ways that its one browser test could not see.
+
+| Fault | Cause | Options, and the choice |
+|---|---|---|
+| A second payment went to someone else | Clearing the form selected the first member | The payee now stays, starts empty, and empties if they leave |
+| With six tabs open, no tab could pay | Browsers allow six HTTP/1.1 connections to a site, and each stream of events held one | Closing hidden tabs' streams fails with six windows. Electing one tab to listen needs a second protocol between tabs. HTTP/2 needs a certificate. **A WebSocket** is outside the limit, and costs a reconnection loop |
+| An open page died with a restart | The port and the secret path were new each time | **Both are saved.** If the port has been taken, both change, since its taker may have been sent the secret |
+| The focus was lost every 2 s | Each event rebuilt every list, and a disabled button drops the focus | **Rows have ids, and only changed ones are replaced.** A busy form is marked, not disabled |
+| History ended at 50 payments | One fixed `LIMIT` | A growing limit makes each commit cost the whole history. Merging pages in the browser leaves gaps after a disconnection. **The live query takes a cursor**, so any page costs the same and is one snapshot |
+| A decline was below a phone's screen | It was only in the list | It also floats above the page until it is dismissed |
+
+Only the chosen options were built. Each has a test in Chromium.
