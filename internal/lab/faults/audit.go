@@ -14,7 +14,7 @@ import (
 const rowsPerRequest = 20_000
 
 func (s *session) createTables(ctx context.Context, n *node) error {
-	_, err := n.client.DB(s.strand, client.Fresh).Batch(ctx, "schema", forHrana(check.Schema())...)
+	_, err := n.client.DB(s.strand, client.Fresh).Batch(ctx, "schema", append(forHrana(check.Schema()), createCards...)...)
 	if err != nil {
 		return fmt.Errorf("create the ledger: %w", err)
 	}
@@ -65,6 +65,13 @@ func (s *session) audit(ctx context.Context, n *node, a *check.Audit) error {
 	}
 	if found := fmt.Sprint(integrity.Rows()); found != "[[ok]]" {
 		s.breach(check.Converges, "%s ended with an unsound database: %.500s", n.name, found)
+	}
+	cards, err := n.client.DB(s.strand, client.Stale).Exec(ctx, "SELECT count(*) FROM cards")
+	if err != nil {
+		return err
+	}
+	if found := cards.Rows()[0][0]; found != int64(check.Accounts) {
+		s.breach(check.Durable, "%s ended with %v cards, though no request deleted any", n.name, found)
 	}
 	if len(a.Replicas) == 0 {
 		members, err := n.strand.Members(ctx, client.Fresh)

@@ -11,7 +11,14 @@ import (
 
 // Chores are the heavy transactions of real use. Each carries a payment, so the ledger shows whether it ran once.
 
+// Each account has a card, which a rebuild must not cascade to.
+var createCards = []client.Stmt{
+	client.SQL(`CREATE TABLE cards(account INT PRIMARY KEY REFERENCES accounts ON DELETE CASCADE) WITHOUT ROWID`),
+	client.SQL(`INSERT INTO cards SELECT id FROM accounts`),
+}
+
 var rebuildAccounts = []client.Stmt{
+	client.SQL(`PRAGMA foreign_keys = OFF`),
 	client.SQL(`CREATE TABLE rebuilt(id INT PRIMARY KEY, balance INT NOT NULL CHECK(balance >= 0)) STRICT, WITHOUT ROWID`),
 	client.SQL(`INSERT INTO rebuilt SELECT * FROM accounts`),
 	client.SQL(`DROP TRIGGER pay`),
@@ -60,7 +67,26 @@ func (f *fault) enlarge() {
 // fillBallast writes a quarter of a megabyte.
 func (f *fault) fillBallast(slot int) {
 	const fill = `REPLACE INTO ballast SELECT ?1 * 64 + value, randomblob(4000) FROM generate_series(0, 63)`
-	f.chore(client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`), client.SQL(fill, slot))
+	f.chore(createBallast, client.SQL(fill, slot))
+}
+
+var createBallast = client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`)
+
+// writeLarge sends values that are large enough to travel ahead of their place in the order.
+func (f *fault) writeLarge() error {
+	for range 3 {
+		f.chore(createBallast, client.SQL(`REPLACE INTO ballast VALUES(-1, ?)`, f.noise(1<<20+f.random.IntN(5<<20))))
+	}
+	return nil
+}
+
+// noise returns bytes that no compression can shorten or disguise.
+func (f *fault) noise(length int) []byte {
+	noise := make([]byte, length)
+	for i := range noise {
+		noise[i] = byte(f.random.Uint32())
+	}
+	return noise
 }
 
 // paySlowly sends transactions that the leader first tries on the side.

@@ -3,6 +3,10 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/devnet"
@@ -45,7 +49,13 @@ func (f *fault) recoverAgain() (err error) {
 	if err := f.takeDown(f.ctx, voter, kill, func() error { return copyAfresh(voter) }); err != nil {
 		return err
 	}
-	f.useAndAudit(s)
+	held := map[*node]*check.Record{}
+	remember := func(history *check.Record) {
+		for _, n := range s.nodes() {
+			held[n] = history
+		}
+	}
+	remember(f.useAndAudit(s))
 
 	for round := 0; round < recoveries && f.ctx.Err() == nil && !s.breached.Load(); round++ {
 		s.Rewind(backedUp)
@@ -62,9 +72,28 @@ func (f *fault) recoverAgain() (err error) {
 				s.admit(n)
 			}
 		}
-		f.useAndAudit(s)
+		history := f.useAndAudit(s)
+		for i, n := range nodes {
+			if lost := held[n].Audit.Ledger; i > 0 && s.nodeNamed(n.name) != nil && len(lost) > len(backedUp.Audit.Ledger) {
+				f.awaitReport(machines[i], lost[len(lost)-1].Transfer)
+			}
+		}
+		remember(history)
 	}
 	return nil
+}
+
+// awaitReport waits until a device has told its user of a transfer that it held, and the strand has gone on without.
+func (f *fault) awaitReport(m *machine, lost check.Transfer) {
+	f.await(f.ctx, check.Converges, m.name+" to report what it lost", func(context.Context) error {
+		reports, err := filepath.Glob(filepath.Join(m.process.Data, "abandoned-*.sql"))
+		for _, path := range reports {
+			if text, _ := os.ReadFile(path); strings.Contains(string(text), fmt.Sprint(lost.ID)) {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("none of %v lists transfer %d", reports, lost.ID))
+	})
 }
 
 // recoverAlone recovers, and then commits fewer or more transactions than the absent devices hold.

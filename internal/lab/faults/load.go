@@ -42,7 +42,7 @@ var (
 	onlineActions = []action{
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
-		(*user).receipted, (*user).peek, (*user).peekCarelessly, (*user).counted, (*user).hopeful,
+		(*user).receipted, (*user).peek, (*user).peekCarelessly, (*user).counted, (*user).hopeful, (*user).scripted, (*user).keyedStepwise,
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),

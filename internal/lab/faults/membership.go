@@ -235,10 +235,7 @@ func (f *fault) expel(m *machine, asleep bool, request func() check.Op) error {
 
 // writeCanary commits bytes that no compression can disguise, so that they can be found on any disk that they reach.
 func (f *fault) writeCanary() []byte {
-	canary := make([]byte, 256<<10)
-	for i := range canary {
-		canary[i] = byte(f.random.Uint32())
-	}
+	canary := f.noise(256 << 10)
 	db := f.admin().client.DB(f.strand, client.Fresh)
 	f.await(f.ctx, check.Converges, "a canary to commit", func(ctx context.Context) error {
 		_, err := db.Batch(ctx, "", client.SQL(`CREATE TABLE IF NOT EXISTS canary(id INT PRIMARY KEY, bytes BLOB)`),

@@ -83,6 +83,8 @@ var kinds = []kind{
 	{"revoked-invitation", guestLane, false, (*fault).revokeDuringJoin},
 	{"lull", loadLane, false, (*fault).lull},
 	{"stampede", loadLane, false, (*fault).stampede},
+	{"surge", loadLane, false, (*fault).surge},
+	{"large-write", choreLane, false, (*fault).writeLarge},
 	{"migration", choreLane, false, (*fault).migrate},
 	{"bloat", choreLane, false, (*fault).bloatLog},
 	{"slow-writes", choreLane, false, (*fault).paySlowly},
