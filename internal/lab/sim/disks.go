@@ -24,10 +24,12 @@ func (w *world) restoreDisk() bool {
 		w.holding(m, m.backUp)
 		w.last()
 	}
-	return w.harmDisk(m, "fault: restored disk", func() error {
-		m.fs = m.backup.Load().CrashClone(vfs.CrashCloneCfg{})
-		return m.fs.Remove(path.Join(dataDir, "seal"))
-	})
+	return w.harmDisk(m, "fault: restored disk", m.restoreBackup)
+}
+
+func (m *machine) restoreBackup() error {
+	m.fs = m.backup.Load().CrashClone(vfs.CrashCloneCfg{})
+	return m.fs.Remove(path.Join(m.name, "seal"))
 }
 
 // rollDiskBack returns to a snapshot of the whole volume, which only other voters can notice. The promise covers that
@@ -42,7 +44,7 @@ func (w *world) rollDiskBack() bool {
 	w.holding(m, func() { snapshot = m.fs.CrashClone(vfs.CrashCloneCfg{}) })
 	work := func() {
 		for range 10 {
-			client{m.life.Load(), m.strand()}.pay()
+			m.client().pay()
 			time.Sleep(500 * time.Millisecond)
 		}
 	}
@@ -53,6 +55,52 @@ func (w *world) rollDiskBack() bool {
 	return w.harmDisk(m, "fault: rolled-back disk", func() error { m.fs = snapshot; return nil })
 }
 
+// rollBackUnwitnessed rolls a voter back past commits that only it and some witnesses hold. It then meets a majority
+// that knows nothing of them, while the witnesses are down. Only evidence from outside the voters can stop a fork.
+func (w *world) rollBackUnwitnessed() bool {
+	voters := w.all(isStorage)
+	if len(voters) < 3 {
+		return true
+	}
+	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	m, laggards, witnesses := voters[0], voters[1:(len(voters)+1)/2], voters[(len(voters)+1)/2:]
+	mended := false
+	return w.calmly(func() {
+		w.note(m.name, "fault: unwitnessed rollback")
+		seat, snapshot := m.seat(), m.fs.CrashClone(vfs.CrashCloneCfg{})
+		bringLaggards := w.putAway(laggards...)
+		w.eventually(m.name+" commits", func() bool { return m.client().payNothing().Code == "" })
+		time.Sleep(check.MarkAge)
+		defer w.suffer(m, check.DiskLost)()
+		bringVoter, bringWitnesses := w.putAway(m), w.putAway(witnesses...)
+		m.fs = snapshot
+		bringVoter()
+		bringLaggards()
+		for range 3 {
+			laggards[0].client().read(check.Fresh)
+			laggards[0].client().pay()
+			time.Sleep(w.between(0, longestFault))
+		}
+		bringWitnesses()
+		mended = w.awaitMended(m, seat)
+	}) && mended
+}
+
+// putAway crashes machines, and keeps them down until bringBack is called.
+func (w *world) putAway(machines ...*machine) (bringBack func()) {
+	var ends []func()
+	for _, m := range machines {
+		ends = append(ends, w.suffer(m, check.Down))
+		m.crash()
+	}
+	return func() {
+		for i, m := range machines {
+			m.start()
+			ends[i]()
+		}
+	}
+}
+
 // emptyDisk leaves a voter only its key. Nobody would come looking for another device.
 func (w *world) emptyDisk() bool {
 	m := w.claimRole(func(m *machine) bool { return isStorage(m) && w.canLoseDisk(m) })
@@ -61,9 +109,9 @@ func (w *world) emptyDisk() bool {
 	}
 	defer m.role.release()
 	return w.harmDisk(m, "fault: emptied disk", func() error {
-		old, key := m.fs, path.Join(dataDir, "device.key")
+		old, key := m.fs, path.Join(m.name, "device.key")
 		m.fs = vfs.NewCrashableMem()
-		return errors.Join(m.fs.MkdirAll(dataDir, 0o700), vfs.CopyAcrossFS(old, key, m.fs, key))
+		return errors.Join(m.fs.MkdirAll(m.name, 0o700), vfs.CopyAcrossFS(old, key, m.fs, key))
 	})
 }
 
@@ -85,7 +133,7 @@ func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
 		w.note(m.name, name)
 		mended = w.suffer(m, check.DiskLost)
 		m.takeDown((*machine).crash, func() {
-			if err := errors.Join(harm(), syncDir(m.fs, dataDir), syncDir(m.fs, "/")); err != nil {
+			if err := errors.Join(harm(), m.syncFolder()); err != nil {
 				panic(err) // a disk in memory
 			}
 		})
@@ -94,6 +142,11 @@ func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
 		return false
 	}
 	defer mended()
+	return w.awaitMended(m, seat)
+}
+
+// awaitMended waits until a machine is whole again, and as a voter has left its old seat.
+func (w *world) awaitMended(m *machine, seat uint64) bool {
 	// Nothing happens in an idle strand, so someone has to use it.
 	return w.eventually(m.name+" mends", func() bool {
 		w.memberBut(nil).whole()
@@ -101,6 +154,8 @@ func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
 		return (!isStorage(m) || now != seat && now != 0) && m.whole()
 	}) && w.awaitWhole()
 }
+
+func (m *machine) syncFolder() error { return errors.Join(syncDir(m.fs, m.name), syncDir(m.fs, "/")) }
 
 func syncDir(fs vfs.FS, name string) error {
 	dir, err := fs.OpenDir(name)

@@ -24,7 +24,7 @@ const (
 func (w *world) injectFaults() {
 	kinds := []func(){
 		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
-		w.depose, w.depose, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
+		w.depose, w.depose, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp, w.failReads,
 	}
 	if slowDisks {
 		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk)
@@ -137,6 +137,26 @@ func (w *world) hangDisk() {
 
 func (w *world) fillDisk() {
 	w.onProcess("fault: full disk", func(l *life) { l.diskFull.Store(true); w.troubleDisk(l, check.DiskFull) })
+}
+
+// failReads makes opening and reading files fail for a while, on one machine or on all. No disk loses anything.
+func (w *world) failReads() {
+	machines := oneOf(w.dice, w.all(isMember), []*machine{w.victim()})
+	odds, length := oneOf[int32](w.dice, 1, 1, 5), w.between(0, longestFault)
+	for _, m := range slices.DeleteFunc(machines, func(m *machine) bool { return !m.process.try() }) {
+		w.activeFaults.Add(1)
+		w.chaos.Go(func() {
+			defer w.activeFaults.Add(-1)
+			defer m.process.release()
+			defer w.suffer(m, check.IOErrors)()
+			w.note(m.name, "fault: failing reads")
+			l := m.life.Load()
+			l.failOdds.Store(odds)
+			task.Sleep(w.faulting, length)
+			l.mendDisk()
+			time.Sleep(check.ResumeLimit)
+		})
+	}
 }
 
 func (w *world) suspend() {

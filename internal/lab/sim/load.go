@@ -24,7 +24,7 @@ type client struct {
 }
 
 var requests = []func(client){
-	client.pay, client.pay, client.pay, client.payWithKey, client.payInteractively, client.contend,
+	client.pay, client.pay, client.pay, client.payWithKey, client.payInteractively, client.contend, client.peekCarelessly,
 	client.queue, client.queue, client.collectVerdicts, client.addBallast,
 	func(c client) { c.read(check.Fresh) }, func(c client) { c.read(check.Fresh) },
 	func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Remote) },
@@ -153,17 +153,47 @@ func query(ctx context.Context, tx runner, sql string, args ...any) ([][]any, er
 	return result.Rows, nil
 }
 
-func (c client) payInteractively() { _ = c.attempt(c.world.newTransfer()) }
+func (c client) payInteractively() { _ = c.attempt(c.world.newTransfer(), c.anyWay()) }
+
+// anyWay returns how either the optimistic URL or the default one begins a transaction that writes.
+func (c client) anyWay() txn.Options {
+	return oneOf(c.world.dice, txn.Options{Level: txn.Chained}, txn.Options{Level: txn.Fresh, Declared: true})
+}
+
+// peekCarelessly believes what a transaction on the default URL is shown, and drops it without asking how it ended.
+func (c client) peekCarelessly() {
+	c.ask(check.Op{Kind: check.Look, Level: check.Fresh}, func(ctx context.Context, op *check.Op) error {
+		tx, err := c.strand.Transactions().Begin(ctx, txn.Options{Level: txn.Fresh, Declared: true})
+		if err != nil {
+			return err
+		}
+		defer tx.Close()
+		rows, err := query(ctx, tx, check.SelectState)
+		if err != nil {
+			return err
+		}
+		stamp := tx.Stamp()
+		op.State, op.Position, op.LabelledStale, op.Provisional = stateOf(rows[0]), stamp.Position, stamp.Stale, stamp.Provisional
+		if stamp.Remote {
+			op.Level = check.Remote
+		}
+		return nil
+	})
+}
 
 // contend makes several payments from one account at once, and repeats those that conflict, which forms chains.
 func (c client) contend() {
+	way := c.anyWay()
 	for range 3 {
 		c.requests.Go(func() {
 			for range 3 {
 				t := c.world.newTransfer()
 				t.Payer, t.Payee, t.Amount = 0, max(t.Payee, 1), 1+t.Amount/20
-				if c.attempt(t) != failure.Conflict {
+				if c.attempt(t, way) != failure.Conflict {
 					return
+				}
+				if c.world.oneIn(3) {
+					c.requests.Go(c.peekCarelessly)
 				}
 			}
 		})
@@ -172,9 +202,9 @@ func (c client) contend() {
 
 // attempt decides in the application, from balances that may be old or provisional.
 // A payment's request begins with its commit. A decline may rest on any state since its transaction began.
-func (c client) attempt(t check.Transfer) failure.Code {
+func (c client) attempt(t check.Transfer, way txn.Options) failure.Code {
 	began := c.world.now()
-	tx, err := c.strand.Transactions().Begin(c.ctx, txn.Options{Level: txn.Chained})
+	tx, err := c.strand.Transactions().Begin(c.ctx, way)
 	if err != nil {
 		return check.NotSent
 	}
@@ -252,7 +282,9 @@ func (c client) readRemotely(ctx context.Context, op *check.Op) error {
 }
 
 // collectVerdicts records what the outbox has settled, and dismisses some of it.
-func (c client) collectVerdicts() {
+func (c client) collectVerdicts() { c.takeVerdicts(2) }
+
+func (c client) takeVerdicts(dismissOdds int) {
 	writes, err := c.strand.Outbox().List()
 	if err != nil {
 		return // the node has stopped
@@ -265,7 +297,7 @@ func (c client) collectVerdicts() {
 			continue
 		}
 		op := c.ask(check.Op{Kind: check.Settle, Ticket: write.ID, Position: write.Position}, func(context.Context, *check.Op) error { return write.Reason })
-		if op.Code != check.NoReply && op.Code != check.NotSent && c.world.oneIn(2) {
+		if op.Code != check.NoReply && op.Code != check.NotSent && c.world.oneIn(dismissOdds) {
 			_ = c.strand.Outbox().Dismiss(write.ID) // if this fails, the verdict is collected again after a restart
 		}
 	}

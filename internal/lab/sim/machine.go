@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,11 +17,13 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 )
 
-const dataDir = "/data"
+// theRelay is never called, but a strand must list one for its voters to leave their marks.
+var theRelay = relay.Address{HostPort: "192.0.2.1:4001", Key: ids.Device{1}, Weight: 1}.String()
 
 // machine is a device through all its restarts.
 type machine struct {
@@ -64,6 +67,8 @@ type life struct {
 
 	diskFull, diskHung, diskSlow atomic.Bool
 	diskChanged                  task.Signal
+	// One open or read in failOdds fails, unless that is zero.
+	failOdds atomic.Int32
 }
 
 // newMachine starts a node whose process and role the caller holds.
@@ -72,6 +77,10 @@ func (w *world) newMachine() *machine {
 	m.pause = oneOf(w.dice, 150*time.Millisecond, time.Second, 3*time.Second)
 	if slowDisks {
 		m.syncTime = oneOf(w.dice, 100*time.Microsecond, 5*time.Millisecond, 40*time.Millisecond)
+	}
+	// The node's folder is named after it. It also exists on the real disk, where the node exports what a recovery abandons.
+	if err := os.Mkdir(m.name, 0o700); err != nil {
+		panic(err)
 	}
 	m.process.try()
 	m.role.try()
@@ -89,7 +98,8 @@ func (m *machine) start() {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	var err error
 	l.node, err = node.Open(node.Config{
-		Dir: dataDir, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
+		Dir: m.name, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
+		Relays: []string{theRelay},
 		Logger: slog.New(logHandler{m.world.journal, m.name}),
 		Now:    func() time.Time { return time.Now().Round(0).Add(time.Duration(m.clockError.Load())) },
 	})
@@ -118,6 +128,10 @@ func (l *life) diskOp(op errorfs.Op) error {
 		if l.diskFull.Load() {
 			return syscall.ENOSPC
 		}
+	case errorfs.OpOpen, errorfs.OpOpenDir:
+		if l.world.oneIn(int(l.failOdds.Load())) {
+			return syscall.EMFILE
+		}
 	default:
 	}
 	return nil
@@ -127,6 +141,7 @@ func (l *life) mendDisk() {
 	l.diskFull.Store(false)
 	l.diskHung.Store(false)
 	l.diskSlow.Store(false)
+	l.failOdds.Store(0)
 	l.diskChanged.Broadcast()
 }
 
@@ -174,6 +189,8 @@ func (m *machine) strand() *strand.Strand {
 	s, _ := l.node.Strand(strandName)
 	return s
 }
+
+func (m *machine) client() client { return client{m.life.Load(), m.strand()} }
 
 // whole reports whether the machine is current, and sees the voters that there are meant to be.
 func (m *machine) whole() bool {

@@ -56,13 +56,13 @@ func (w *world) demandProgress(broken *machine) {
 	others := w.all(isMember, func(m *machine) bool { return m != broken })
 	var clients sync.WaitGroup
 	lift := w.network.raise(&barrier{lossOdds: oneOf(w.dice, 0, 3, 10)})
-	clients.Go(client{others[0].life.Load(), others[0].strand()}.pay)
+	clients.Go(others[0].client().pay)
 	time.Sleep(3 * time.Second)
 	lift()
 	time.Sleep(failoverTime)
 	for _, m := range others {
 		clients.Go(func() {
-			c := client{m.life.Load(), m.strand()}
+			c := m.client()
 			for _, op := range []check.Op{c.payNothing(), c.read(check.Fresh)} {
 				if op.Code != "" {
 					w.report(check.Converges, "with only %s broken, %s can't %s: %s", broken.name, m.name, op.Kind, op.Message)

@@ -40,6 +40,8 @@ type world struct {
 	*journal
 	network  *network
 	recorder check.Recorder
+	// histories holds the run's record, and then one for each history that a recovery made.
+	histories []*check.Record
 	// minVoters is how many storage devices the strand starts with. It never has fewer.
 	minVoters int
 	// ballast counts the writes still to come that are large enough for the voters to trim their logs.
@@ -67,25 +69,32 @@ func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result {
 	if _, err := pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1); err != nil {
 		t.Fatal(err)
 	}
+	t.Chdir(t.TempDir())
 	cryptotest.SetGlobalRandom(t, seed)
 	seedRuntime(seed)
 	var w *world
-	var record *check.Record
 	bubble.Test(t, func(*testing.T) {
 		w = &world{dice: newDice(seed), journal: newJournal()}
 		watchdog := time.AfterFunc(hangAfter, func() { w.hang(trace) })
 		defer watchdog.Stop()
-		record = w.recorder.Finish(w.play())
+		w.play()
+		last := w.histories[len(w.histories)-1]
+		last.Findings = w.recorder.Finish(last.Audit).Findings // closing the nodes may add some
 	})
-	report := check.Check(record)
-	result := exact.Result{Seed: seed, Violations: report.Examples}
+	result := exact.Result{Seed: seed}
 	result.Hash, result.Counts = w.summarise(trace)
-	result.Counts["commits"], result.Counts["requests"] = len(record.Audit.Ledger), len(record.Ops)
+	result.Counts["commits"], result.Counts["requests"] = len(w.histories[0].Audit.Ledger), len(w.histories[0].Ops)
 	if w.hasBallast && slices.ContainsFunc(w.messagesSince(0), behindTheLog) {
 		result.Counts["runs with a replica behind the log"] = 1
 	}
-	for promise, n := range report.Tested {
-		result.Counts["checked "+string(promise)] = n
+	for _, record := range w.histories {
+		report := check.Check(record)
+		for promise, n := range report.Tested {
+			result.Counts["checked "+string(promise)] += n
+		}
+		if result.Violations = report.Examples; report.Violations() > 0 {
+			break // later histories begin with this one's requests
+		}
 	}
 	return result
 }
@@ -98,7 +107,7 @@ func (w *world) hang(trace io.Writer) {
 	panic(fmt.Sprintf("the run hangs, having found %v\n%s", w.recorder.Finish(check.Audit{}).Findings, &stacks))
 }
 
-func (w *world) play() (audit check.Audit) {
+func (w *world) play() {
 	w.network = newNetwork(w)
 	w.minVoters = oneOf(w.dice, 1, 2, 3, 3, 3, 3, 3, 3, 4, 5)
 	if w.hasBallast = w.oneIn(8); w.hasBallast {
@@ -110,7 +119,8 @@ func (w *world) play() (audit check.Audit) {
 	defer w.shutDown()
 	defer stop()
 	if !w.found() {
-		return audit
+		w.endHistory(check.Audit{})
+		return
 	}
 	w.badClock = oneOf(w.dice, w.all()...)
 	w.network.worsen()
@@ -130,7 +140,15 @@ func (w *world) play() (audit check.Audit) {
 	stop()
 	w.network.mend()
 	w.chaos.Wait()
-	return w.converge()
+	if record := w.endHistory(w.converge()); len(record.Findings) == 0 && w.oneIn(3) {
+		w.recoverRepeatedly(record)
+	}
+}
+
+func (w *world) endHistory(audit check.Audit) *check.Record {
+	record := w.recorder.Finish(audit)
+	w.histories = append(w.histories, record)
+	return record
 }
 
 func (w *world) shutDown() {

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// recoverRepeatedly destroys most voters of a settled strand, and continues it from one backup several times, while the
+// other devices are away. Each recovery abandons commits that they hold, so each history is judged by itself.
+func (w *world) recoverRepeatedly(backedUp *check.Record) {
+	founder := w.memberBut(nil)
+	spared := (len(w.all(isStorage)) - 1) / 2
+	var others []*machine
+	for _, m := range w.all(isMember, func(m *machine) bool { return m != founder }) {
+		if !isStorage(m) || spared > 0 {
+			others = append(others, m)
+		}
+		if isStorage(m) {
+			spared--
+		}
+	}
+	founder.backUp()
+	sound := w.useAndAudit(w.all(isMember))
+	for round := 0; round < 3 && sound; round++ {
+		w.note(founder.name, "fault: recovery from a backup")
+		for _, m := range w.all() {
+			m.stop()
+		}
+		w.recorder.Rewind(backedUp)
+		if err := errors.Join(founder.restoreBackup(), founder.syncFolder()); err != nil {
+			panic(err) // a disk in memory
+		}
+		time.Sleep(w.between(0, longestAbsence))
+		founder.start()
+		if !w.eventually(founder.name+" recovers", founder.recovers) {
+			w.endHistory(check.Audit{})
+			return
+		}
+		for range oneOf(w.dice, 0, 2, 40) {
+			founder.client().payNothing()
+		}
+		// A device that stays away misses a whole history.
+		back := slices.DeleteFunc(slices.Clone(others), func(*machine) bool { return round < 2 && w.oneIn(4) })
+		for _, m := range back {
+			m.start()
+		}
+		sound = w.useAndAudit(append(back, founder))
+	}
+}
+
+func (m *machine) recovers() bool {
+	c := m.client()
+	if c.strand == nil {
+		return false
+	}
+	_, err := c.strand.Recover(c.ctx)
+	// A sole voter may not have noticed its loss, which the other devices still must.
+	return err == nil || errors.Is(err, failure.Invalid) && c.read(check.Fresh).Code == ""
+}
+
+// useAndAudit has each machine work, from its first fresh read on, and ends the history.
+func (w *world) useAndAudit(machines []*machine) bool {
+	var clients []client
+	for _, m := range machines {
+		if w.eventually(m.name+" reads", func() bool { return m.strand() != nil && m.client().read(check.Fresh).Code == "" }) {
+			clients = append(clients, m.client())
+		}
+	}
+	for _, c := range clients {
+		c.pay()
+		c.payInteractively()
+		c.queue()
+		c.read(check.Stale)
+		w.eventually(c.name+" has a verdict on every write", func() bool { return c.strand.Outbox().Waiting() == 0 })
+		c.takeVerdicts(1) // a commit that isn't dismissed would be sent again in the next history
+	}
+	var audit check.Audit
+	if len(clients) > 0 {
+		audit = w.audit(clients, nil)
+	}
+	return len(w.endHistory(audit).Findings) == 0
+}
