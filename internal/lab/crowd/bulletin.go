@@ -6,12 +6,9 @@ import (
 	"log"
 	"maps"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -68,27 +65,10 @@ func (p *Part) postBulletins(ctx context.Context) {
 		b := bulletin{time.Now(), rig.UsageOf(os.Getpid()), map[string]float64{}}
 		p.tally.copyTo(b.Counts)
 		if metrics := p.watched.Load(); metrics != nil {
-			addCounters(b.Counts, metrics)
+			rig.AddCounters(b.Counts, metrics)
 		}
 		_ = Report(ctx, p, topic, b) // this fails only if the run has
 	})
-}
-
-// addCounters sums the counters of all nodes.
-func addCounters(counts map[string]float64, metrics prometheus.Gatherer) {
-	families, _ := metrics.Gather() // the product's collectors never fail
-	shorten := strings.NewReplacer("strandline_", "", "_total", "", "messages_total", "msg", ".received", ".in", ".sent", ".out")
-	for _, family := range families {
-		for _, m := range family.GetMetric() {
-			name := []string{family.GetName()}
-			for _, label := range m.GetLabel() {
-				if label.GetName() != nodeLabel {
-					name = append(name, label.GetValue())
-				}
-			}
-			counts[shorten.Replace(strings.Join(name, "."))] += m.GetCounter().GetValue()
-		}
-	}
 }
 
 func (c *Conductor) logBulletins(ctx context.Context) {
@@ -147,10 +127,5 @@ func (d digest) String() string {
 	if d.silent > 0 {
 		fmt.Fprintf(&text, ", %d silent", d.silent)
 	}
-	for _, name := range slices.Sorted(maps.Keys(d.counts)) {
-		if d.counts[name] > 0 {
-			fmt.Fprintf(&text, " %s=%.0f", name, d.counts[name])
-		}
-	}
-	return text.String()
+	return text.String() + rig.FormatCounts(d.counts)
 }

@@ -28,9 +28,6 @@ import (
 // atOnce is how many of a part's nodes work at once while strands are formed and audited.
 const atOnce = 48
 
-// nodeLabel tells the metrics of a part's nodes apart.
-const nodeLabel = "node"
-
 // Part is one process of a run.
 type Part struct {
 	Crowd
@@ -286,7 +283,7 @@ func (p *Part) openNodes(ctx context.Context) error {
 	return Each(ctx, p.Nodes, func(_ context.Context, n *Node) (err error) {
 		c := config
 		if p.ID.Role == Storage { // nearly all that devices say passes through these
-			c.Metrics = prometheus.WrapRegistererWith(prometheus.Labels{nodeLabel: fmt.Sprint(n.Number)}, metrics)
+			c.Metrics = prometheus.WrapRegistererWith(prometheus.Labels{rig.NodeLabel: fmt.Sprint(n.Number)}, metrics)
 		}
 		if c.Relays, err = p.weighed(c.Relays, n.Number); err != nil {
 			return err

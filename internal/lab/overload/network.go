@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -200,6 +201,10 @@ func (n *network) audit(ctx context.Context) (v rig.Verdict, err error) {
 		v.Violate("%s: %v", n.bottleneck, err)
 		return v, ctx.Err()
 	}
+	if err := n.awaitReplicas(ctx); err != nil {
+		v.Violate("%s: %v", n.bottleneck, err)
+		return v, ctx.Err()
+	}
 	for _, l := range []*ledger{n.busy, n.quiet} {
 		race, err := l.economy.RaceForLastCredit(ctx, n.random(), load.OneShot, l.replicas, &l.journal)
 		if err != nil {
@@ -213,4 +218,22 @@ func (n *network) audit(ctx context.Context) (v rig.Verdict, err error) {
 		v.Add(audit)
 	}
 	return v, nil
+}
+
+// awaitReplicas waits for what the pulses committed to reach every device, since feeds yield to payments.
+func (n *network) awaitReplicas(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, calmPatience)
+	defer cancel()
+	for i, db := range n.busy.replicas {
+		for {
+			_, err := db.Query(ctx, load.Statement{SQL: "SELECT 1"})
+			if err == nil {
+				break
+			}
+			if !errors.Is(err, failure.CatchingUp) {
+				return fmt.Errorf("replica %d never caught up: %w", i+1, err)
+			}
+		}
+	}
+	return nil
 }

@@ -24,10 +24,10 @@ const (
 func (w *world) injectFaults() {
 	kinds := []func(){
 		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
-		w.depose, w.depose, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp, w.failReads,
+		w.depose, w.depose, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
 	}
 	if slowDisks {
-		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk)
+		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk, w.failReads)
 	}
 	w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:3+w.IntN(len(kinds)-2)]

@@ -129,12 +129,21 @@ func (l *life) diskOp(op errorfs.Op) error {
 			return syscall.ENOSPC
 		}
 	case errorfs.OpOpen, errorfs.OpOpenDir:
-		if l.world.oneIn(int(l.failOdds.Load())) {
-			return syscall.EMFILE
-		}
+		return l.mayFail(syscall.EMFILE)
+	case errorfs.OpFileRead, errorfs.OpFileReadAt:
+		return l.mayFail(syscall.EIO)
 	default:
 	}
 	return nil
+}
+
+// mayFail takes its time over a failure. Pebble tries again at once, which would otherwise stop the virtual clock.
+func (l *life) mayFail(err error) error {
+	if !l.world.oneIn(int(l.failOdds.Load())) {
+		return nil
+	}
+	time.Sleep(10 * time.Millisecond)
+	return err
 }
 
 func (l *life) mendDisk() {

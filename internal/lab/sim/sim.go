@@ -65,15 +65,8 @@ type world struct {
 
 // Run plays one seed, and tells its story to trace unless that is nil. Watching a run doesn't change it.
 func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result {
-	// The shared codec's channels must be made outside any bubble.
-	if _, err := pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1); err != nil {
-		t.Fatal(err)
-	}
-	t.Chdir(t.TempDir())
-	cryptotest.SetGlobalRandom(t, seed)
-	seedRuntime(seed)
 	var w *world
-	bubble.Test(t, func(*testing.T) {
+	inBubble(t, seed, func() {
 		w = &world{dice: newDice(seed), journal: newJournal()}
 		watchdog := time.AfterFunc(hangAfter, func() { w.hang(trace) })
 		defer watchdog.Stop()
@@ -97,6 +90,18 @@ func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result {
 		}
 	}
 	return result
+}
+
+// inBubble calls play on a virtual clock, in an empty folder, with every source of chance seeded.
+func inBubble(t *testing.T, seed uint64, play func()) {
+	// The shared codec's channels must be made outside any bubble.
+	if _, err := pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(t.TempDir())
+	cryptotest.SetGlobalRandom(t, seed)
+	seedRuntime(seed)
+	bubble.Test(t, func(*testing.T) { play() })
 }
 
 // hang ends the process, since nothing else can end a bubble whose goroutines are stuck.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"testing"
+
+	"github.com/strandline/strandline/internal/lab/sim/exact"
 )
 
 var (
@@ -15,24 +17,35 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	play(t, Run, 24, func(t *testing.T, result exact.Result) {
+		if result.Counts["commits"] == 0 {
+			t.Error("nothing committed")
+		}
+	})
+}
+
+// One pulse takes as long as a dozen seeds, so `strandlab sim --pulses` plays the rest, side by side.
+func TestPulses(t *testing.T) {
+	play(t, RunPulse, 1, func(t *testing.T, result exact.Result) { t.Log(result.Counts) })
+}
+
+func play(t *testing.T, run func(*testing.T, uint64, io.Writer) exact.Result, seeds int, also func(*testing.T, exact.Result)) {
 	if *seed != 0 {
 		var story io.Writer
 		if *trace {
 			story = os.Stdout
 		}
-		result, _ := json.Marshal(Run(t, *seed, story))
+		result, _ := json.Marshal(run(t, *seed, story))
 		fmt.Printf("result %s\n", result)
 		return
 	}
-	for n := range uint64(24) {
+	for n := range uint64(seeds) {
 		t.Run(fmt.Sprint(n+1), func(t *testing.T) {
-			result := Run(t, n+1, nil)
+			result := run(t, n+1, nil)
 			for _, v := range result.Violations {
 				t.Error(v)
 			}
-			if result.Counts["commits"] == 0 {
-				t.Error("nothing committed")
-			}
+			also(t, result)
 		})
 	}
 }

@@ -29,10 +29,14 @@ type Result struct {
 
 // Play runs one seed in a process of its own, and tells its story to trace unless that is nil.
 // A run that panics or hangs is a violation.
-func Play(ctx context.Context, program string, seed uint64, trace io.Writer) Result {
+func (o Options) Play(ctx context.Context, seed uint64, trace io.Writer) Result {
+	test := "TestSeeds"
+	if o.Pulses {
+		test = "TestPulses"
+	}
 	ctx, cancel := context.WithTimeout(ctx, runLimit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, "-test.run=TestSeeds", fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", trace != nil))
+	cmd := exec.CommandContext(ctx, o.Program, "-test.run="+test, fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", trace != nil))
 	// The collector would choose its moments by real time. It steps in only to keep a runaway from taking the machine.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=3GiB")
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // which prints the stacks

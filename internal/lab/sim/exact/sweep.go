@@ -18,6 +18,8 @@ type Options struct {
 	Program     string
 	First       uint64
 	Seeds, Jobs int
+	// Pulses plays pulses of load and loss on the real transport, in place of random faults.
+	Pulses bool
 	// Twice plays each seed again, and compares the traces.
 	Twice bool
 	Trace io.Writer
@@ -44,8 +46,8 @@ func Sweep(ctx context.Context, o Options) Summary {
 	jobs.SetLimit(o.Jobs)
 	for i := 0; i < o.Seeds && ctx.Err() == nil; i++ {
 		jobs.Go(func() error {
-			r := Play(ctx, o.Program, o.First+uint64(i), o.Trace)
-			repeated := o.Twice && Play(ctx, o.Program, r.Seed, nil).Hash == r.Hash
+			r := o.Play(ctx, o.First+uint64(i), o.Trace)
+			repeated := o.Twice && o.Play(ctx, r.Seed, nil).Hash == r.Hash
 			mu.Lock()
 			defer mu.Unlock()
 			if ctx.Err() != nil {
