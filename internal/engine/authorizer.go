@@ -34,10 +34,15 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	if p := c.compiling; p != nil {
 		p.note(action, name, detail, schema, inner)
 	}
-	switch {
+	if action == sqlite3.AUTH_READ {
+		c.schema.noteRead(name)
+	}
+	// Finding the caller takes longer than compiling the statement, so it is done only where an INSERT may be asking.
+	afterInsert := c.lastAction == sqlite3.AUTH_INSERT
+	switch c.lastAction = action; {
 	case c.trusted:
 		return sqlite3.AUTH_OK
-	case action == sqlite3.AUTH_SELECT && asksToCopyRecords():
+	case action == sqlite3.AUTH_SELECT && afterInsert && asksToCopyRecords():
 		return sqlite3.AUTH_IGNORE // the statement is then compiled in the ordinary way
 	case action == sqlite3.AUTH_ANALYZE && isSystem(name):
 		return sqlite3.AUTH_IGNORE

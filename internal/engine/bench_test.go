@@ -100,33 +100,38 @@ func benchWriter(b *testing.B, s *testStrand, env Env, programs [][]byte) {
 	b.ReportMetric(float64(changed)/float64(b.N), "pages/op")
 }
 
-// BenchmarkColdPayment times the first payment in a strand that holds no connection, from opening one to closing it.
+// BenchmarkColdPayment times the first payment in a strand that holds no connection. The node has none at all, or
+// has an idle one from another strand, whose schema is different or the same.
 func BenchmarkColdPayment(b *testing.B) {
-	s, env := newWallet(b), member("bob", walletCaps)
+	env, pay := member("bob", walletCaps), stmt(`INSERT INTO pay VALUES('0190a000-0000-7000-8000-000000000000', 'ann', 1)`)
+	program, s := oneShot(b, pay), newWallet(b)
 	s.exec(`UPDATE accounts SET credit = 1000`)
-	pay := stmt(`INSERT INTO pay VALUES('0190a000-0000-7000-8000-000000000000', 'ann', 1)`)
-	b.Run("leader", func(b *testing.B) {
-		b.ReportAllocs()
-		program := oneShot(b, pay)
-		for b.Loop() {
-			w, err := s.pool.NewWriter(s.head)
-			must(b, err)
-			must(b, w.Run(env, program, sequencerBudget).Err)
-			w.Close()
+	base := s.base()
+	for _, where := range []string{"leader", "device"} {
+		for _, idle := range []string{"none", "different", "same"} {
+			b.Run(where+"/"+idle, func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					if base.Epoch++; where == "leader" {
+						w, err := s.pool.NewWriter(s.head)
+						must(b, err)
+						must(b, w.Run(env, program, sequencerBudget).Err)
+						w.Close()
+					} else {
+						tx, err := s.pool.Begin(base, env, true)
+						must(b, err)
+						s.run(tx, `SELECT balance + credit >= 1 FROM accounts WHERE member = strand_member()`)
+						s.run(tx, pay.SQL)
+						tx.Close()
+					}
+					s.pool.closeIdle(func(c *pooled) bool {
+						c.schema.partial, c.idleSince = idle != "same", c.idleSince.Add(-spareAfter)
+						return idle == "none"
+					})
+				}
+			})
 		}
-	})
-	b.Run("device", func(b *testing.B) {
-		b.ReportAllocs()
-		base := s.base()
-		for b.Loop() {
-			tx, err := s.pool.Begin(base, env, true)
-			must(b, err)
-			s.run(tx, `SELECT balance + credit >= 1 FROM accounts WHERE member = strand_member()`)
-			s.run(tx, pay.SQL)
-			tx.Close()
-			s.pool.Rest(base.Strand)
-		}
-	})
+	}
 }
 
 func BenchmarkSystemUpsert(b *testing.B) {

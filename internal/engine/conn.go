@@ -40,10 +40,13 @@ type conn struct {
 
 	members, system statementCache
 	tables          map[string]*table
+	schema          schemaPages
 
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool
 	compiling *prepared
+	// lastAction is what the authorizer was last asked.
+	lastAction sqlite3.AuthorizerActionCode
 	// mayDefineTemporary is set while the statement in hand is a temporary table's, view's or index's definition.
 	mayDefineTemporary bool
 
@@ -61,7 +64,7 @@ type conn struct {
 	timedOut bool // which is why it is dead
 }
 
-func openConn(base pages.Source, settings, spareDir string) (c *conn, err error) {
+func openConn(base pages.Source, spareDir string) (c *conn, err error) {
 	c = &conn{file: newFile(spareDir), members: newStatementCache(), system: newStatementCache(), tables: map[string]*table{}}
 	if err := c.file.attach(base); err != nil {
 		return nil, err
@@ -72,7 +75,7 @@ func openConn(base pages.Source, settings, spareDir string) (c *conn, err error)
 		return nil, err
 	}
 	c.watchdog = newWatchdog(c.module.memory())
-	if err := c.guard(context.Background(), func() error { return c.configure(settings) }); err != nil {
+	if err := c.guard(context.Background(), c.configure); err != nil {
 		c.close()
 		return nil, fmt.Errorf("open the database: %w", asFault(err))
 	}
@@ -104,7 +107,7 @@ func openSQLite(uri string, maxMemory int64) (db *sqlite3.Conn, m module, err er
 	return db, m, nil
 }
 
-func (c *conn) configure(settings string) error {
+func (c *conn) configure() error {
 	for limit, value := range sqliteLimits {
 		c.db.Limit(limit, value)
 	}
@@ -113,8 +116,10 @@ func (c *conn) configure(settings string) error {
 	// Defensive mode shields the schema table and FTS5's own tables. No function is unsafe in a view or trigger.
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	_, trustedSchema := c.db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
-	return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(),
-		c.db.Exec(commonSettings+settings), c.db.SetAuthorizer(c.authorize))
+	return c.observeSchema(func() error {
+		return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(),
+			c.db.Exec(commonSettings), c.db.SetAuthorizer(c.authorize))
+	})
 }
 
 func (c *conn) close() {

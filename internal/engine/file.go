@@ -25,6 +25,9 @@ type file struct {
 	// buffer keeps the source's code away from SQLite's memory, which the watchdog may freeze.
 	buffer pages.Page
 
+	// observer, if set, is shown each page that SQLite reads.
+	observer *schemaPages
+
 	maxCount     uint32 // 0 means no limit
 	maxWritten   int    // likewise
 	scratchBytes int64
@@ -119,6 +122,9 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 			f.err = fmt.Errorf("read page %d: %w", n, err)
 			return 0, sqlite3.IOERR_READ
 		}
+	}
+	if f.observer != nil {
+		f.observer.add(n, page)
 	}
 	return copy(p, page[off%pages.Size:]), nil
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
@@ -17,8 +15,12 @@ import (
 const (
 	// maxIdle bounds the connections that wait to be used again.
 	maxIdle = 2 + 254*is64Bit
-	// maxIdleTime is how long one waits. Opening another takes well under a millisecond.
+	// maxIdleTime is how long one waits. Opening another takes about a millisecond.
 	maxIdleTime = 3 * time.Second
+	// spareAfter is how long one is kept for its own schema, so that two busy strands don't take turns to replace it.
+	spareAfter = time.Second
+	// maxCompared bounds the connections whose schema is compared in full with a strand's.
+	maxCompared = 4
 )
 
 // Pool holds a node's connections to committed state, for all its strands. An unused Pool soon holds none,
@@ -39,6 +41,7 @@ type pooled struct {
 	strand       ids.Strand
 	epoch, index uint64
 	provisional  bool // the page cache holds uncommitted pages
+	writes       bool // it serves Writers, and belongs to no strand
 	idleSince    time.Time
 }
 
@@ -55,7 +58,7 @@ func (p *Pool) Close() {
 
 // Rest closes a strand's idle connections.
 func (p *Pool) Rest(strand ids.Strand) {
-	p.closeIdle(func(c *pooled) bool { return c.strand == strand })
+	p.closeIdle(func(c *pooled) bool { return c.strand == strand && !c.writes })
 }
 
 // System runs fn on base with full authority. It is for reading: whatever fn writes is thrown away.
@@ -118,14 +121,67 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 		c = nil
 	}
 	if c == nil {
-		conn, err := openConn(base.Pages, "", p.spareDir)
-		if err != nil {
+		if c, err = p.obtain(base.Pages, false); err != nil {
 			p.release(nil)
 			return nil, err
 		}
-		c = &pooled{conn: conn, strand: base.Strand, epoch: base.Epoch, index: base.Index, provisional: base.Provisional}
 	}
+	c.strand, c.epoch, c.index, c.provisional = base.Strand, base.Epoch, base.Index, base.Provisional
 	return c, nil
+}
+
+// obtain returns a connection on src: one that has its schema loaded, or else one that has been idle for a while,
+// or else a new one.
+func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
+	c := p.takeMatching(src, writes)
+	sameSchema := c != nil
+	if !sameSchema {
+		c = p.take(func(c *pooled) bool { return c.writes == writes && time.Since(c.idleSince) >= spareAfter })
+	}
+	if c != nil {
+		if c.adopt(src, sameSchema) {
+			return c, nil
+		}
+		c.close()
+	}
+	conn, err := openConn(src, p.spareDir)
+	if err != nil {
+		return nil, err
+	}
+	return &pooled{conn: conn, writes: writes}, nil
+}
+
+// takeMatching takes an idle connection whose schema is that of src, if it finds one. Pages are read outside the lock.
+func (p *Pool) takeMatching(src pages.Source, writes bool) *pooled {
+	first := new(pages.Page)
+	if src.Count() == 0 || src.Read(0, first) != nil {
+		return nil
+	}
+	for range maxCompared {
+		c := p.take(func(c *pooled) bool { return c.writes == writes && c.schema.mayMatch(first) })
+		if c == nil || c.schema.matchesRest(src, &c.file.buffer) {
+			return c
+		}
+		defer p.keep(c, c.idleSince) // not before the search is over, or it would be found again
+	}
+	return nil
+}
+
+// take removes the most recently used of the idle connections that suit.
+func (p *Pool) take(suits func(*pooled) bool) *pooled {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.takeLocked(suits)
+}
+
+func (p *Pool) takeLocked(suits func(*pooled) bool) *pooled {
+	for i, c := range slices.Backward(p.idle) {
+		if suits(c) {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			return c
+		}
+	}
+	return nil
 }
 
 // reserve counts one more open connection, and takes the strand's most recently used one, if any.
@@ -139,13 +195,7 @@ func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
 		return nil, failure.New(failure.Overloaded, "%d transactions are open on this node: finish some first", p.open)
 	}
 	p.open++
-	for i, c := range slices.Backward(p.idle) {
-		if c.strand == base.Strand && c.epoch == base.Epoch {
-			p.idle = slices.Delete(p.idle, i, i+1)
-			return c, nil
-		}
-	}
-	return nil, nil
+	return p.takeLocked(func(c *pooled) bool { return c.strand == base.Strand && c.epoch == base.Epoch && !c.writes }), nil
 }
 
 // moveTo puts c on another state of the same history, and reports whether it could.
@@ -158,20 +208,25 @@ func (c *pooled) moveTo(base Base) bool {
 	if c.file.attach(base.Pages) != nil || c.file.schemaCookie() != cookie {
 		return false
 	}
-	c.index, c.provisional = base.Index, base.Provisional
-	// SQLite would trust the header's change counter, which the Writer doesn't move.
-	return c.guard(context.Background(), func() error {
-		_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
-		return err
-	}) == nil
+	return c.guard(context.Background(), c.forgetPages) == nil
 }
 
 // release takes back a connection whose transaction has ended, or only its reservation if c is nil.
 func (p *Pool) release(c *pooled) {
-	keep := c != nil && c.reusable() && c.db.GetAutocommit()
 	p.mu.Lock()
 	p.open--
-	if keep && !p.closed {
+	p.mu.Unlock()
+	if c != nil {
+		p.keep(c, time.Now())
+	}
+}
+
+// keep makes c idle, or closes it if it is of no more use.
+func (p *Pool) keep(c *pooled, since time.Time) {
+	c.file.base, c.idleSince = nil, since
+	useful := c.reusable() && c.db.GetAutocommit()
+	p.mu.Lock()
+	if useful && !p.closed {
 		c = p.park(c)
 	}
 	p.mu.Unlock()
@@ -180,9 +235,8 @@ func (p *Pool) release(c *pooled) {
 	}
 }
 
-// park makes c idle, and returns the connection that it displaces, if any.
+// park adds c to the idle connections, and returns the one that it displaces, if any.
 func (p *Pool) park(c *pooled) (displaced *pooled) {
-	c.file.base, c.idleSince = nil, time.Now()
 	if len(p.idle) == maxIdle {
 		displaced = p.idle[0]
 		p.idle = slices.Delete(p.idle, 0, 1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/strandline/strandline/internal/pages"
 )
@@ -13,21 +14,23 @@ import (
 // so most commits leave page 0 alone.
 const writerSettings = `PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=-4096;`
 
+// SQLite also trusts the file's size in that mode, and leaves it only at the end of the next read.
+const writerUnlock = `PRAGMA locking_mode=NORMAL; PRAGMA schema_version`
+
 // Writer is the leader's connection. It commits programs one after another on top of a head, and hands over the
 // changed pages in batches. One goroutine uses it.
 type Writer struct {
-	conn   *conn         // nil until it is next needed, after one was spoiled
+	pool   *Pool
+	conn   *pooled       // nil until it is next needed, after one was spoiled
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
 	closed bool
-
-	spareDir string
 }
 
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
 // before the next call. Nothing else may change head.
 func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
-	w := &Writer{tables: map[string]struct{}{}, spareDir: p.spareDir}
+	w := &Writer{tables: map[string]struct{}{}, pool: p}
 	w.batch.Base = head
 	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
 	if err := w.connect(); err != nil {
@@ -36,14 +39,23 @@ func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
 	return w, nil
 }
 
-func (w *Writer) connect() (err error) {
+func (w *Writer) connect() error {
 	if w.closed {
 		return errors.New("the writer is closed")
 	}
-	if w.conn == nil {
-		w.conn, err = openConn(&w.batch, writerSettings, w.spareDir)
+	if w.conn != nil {
+		return nil
 	}
-	return err
+	c, err := w.pool.obtain(&w.batch, true)
+	if err != nil {
+		return err
+	}
+	if err := c.guard(context.Background(), func() error { return c.exec(writerSettings) }); err != nil {
+		c.close()
+		return asFault(err)
+	}
+	w.conn = c
+	return nil
 }
 
 // Run runs an untrusted program with env's authority. A failure leaves no trace.
@@ -109,10 +121,12 @@ func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	return c, tables
 }
 
-// Close frees the connection. What hasn't been cut is lost.
+// Close gives the connection back to the pool, and must come while head can still be read. What hasn't been cut is lost.
 func (w *Writer) Close() {
 	if w.closed = true; w.conn != nil {
-		w.conn.close()
+		c := w.conn
+		c.spoiled = c.spoiled || c.guard(context.Background(), func() error { return c.exec(writerUnlock) }) != nil
+		w.pool.keep(c, time.Now())
 		w.conn = nil
 	}
 }
