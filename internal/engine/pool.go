@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -133,10 +134,18 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 // obtain returns a connection on src: one that has its schema loaded, or else one that has been idle for a while,
 // or else a new one.
 func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
-	c := p.takeMatching(src, writes)
+	first := new(pages.Page)
+	if src.Count() > 0 {
+		if err := src.Read(0, first); err != nil {
+			return nil, fmt.Errorf("read page 0: %w", err)
+		}
+	}
+	c := p.takeMatching(src, first, writes)
 	sameSchema := c != nil
 	if !sameSchema {
-		c = p.take(func(c *pooled) bool { return c.writes == writes && time.Since(c.idleSince) >= spareAfter })
+		c = p.take(func(c *pooled) bool {
+			return c.writes == writes && time.Since(c.idleSince) >= spareAfter && c.schema.sameFormat(first)
+		})
 	}
 	if c != nil {
 		if c.adopt(src, sameSchema) {
@@ -152,11 +161,7 @@ func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
 }
 
 // takeMatching takes an idle connection whose schema is that of src, if it finds one. Pages are read outside the lock.
-func (p *Pool) takeMatching(src pages.Source, writes bool) *pooled {
-	first := new(pages.Page)
-	if src.Count() == 0 || src.Read(0, first) != nil {
-		return nil
-	}
+func (p *Pool) takeMatching(src pages.Source, first *pages.Page, writes bool) *pooled {
 	for range maxCompared {
 		c := p.take(func(c *pooled) bool { return c.writes == writes && c.schema.mayMatch(first) })
 		if c == nil || c.schema.matchesRest(src, &c.file.buffer) {

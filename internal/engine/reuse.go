@@ -37,10 +37,18 @@ func (s *schemaPages) noteRead(table string) {
 	s.partial = s.partial || strings.HasSuffix(table, "_config") || strings.HasSuffix(table, "_node")
 }
 
+// sameFormat compares the header's page layout and text encoding, which SQLite fixes for a connection's life.
+func (s *schemaPages) sameFormat(first *pages.Page) bool {
+	return s.same(first, 0, 24) && s.same(first, 52, 60)
+}
+
+func (s *schemaPages) same(first *pages.Page, from, to int) bool {
+	return bytes.Equal(s.first[from:to], first[from:to])
+}
+
 // mayMatch compares page 0, apart from the header's counts of changes, pages and free pages.
 func (s *schemaPages) mayMatch(first *pages.Page) bool {
-	same := func(from, to int) bool { return bytes.Equal(s.first[from:to], first[from:to]) }
-	return !s.partial && same(40, 92) && same(0, 24) && same(100, pages.Size)
+	return !s.partial && s.same(first, 40, 92) && s.sameFormat(first) && s.same(first, 100, pages.Size)
 }
 
 // matchesRest completes mayMatch. A page that can't be read matches nothing.
@@ -66,7 +74,7 @@ func (c *conn) observeSchema(fn func() error) error {
 	return err
 }
 
-// adopt puts c on any database, and reports whether it could. Unless that has the same schema, c forgets its own.
+// adopt puts c on a database of its own format, and reports whether it could. Unless that has the same schema, c forgets its own.
 func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 	return c.file.attach(src) == nil && c.guard(context.Background(), func() error {
 		if err := c.forgetPages(); err != nil || sameSchema {

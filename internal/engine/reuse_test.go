@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/pages"
@@ -18,7 +19,7 @@ func outcomeOf(t *testing.T, pool *Pool, head *memory, epoch uint64, text, query
 	head.apply(changes)
 	w.Close()
 	read := pool.Trial(background, Base{Epoch: epoch, Pages: head.clone()}, admin, script(t, query), true, Budget{})
-	return fmt.Sprint(o.Err, o.Results, read.Err, read.Results), changes
+	return fmt.Sprintf("%v %q %v %q", o.Err, o.Results, read.Err, read.Results), changes
 }
 
 // Strands that differ in rows, size, statistics, triggers or the settings of a search share one pool. Each must give
@@ -63,6 +64,20 @@ func TestConnectionsCarryNothingFromStrandToStrand(t *testing.T) {
 		if round%5 == 0 {
 			pool.closeIdle(func(c *pooled) bool { c.idleSince = c.idleSince.Add(-spareAfter); return false })
 		}
+	}
+}
+
+// SQLite fixes a connection's encoding when it first loads a schema.
+func TestAConnectionKeepsToOneEncoding(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	for round, encoding := range []string{"UTF-8", "UTF-16le", "UTF-8"} {
+		head := importStrand(t, writeFile(t, "PRAGMA encoding = '"+encoding+"'; CREATE TABLE t(v)")).head
+		got, _ := outcomeOf(t, pool, head, uint64(round), `INSERT INTO t VALUES('é')`, `SELECT v FROM t`)
+		if !strings.Contains(got, "é") {
+			t.Errorf("in %s: %s", encoding, got)
+		}
+		pool.closeIdle(func(c *pooled) bool { c.idleSince = c.idleSince.Add(-spareAfter); return false })
 	}
 }
 

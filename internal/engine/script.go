@@ -42,10 +42,10 @@ func Classify(sql string) Kind {
 	case t.is("begin"):
 		kind = l.beginKind()
 	case t.is("commit"), t.is("end"):
-		l.accept("transaction")
+		l.acceptTransaction()
 		kind = Commit
 	case t.is("rollback"):
-		l.accept("transaction")
+		l.acceptTransaction()
 		if kind = Rollback; l.accept("to") {
 			kind = l.savepointKind()
 		}
@@ -66,12 +66,24 @@ func (l *lexer) skipSemicolons() {
 	}
 }
 
+// acceptTransaction consumes TRANSACTION and the name that SQLite allows, and ignores, after it.
+func (l *lexer) acceptTransaction() {
+	if !l.accept("transaction") {
+		return
+	}
+	ahead := *l
+	t := ahead.next()
+	if isName := t.kind == tokenWord || t.kind == tokenName || t.kind == tokenString; isName && !t.is("to") && !t.is("read") && !t.is("readonly") {
+		*l = ahead
+	}
+}
+
 func (l *lexer) beginKind() Kind {
 	kind := BeginDeferred
 	if !l.accept("deferred") && (l.accept("immediate") || l.accept("exclusive")) {
 		kind = BeginImmediate
 	}
-	l.accept("transaction")
+	l.acceptTransaction()
 	if l.accept("readonly") || l.accept("read") && l.accept("only") {
 		kind = BeginReadOnly
 		l.accept("transaction")
