@@ -117,9 +117,12 @@ func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Repl
 	return replyAt(Stamp{Remote: true}, receipt, err)
 }
 
-// Describe prepares a statement against the local replica's schema.
-func (s *Strand) Describe(ctx context.Context, text string) (Description, error) {
-	tx, err := s.Begin(ctx, Stale())
+// Describe prepares a statement against the local replica's schema as it is, unless given [Fresh] or [Remote].
+func (s *Strand) Describe(ctx context.Context, text string, opts ...Option) (Description, error) {
+	if o := gather(opts); !o.fresh && !o.remote {
+		opts = append(slices.Clip(opts), Stale())
+	}
+	tx, err := s.Begin(ctx, append(slices.Clip(opts), ReadOnly())...)
 	if err != nil {
 		return Description{}, err
 	}

@@ -192,3 +192,14 @@ func TestTheNodeOpensNoStreamOfItsOwn(t *testing.T) {
 	d.raw(t, "POST", "/v1/strands", `{"name": "piped", "from": "/dev/stdin"}`).want(t, 400, "not an ordinary file")
 	d.raw(t, "POST", "/v1/strands/bank/export", `{"path": "/dev/fd/99"}`).want(t, 400, "not an ordinary file")
 }
+
+func TestDescribeSeesAnotherDevicesMigration(t *testing.T) {
+	t.Parallel()
+	ctx, ada, bob := t.Context(), startBank(t, startRelay(t)), startDevice(t)
+	bank := must(ada.node.Strand("bank"))
+	must(bob.node.Join(ctx, must(bank.Invite(ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{}))
+	for i := range 5 {
+		must(bank.Exec(ctx, fmt.Sprintf("CREATE TABLE t%d(v)", i)))
+		check(pipe(t, bob, "bank", hrana.Request{Op: hrana.Describe, Stmt: client.SQL(fmt.Sprintf("SELECT * FROM t%d", i))}))
+	}
+}

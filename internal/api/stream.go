@@ -233,8 +233,10 @@ func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Descr
 		d.ReadOnly = kind != engine.BeginImmediate
 	case s.tx != nil:
 		d, err = s.tx.Describe(statement.SQL)
+	case s.level == jsonapi.Fresh || s.level == jsonapi.Optimistic: // clients take a statement's columns from this
+		d, err = s.strand.Describe(ctx, statement.SQL, strandline.Fresh())
 	default:
-		d, err = s.strand.Describe(ctx, statement.SQL)
+		d, err = s.strand.Describe(ctx, statement.SQL, withLevel(nil, s.level)...)
 	}
 	return &d, err
 }
