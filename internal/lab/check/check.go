@@ -29,6 +29,7 @@ const (
 	OwnWrites     Promise = "own_writes"     // a stale read has the node's own commits, or says that it lacks them
 	LiveQuery     Promise = "live_query"     // a live query keeps up with its replica
 	Settled       Promise = "settled"        // a queued write or unknown outcome gets one verdict
+	Forecasts     Promise = "forecast"       // a read with queued writes counts each of them once
 	OutboxOrder   Promise = "outbox_order"   // queued writes commit in the order queued
 	Capability    Promise = "capability"     // a device commits nothing that it has no capability for
 	RemovedWrites Promise = "removed_writes" // a device commits nothing once it is removed, or may only read
@@ -126,6 +127,7 @@ func Check(r *Record) *Report {
 	c.replayLedger()
 	c.checkWrites()
 	c.checkOutboxes()
+	c.checkForecasts()
 	c.checkSnapshots()
 	c.checkStamps()
 	c.checkLooks()

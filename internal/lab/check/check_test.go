@@ -242,6 +242,16 @@ var stories = []struct {
 		op := s.look("b", pick(flawed, 0, 1))
 		op.Level, op.LabelledStale = Remote, false
 	}},
+	{"a queued write is forecast twice", Forecasts, func(s *story, flawed bool) {
+		queued := s.queue("q")
+		s.settle(queued)
+		s.add(Op{Kind: Forecast, Transfer: queued.Transfer, Count: pick[int64](flawed, 2, 1)})
+	}},
+	{"a queued write is in neither outbox nor replica", Forecasts, func(s *story, flawed bool) {
+		queued := s.queue("q")
+		s.settle(queued)
+		s.add(Op{Kind: Forecast, Transfer: queued.Transfer, LacksOwnWrites: !flawed})
+	}},
 	{"plain BEGIN misses a commit", FreshRead, func(s *story, flawed bool) {
 		s.read("c", Fresh, 0)
 		s.pay(1)

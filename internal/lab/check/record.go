@@ -41,12 +41,14 @@ const (
 	// Look is what a transaction was shown before it ended, however it ended: Saw or State, stamped with Position.
 	Look Kind = "look"
 	// Live is one result of a live query, from its arrival until the next one's, or the query's end.
-	Live   Kind = "live"
-	Read   Kind = "read"
-	Invite Kind = "invite"
-	Revoke Kind = "revoke"
-	Join   Kind = "join"
-	Remove Kind = "remove"
+	Live Kind = "live"
+	// Forecast is a read that includes queued writes. Count is how often it showed Transfer, which its node had just queued.
+	Forecast Kind = "forecast"
+	Read     Kind = "read"
+	Invite   Kind = "invite"
+	Revoke   Kind = "revoke"
+	Join     Kind = "join"
+	Remove   Kind = "remove"
 	// Demote leaves a device with only the right to read, for good.
 	Demote Kind = "demote"
 )
@@ -116,6 +118,7 @@ type Op struct {
 	Level Level `json:"level,omitempty"`
 	// State is what a read returned, or what a payment read back after its writes.
 	State State `json:"state,omitzero"`
+	Count int64 `json:"count,omitempty"`
 	// Tail lists the ids of the transfers that end a Look's State, as far back as they are the device's own.
 	Tail []int64 `json:"tail,omitempty"`
 	// RolledBack says that a Look's transaction then ended with a rollback that reported no error, and so vouched for it.

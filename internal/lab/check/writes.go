@@ -185,3 +185,13 @@ func (c *checker) outlived(op *Op) bool {
 	}
 	return false
 }
+
+// checkForecasts relies on their transfers moving nothing, so that none can fail for want of credit.
+func (c *checker) checkForecasts() {
+	for _, op := range c.ops {
+		if w := c.byID[op.Transfer.ID]; op.Kind == Forecast && op.succeeded() {
+			mayLack := w.seq == 0 || op.LacksOwnWrites || c.suffered(op.Node, w.first().Start, op.End, DiskLost)
+			c.expect(op.Count == 1 || op.Count == 0 && mayLack, Forecasts, "a read with queued writes didn't show one of them exactly once", w.first(), op)
+		}
+	}
+}

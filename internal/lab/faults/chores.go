@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"context"
+	"reflect"
 	"slices"
 	"time"
 
@@ -31,11 +33,11 @@ var rebuildAccounts = []client.Stmt{
 func (u *user) rebuild() check.Op { return u.pay(u.transfer(), "", rebuildAccounts...) }
 
 // chore runs statements from any lasting node that may write, once a lull is over.
-func (f *fault) chore(statements ...client.Stmt) {
+func (f *fault) chore(statements ...client.Stmt) check.Op {
 	sleep(f.ctx, time.Duration(f.quietUntil.Load())-f.now())
 	writers := slices.DeleteFunc(f.lasting(devnet.Storage, devnet.Device), func(m *machine) bool { return m.rights != mayWrite })
 	u := f.newUser(oneOf(f.random, writers...).node)
-	u.pay(u.transfer(), "", statements...)
+	return u.pay(u.transfer(), "", statements...)
 }
 
 func (f *fault) migrate() error {
@@ -72,10 +74,21 @@ func (f *fault) fillBallast(slot int) {
 
 var createBallast = client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`)
 
-// writeLarge sends values that are large enough to travel ahead of their place in the order.
+// writeLarge sends values that are large enough to travel ahead of their place in the order, and reads them back elsewhere.
 func (f *fault) writeLarge() error {
 	for range 3 {
-		f.chore(createBallast, client.SQL(`REPLACE INTO ballast VALUES(-1, ?)`, f.noise(1<<20+f.random.IntN(5<<20))))
+		// Each deletes only older ones, since one whose outcome was unknown may commit late.
+		id, value := -f.transfers.Add(1), f.noise(1<<20+f.random.IntN(5<<20))
+		if f.chore(createBallast, client.SQL(`DELETE FROM ballast WHERE id BETWEEN ? AND -1`, id), client.SQL(`INSERT INTO ballast VALUES(?, ?)`, id, value)).Code != "" {
+			continue
+		}
+		f.await(f.ctx, check.Durable, "a large value to be read back", func(ctx context.Context) error {
+			reply, err := oneOf(f.random, f.nodes()...).client.DB(f.strand, client.Fresh).Exec(ctx, `SELECT bytes FROM ballast WHERE id = ?`, id)
+			if err == nil && !reflect.DeepEqual(reply.Rows(), [][]any{{value}}) {
+				f.breach(check.Durable, "a value of %d bytes was acknowledged, but doesn't read back", len(value))
+			}
+			return err
+		})
 	}
 	return nil
 }

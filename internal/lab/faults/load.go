@@ -46,7 +46,7 @@ var (
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
-		[]action{(*user).queueAndCancel, (*user).queueBriefly, (*user).watch},
+		[]action{(*user).queueAndCancel, (*user).queueBriefly, (*user).watch, (*user).forecast, (*user).forecast},
 	)
 )
 
@@ -150,6 +150,8 @@ func (u *user) pay(t check.Transfer, key string, more ...client.Stmt) check.Op {
 			op.FailedAt = reply.Position
 		} else if err == nil && len(more) == 1 && more[0].SQL == check.SelectState {
 			op.State, err = stateOf(reply.Rows())
+		} else if err == nil && len(more) == 1 && more[0].SQL == selectPosition && reply.Rows()[0][0] != int64(op.Position) {
+			u.breach(check.Stamp, "transfer %d committed at %d, but saw the position %v", t.ID, op.Position, reply.Rows())
 		}
 		return err
 	})
@@ -158,9 +160,15 @@ func (u *user) pay(t check.Transfer, key string, more ...client.Stmt) check.Op {
 // keyed repeats a payment under one key until it is answered, and often after that too.
 func (u *user) keyed() check.Op { return u.repeat() }
 
-// receipted reads the state back, which must be that of the first run however often the payment is sent.
+// selectPosition writes, since in a query the function gives the position before the commit.
+const selectPosition = `UPDATE cards SET account = account WHERE account = 0 RETURNING strand_position()`
+
+// receipted reads the state or position back, which must be that of the first run however often the payment is sent.
 func (u *user) receipted() check.Op {
 	readBack := client.SQL(check.SelectState)
+	if u.node.rights == mayWrite && u.random.IntN(3) == 0 {
+		readBack = client.SQL(selectPosition)
+	}
 	if u.random.IntN(2) == 0 {
 		return u.repeat(readBack)
 	}
@@ -192,6 +200,24 @@ func (u *user) queueAndCancel() check.Op {
 		ctx, cancel := context.WithTimeout(context.Background(), pollInterval)
 		defer cancel()
 		_ = u.node.strand.Cancel(ctx, op.Ticket) // it may be too late; only the verdict counts
+	}
+	return op
+}
+
+// forecast reads with the queued writes, while one of them is on its way from the outbox to the replica.
+func (u *user) forecast() check.Op {
+	t := u.transfer()
+	t.Amount = 0
+	op := u.enqueue(check.Op{Transfer: t}, time.Time{})
+	for i := 0; i < 3 && op.Code == ""; i++ {
+		time.Sleep(u.briefly() / 4)
+		op = u.request(u.node, check.Op{Kind: check.Forecast, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+			reply, err := u.db(client.WithQueued).Exec(ctx, `SELECT count(*) FROM ledger WHERE transfer = ?`, t.ID)
+			if noteStamp(op, reply.Stamp); err != nil {
+				return err
+			}
+			return scan(reply.Rows(), &op.Count)
+		})
 	}
 	return op
 }

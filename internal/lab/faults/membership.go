@@ -38,8 +38,15 @@ func (f *fault) invite(can string, lifetime time.Duration) (i strandline.Invitat
 }
 
 func (f *fault) join(m *machine, i strandline.Invitation) (admitted bool) {
+	return f.joinWith(m, i, strandline.JoinOptions{})
+}
+
+func (f *fault) joinWith(m *machine, i strandline.Invitation, o strandline.JoinOptions) (admitted bool) {
+	if o.NoWait = true; o.RecoveryKey == "" {
+		o.As = m.name
+	}
 	return f.insist(m.node, check.Op{Kind: check.Join, Subject: i.ID}, func(ctx context.Context, _ *check.Op) error {
-		_, err := m.client.Join(ctx, i.Link, strandline.JoinOptions{As: m.name, NoWait: true})
+		_, err := m.client.Join(ctx, i.Link, o)
 		return err
 	}, failure.InviteUsed, failure.InviteExpired, failure.InviteInvalid).Code == ""
 }

@@ -79,6 +79,7 @@ var kinds = []kind{
 	{"host", diskLane, false, (*fault).replaceVoterByHost},
 	{"teller", guestLane, false, (*fault).hostTeller},
 	{"guest", guestLane, false, (*fault).hostGuest},
+	{"lost-device", guestLane, false, (*fault).loseDevice},
 	{"expired-invitation", guestLane, false, (*fault).joinLate},
 	{"revoked-invitation", guestLane, false, (*fault).revokeDuringJoin},
 	{"lull", loadLane, false, (*fault).lull},

@@ -1,0 +1,58 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// loseDevice has two new devices race to replace an admin's with its recovery key, while that one goes on working.
+// The key is judged as an invitation, and its use as a removal.
+func (f *fault) loseDevice() (err error) {
+	var machines []*machine
+	defer func() { err = errors.Join(err, each(machines, f.retire)) }()
+	for range 3 {
+		m, err := f.add(f.ctx, devnet.Device, "")
+		if err != nil {
+			return err
+		}
+		machines = append(machines, m)
+	}
+	lost := machines[0]
+	if i, ok := f.invite("admin", time.Hour); !ok || !f.join(lost, i) || !f.settleIn(lost) {
+		return nil
+	}
+	var key strandline.RecoveryKey
+	made := f.request(lost.node, check.Op{Kind: check.Invite, Lifetime: 24 * time.Hour}, func(ctx context.Context, op *check.Op) (err error) {
+		key, err = lost.strand.NewRecoveryKey(ctx)
+		op.Subject = key.ID
+		return err
+	})
+	if made.Code != "" {
+		return f.remove(lost) // a second try might be overtaken by the first, which would end its key
+	}
+	var heir atomic.Pointer[machine]
+	err = f.expel(lost, f.random.IntN(3) == 0, func() check.Op {
+		removal := check.Op{Kind: check.Remove, Node: lost.name, Subject: lost.device, Start: f.now()}
+		_ = each(machines[1:], func(m *machine) error {
+			if f.joinWith(m, strandline.Invitation{ID: key.ID, Link: key.Address}, strandline.JoinOptions{RecoveryKey: key.Key}) {
+				heir.Store(m)
+			}
+			return nil
+		})
+		if removal.End = f.now(); heir.Load() == nil {
+			removal.Code = check.NotSent // the checker has something to say of the joins
+		}
+		f.Add(removal)
+		return removal
+	})
+	if err != nil || heir.Load() == nil || !f.settleIn(heir.Load()) {
+		return err
+	}
+	return f.remove(heir.Load())
+}
