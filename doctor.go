@@ -107,6 +107,8 @@ func diagnose(status Status, err error, woken bool) Finding {
 	f := Finding{Strand: status.Strand, Severity: Problem}
 	const meanwhile = " Until then, stale reads and queued writes work."
 	switch {
+	case err == nil && status.NoCopy:
+		f.Severity, f.Summary = Healthy, "A majority answers. This device keeps no copy."
 	case err == nil && !woken:
 		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and the strand is idle at position %d.", status.Position)
 	case err == nil:

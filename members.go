@@ -59,13 +59,6 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 	return members, nil
 }
 
-func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, error) {
-	if err := s.confirm(ctx, gather(opts)); err != nil {
-		return nil, err
-	}
-	return s.strand().Roster()
-}
-
 // ownChangeWait is how long a change of roster waits to show in the local replica.
 const ownChangeWait = time.Second
 

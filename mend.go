@@ -97,7 +97,7 @@ type part struct {
 // strand returns the strand in the present node or, if that lacks it, the closed one that went before.
 func (s *Strand) strand() *part {
 	p := s.part.Load()
-	if present := s.owner.node(); present != p.node {
+	if present := s.owner.node(); present != p.node || p.Membership().GetEraseCopy() { // dropping a copy reopens the strand
 		if next, err := present.Strand(p.ID().String()); err == nil {
 			p = &part{next, present}
 			s.part.Store(p)

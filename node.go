@@ -221,6 +221,8 @@ type JoinOptions struct {
 	RecoveryKey string `json:"recovery_key,omitempty"`
 	// NoWait returns once the invitation is redeemed. One-shot writes and remote reads work from then on.
 	NoWait bool `json:"no_wait,omitempty"`
+	// NoCopy keeps no replica on this device. See [Strand.DropCopy].
+	NoCopy bool `json:"no_copy,omitempty"`
 	// Progress is called now and then while the database is copied.
 	Progress func(Progress) `json:"-"`
 }
@@ -235,12 +237,22 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 		return nil, err
 	}
 	inner := n.node()
-	joined, err := inner.Join(ctx, l, o.As)
+	join := inner.Join
+	if o.NoCopy {
+		if can, _ := caps.Parse(l.Caps); can.Has(caps.Storage) { // a link's capabilities are for show, and may be anything
+			return nil, failure.New(ErrInvalid, "the link is for a storage device, which needs a copy; it has not been used")
+		}
+		join = inner.JoinWithoutCopy
+	}
+	joined, err := join(ctx, l, o.As)
 	if err != nil {
 		return nil, err
 	}
 	s := n.wrap(inner, joined)
-	if o.RecoveryKey != "" {
+	if o.NoCopy { // the device may have joined before, with a copy
+		err = s.DropCopy(ctx)
+	}
+	if err == nil && o.RecoveryKey != "" {
 		err = s.removeLost(ctx, l.PublicKey())
 	}
 	if err := cmp.Or(err, s.nameNewDevice(ctx, o.DeviceName)); err != nil {

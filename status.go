@@ -31,6 +31,8 @@ type Status struct {
 	Can      string   `json:"can"`
 	State    State    `json:"state"`
 	Position Position `json:"position"`
+	// NoCopy says that the device keeps no replica, so that it has no position, checksum or size.
+	NoCopy bool `json:"no_copy,omitempty"`
 	// Checksum is equal on replicas that hold the same state.
 	Checksum string `json:"checksum"`
 	Bytes    int64  `json:"bytes"`
@@ -89,7 +91,7 @@ func (s *Strand) Status(ctx context.Context) (Status, error) {
 func (s *Strand) status() Status {
 	known, self, network := s.strand().Status(), s.strand().node.Device(), s.strand().node.Network()
 	status := Status{
-		Strand: s.Name(), ID: s.ID(), Device: self.String(), Member: s.Member(), State: CatchingUp,
+		Strand: s.Name(), ID: s.ID(), Device: self.String(), Member: s.Member(), State: CatchingUp, NoCopy: s.strand().KeepsNoCopy(),
 		Position: known.Position, Checksum: fmt.Sprintf("%016x", known.Checksum), Bytes: known.Bytes,
 		Storage: convert(known.Storage, ids.Device.String), Queued: known.Queued, CatchUp: progressOf(known.CatchUp),
 		Paths: map[string]Path{}, Relays: network.Relays(s.strand().ID()), Warnings: known.Warnings,

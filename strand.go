@@ -52,6 +52,9 @@ func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 
 // confirm returns once the local replica is as current as o asks.
 func (s *Strand) confirm(ctx context.Context, o options) error {
+	if s.strand().KeepsNoCopy() && !o.stale {
+		return s.strand().RenewOutline(ctx)
+	}
 	reading, err := s.strand().Read(ctx, o.readLevel())
 	if err == nil {
 		reading.Release()
@@ -118,8 +121,11 @@ func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Repl
 }
 
 // Describe prepares a statement against the local replica's schema as it is, unless given [Fresh] or [Remote].
+// With no replica it uses a storage device's.
 func (s *Strand) Describe(ctx context.Context, text string, opts ...Option) (Description, error) {
-	if o := gather(opts); !o.fresh && !o.remote {
+	if o := gather(opts); !s.strand().HasCopy() {
+		opts = append(slices.Clip(opts), Remote())
+	} else if !o.fresh && !o.remote {
 		opts = append(slices.Clip(opts), Stale())
 	}
 	tx, err := s.Begin(ctx, append(slices.Clip(opts), ReadOnly())...)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"path/filepath"
@@ -80,7 +79,8 @@ func (b *behind) run(ctx context.Context, env rig.Env) (r behindResult, err erro
 	if err := admin.Batch(ctx, economy.Schema()); err != nil {
 		return r, err
 	}
-	members, err := bed.Embed(ctx, busyMembers)
+	// The busy members keep no copies, which would have this one machine carry the gigabyte forty times.
+	members, err := bed.EmbedWith(ctx, busyMembers, strandline.JoinOptions{NoCopy: true})
 	if err != nil {
 		return r, err
 	}
@@ -97,13 +97,6 @@ func (b *behind) run(ctx context.Context, env rig.Env) (r behindResult, err erro
 	var journal load.Journal
 	if err := b.leaveBehind(ctx, admin, economy, &journal); err != nil {
 		return r, err
-	}
-	for _, db := range members {
-		for _, err := load.ReadLedger(ctx, db); err != nil; _, err = load.ReadLedger(ctx, db) {
-			if !errors.Is(err, strandline.ErrCatchingUp) {
-				return r, err
-			}
-		}
 	}
 	r.behindFigures, r.LoadAverage = b.measure(ctx, env, economy, members, sleepers, &journal), rig.LoadAverage()
 	_, r.Verdict, err = load.Audit{Economy: economy, Records: journal.Records()}.Replicas(ctx, bed.DBs(bed.Nodes()...))
@@ -122,7 +115,7 @@ func (b *behind) leaveBehind(ctx context.Context, admin load.DB, economy load.Ec
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(2)
+	group.SetLimit(8)
 	for range b.mb {
 		group.Go(func() error {
 			insert := load.Statement{SQL: "INSERT INTO message VALUES (randomblob(?))", Args: []any{int64(1e6 / messagesPerMB)}}

@@ -25,6 +25,8 @@ func (s *Server) routeJSON() {
 		"POST" + strand + "/sql":     s.admitted(with(runSQL)),
 		"GET" + strand + "/watch":    watchQuery,
 		"POST" + strand + "/watch":   with(watch),
+		"POST" + strand + "/copy":    fetchCopy,
+		"DELETE" + strand + "/copy":  dropCopy,
 		"POST" + strand + "/export":  with(export),
 		"POST" + strand + "/restore": with(restore),
 		"POST" + strand + "/recover": with(recoverStrand),

@@ -99,7 +99,7 @@ running, and use "create" or "join" in another terminal.`,
 	}
 	group("Running", a.nodeCommand(), a.relayCommand(), a.devCommand(), a.demoCommand())
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
-		a.leaveCommand(), a.forgetCommand())
+		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.exportCommand(), a.restoreCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(),
 		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())

@@ -141,7 +141,9 @@ func roundTrip(d time.Duration) string {
 	return when(d > 0, fmt.Sprintf(", %d ms", max(d.Milliseconds(), 1)))
 }
 
-func state(s strandline.Status) string { return strings.ReplaceAll(string(s.State), "_", " ") }
+func state(s strandline.Status) string {
+	return strings.ReplaceAll(string(s.State), "_", " ") + when(s.NoCopy, ", no copy")
+}
 
 // errUnhealthy sets the exit status alone, since the findings have said it all.
 var errUnhealthy = errors.New("the doctor found a problem")

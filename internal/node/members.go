@@ -9,6 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
@@ -93,6 +95,15 @@ func (n *Node) freeName(wanted string) string {
 // A device that is one already only takes the link's relays as hints, and leaves it unused.
 // After unknown_outcome the node keeps trying by itself, also across a restart.
 func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
+	return n.join(ctx, l, memberName, false)
+}
+
+// JoinWithoutCopy is Join for a device that is to keep no replica. It leaves a strand that is already held as it is.
+func (n *Node) JoinWithoutCopy(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
+	return n.join(ctx, l, memberName, true)
+}
+
+func (n *Node) join(ctx context.Context, l invite.Link, memberName string, noCopy bool) (*strand.Strand, error) {
 	memberName = strings.TrimSpace(memberName)
 	if held, err := n.Strand(l.Strand.String()); err == nil {
 		if isMember, err := held.Revisit(ctx, l, memberName); err != nil {
@@ -101,7 +112,7 @@ func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*str
 			return held, nil
 		}
 	}
-	s, isNew, err := n.invited(l, memberName)
+	s, isNew, err := n.invited(l, memberName, noCopy)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +130,7 @@ func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*str
 	return nil, err
 }
 
-func (n *Node) invited(l invite.Link, memberName string) (s *strand.Strand, isNew bool, err error) {
+func (n *Node) invited(l invite.Link, memberName string, noCopy bool) (s *strand.Strand, isNew bool, err error) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	if slot := n.slotOf(l.Strand); slot != nil {
@@ -135,8 +146,29 @@ func (n *Node) invited(l invite.Link, memberName string) (s *strand.Strand, isNe
 	if err != nil {
 		return nil, false, err
 	}
+	m.NoCopy = noCopy
 	s, err = n.add(l.Strand, m)
 	return s, true, err
+}
+
+// Reopen closes a strand and opens it again, from its membership as that now stands.
+func (n *Node) Reopen(s *strand.Strand) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	slot := n.slotOf(s.ID())
+	if slot == nil {
+		return strand.ErrClosed
+	}
+	slot.opening.Lock()
+	if slot.strand.CompareAndSwap(s, nil) {
+		_ = s.Close() // its last checkpoint no longer matters
+		n.mu.Lock()
+		slot.membership, slot.interrupted = proto.CloneOf(s.Membership()), false
+		n.mu.Unlock()
+	}
+	slot.opening.Unlock()
+	_, err := n.open(slot)
+	return err
 }
 
 // Forget deletes a strand from this device. It refuses while queued writes have no outcome.

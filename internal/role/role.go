@@ -22,12 +22,14 @@ const (
 	Following
 	// Voting has its seat in the Raft group, as a learner or a voter.
 	Voting
+	// Remote keeps no replica, and runs its SQL on the voters.
+	Remote
 	// Removed keeps what it has, and gets nothing more.
 	Removed
 )
 
 func (r Role) String() string {
-	return [...]string{"joining", "copying", "following", "voting", "removed"}[r]
+	return [...]string{"joining", "copying", "following", "voting", "remote", "removed"}[r]
 }
 
 // Task is the work that brings a device to its next role, or lets it play this one fully.
@@ -44,6 +46,8 @@ const (
 	Verify
 	// TakeSeat announces a Raft id, which the leader then adds to the group.
 	TakeSeat
+	// Outline fetches what a device with no replica must know of the roster.
+	Outline
 	// Tasks is how many there are.
 	Tasks
 )
@@ -59,6 +63,8 @@ type Facts struct {
 	Voters *wire.Council
 	// TooFarBehind says that neither a feed nor Raft will bring the replica up to date.
 	TooFarBehind bool
+	// Outlined says that the device has an outline of the roster.
+	Outlined bool
 }
 
 // Next returns the role that the facts call for, and what is to be done in it.
@@ -68,6 +74,10 @@ func Next(f Facts) (Role, Task) {
 		return Removed, None
 	case f.Membership.GetJoinedAt() == 0:
 		return Joining, Redeem
+	case f.Membership.GetNoCopy() && !f.Outlined:
+		return Remote, Outline
+	case f.Membership.GetNoCopy():
+		return Remote, None
 	case !f.Continuable() || f.TooFarBehind:
 		return Copying, Copy
 	}

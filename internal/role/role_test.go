@@ -38,6 +38,8 @@ func voter(f *role.Facts)     { chosen(f); announced(f); seated(f) }
 func demoted(f *role.Facts)   { f.Replica.Roster.Devices[self] = roster.Device{} }
 func empty(f *role.Facts)     { f.Replica = new(replica.State) }
 func invited(f *role.Facts)   { f.Membership.JoinedAt = 0 }
+func noCopy(f *role.Facts)    { f.Membership.NoCopy = true }
+func outlined(f *role.Facts)  { f.Outlined = true }
 func removed(f *role.Facts)   { f.Membership.Removed = true }
 func damaged(f *role.Facts)   { f.Replica.Damaged = true }
 func diverged(f *role.Facts)  { f.Replica.Diverged = true }
@@ -59,6 +61,9 @@ func TestTransitions(t *testing.T) {
 	}{
 		"holds a link":                        {[]change{empty, invited}, role.Joining, role.Redeem},
 		"holds a link that was refused":       {[]change{empty, invited, removed}, role.Removed, role.None},
+		"has just joined with no copy":        {[]change{empty, noCopy}, role.Remote, role.Outline},
+		"is dropping its copy":                {[]change{noCopy, outlined}, role.Remote, role.None},
+		"is fetching a copy after all":        {[]change{empty, outlined}, role.Copying, role.Copy},
 		"has just joined":                     {[]change{empty}, role.Copying, role.Copy},
 		"is up to date":                       {nil, role.Following, role.None},
 		"knows newer voters than its replica": {[]change{reelected}, role.Following, role.None},

@@ -104,7 +104,7 @@ func (s *Strand) whenNameable(index uint64, fn func(index uint64)) {
 func (s *Strand) newArbiter() *recovery.Arbiter {
 	return recovery.NewArbiter(recovery.Options{
 		Strand: s.id, Self: s.device.Self, Network: s.device.Network, Voters: s.courier, Now: s.device.Now,
-		State: s.replica.State, Membership: s.membership.Load, Remember: s.remember, Move: s.move, Go: s.once, Awake: s.device.Awake,
+		State: s.knownState, Membership: s.membership.Load, Remember: s.remember, Move: s.move, Go: s.once, Awake: s.device.Awake,
 		CatchUp: func(ctx context.Context) error {
 			_, err := s.catchUp(ctx)
 			return err
@@ -149,7 +149,7 @@ func (s *Strand) moveExclusively(m recovery.Move) error {
 	if err := s.replica.SaveDivergence(); err != nil {
 		return err
 	}
-	return s.enterHistory(m, s.replica.State())
+	return s.enterHistory(m, s.knownState())
 }
 
 // enterHistory finishes a move, given the replica's last state on the old history.

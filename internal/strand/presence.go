@@ -38,7 +38,7 @@ func (s *Strand) noteRoster() {
 			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || me.Removed && me.Since > m.GetJoinedAt()
 		})
 	}
-	for _, d := range s.presence.Update(discovery.View{Membership: s.membership.Load(), Voters: voters, Roster: r}) {
+	for _, d := range s.presence.Update(discovery.View{Membership: s.membership.Load(), Voters: voters, Roster: s.knownState().Roster}) {
 		s.device.Donor.Drop(s.id, d)
 	}
 }

@@ -39,6 +39,9 @@ func (s *Strand) Read(ctx context.Context, level Level) (*txn.Reading, error) {
 
 // readFresh shows a device the replica once that has reached a read index. It asks for one if index is 0.
 func (s *Strand) readFresh(ctx context.Context, reader ids.Device, began time.Time, index uint64) (*txn.Reading, error) {
+	if s.KeepsNoCopy() {
+		return nil, s.errNoCopy()
+	}
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return nil, err
@@ -61,6 +64,9 @@ func (s *Strand) readFresh(ctx context.Context, reader ids.Device, began time.Ti
 func (s *Strand) readStale(ctx context.Context, wait time.Duration) (*txn.Reading, error) {
 	if s.ctx.Err() != nil {
 		return nil, ErrClosed
+	}
+	if s.KeepsNoCopy() {
+		return nil, s.errNoCopy()
 	}
 	if !s.verified() && s.replica.State().Roster != nil {
 		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
@@ -156,7 +162,7 @@ func (s *Strand) catchUp(ctx context.Context) (uint64, error) {
 	if err == nil {
 		err = s.finishWaiting(ctx, began, index)
 	}
-	if err == nil && !s.verified() {
+	if err == nil && !s.verified() && !s.KeepsNoCopy() {
 		err = s.remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
 	}
 	return index, err
@@ -173,6 +179,9 @@ func (s *Strand) finishWaiting(ctx context.Context, began time.Time, index uint6
 // WaitApplied returns once the replica has reached a committed index. It gives up if that takes so long that the caller
 // had better hear of it, and sooner if the replica stands still for a reason that won't soon pass.
 func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
+	if s.KeepsNoCopy() {
+		return s.RenewOutline(ctx)
+	}
 	for began := time.Now(); ; {
 		state := s.replica.State()
 		if state.Usable() && state.Index >= index {
@@ -205,14 +214,21 @@ func (s *Strand) stuck() bool {
 	return s.replica.Full() || p != nil && (p.Total > shortCopy || s.device.Metered.Load())
 }
 
-// WaitReady returns once the device has a copy of the strand that it can read.
+func (s *Strand) ready() bool {
+	if s.KeepsNoCopy() {
+		return s.outline.roster.Load() != nil
+	}
+	return s.replica.State().Usable() && s.verified()
+}
+
+// WaitReady returns once the device has a copy of the strand that it can read, or needs none.
 func (s *Strand) WaitReady(ctx context.Context) error {
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return err
 	}
 	defer done()
-	err = s.replica.Advanced().Until(ctx, func() bool { return s.replica.State().Usable() && s.verified() || s.Removed() })
+	err = s.replica.Advanced().Until(ctx, func() bool { return s.ready() || s.Removed() })
 	if s.Removed() {
 		return errRemoved
 	}

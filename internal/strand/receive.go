@@ -109,6 +109,9 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if call.GetRollCall() {
 		return s.answerRollCall(ctx, from)
 	}
+	if call.GetOutline() != nil {
+		return s.serveOutline(ctx, from, call, promise)
+	}
 	if step := call.GetStep(); step != nil {
 		return s.serveStep(ctx, from, step, promise)
 	}

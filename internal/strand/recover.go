@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/recovery"
+	"github.com/strandline/strandline/internal/replica"
 )
 
 // Recovery says where a recovered strand went on from.
@@ -44,9 +45,11 @@ func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey) (Recov
 }
 
 func (s *Strand) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) error {
-	r, err := s.Roster()
-	if err != nil {
-		return err
+	r := s.replica.State().Roster
+	if s.KeepsNoCopy() {
+		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does")
+	} else if r == nil {
+		return replica.ErrCopying
 	}
 	authority := s.device.Self
 	if key != nil {

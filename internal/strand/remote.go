@@ -99,7 +99,11 @@ func (c remoteCaller) askAny(ctx context.Context) (_ *wire.Reply, voter ids.Devi
 	// The leader is asked again last, in case only a message was lost.
 	leader := s.courier.Leader()
 	others := slices.DeleteFunc(s.sources(false), func(d ids.Device) bool { return d == leader })
-	return c.ask(ctx, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
+	reply, voter, err := c.ask(ctx, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
+	if errors.Is(err, failure.Removed) { // the voter has said so of a fresh state
+		s.NoteRemoval()
+	}
+	return reply, voter, err
 }
 
 // ask calls each target when the one before has failed or fallen silent. It gives up at the first silence after patience.

@@ -89,6 +89,8 @@ func (s *Strand) perform(ctx context.Context, todo role.Task) error {
 		return s.joiner.Resume(ctx)
 	case role.Copy:
 		return s.copyPages(ctx)
+	case role.Outline:
+		return s.RenewOutline(ctx)
 	case role.Verify:
 		return s.verify(ctx)
 	case role.TakeSeat:
@@ -102,6 +104,7 @@ func (s *Strand) facts() role.Facts {
 	return role.Facts{
 		Self: s.device.Self, Disk: s.device.Witness.Disk(), Membership: s.membership.Load(),
 		Replica: s.replica.State(), Voters: s.courier.Voters(), TooFarBehind: s.mustReach.Load() != 0,
+		Outlined: s.outline.roster.Load() != nil,
 	}
 }
 
@@ -309,6 +312,7 @@ func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
 			s.presence.Reached(standing.GetApplied(), state.Index)
 		}
 		s.outbox.Retry()
+		s.renewOutlineIfOld()
 	}
 	v := s.voter.Load()
 	switch {

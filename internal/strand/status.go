@@ -34,7 +34,7 @@ type Status struct {
 func (s *Strand) Status() Status {
 	state, v := s.replica.State(), s.voter.Load()
 	status := Status{
-		Ready: state.Usable() && s.verified(), Removed: s.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
+		Ready: s.ready(), Removed: s.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
 		Leader: s.courier.Leader(), Storage: council.Devices(s.courier.Voters()), Queued: s.outbox.Waiting(), CatchUp: s.copying.Load(),
 	}
 	if head, err := s.show(s.ctx, Stale); err == nil {
@@ -95,6 +95,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	}
 	warn(state.Roster != nil && state.Roster.Devices[s.device.Self].Storage && !state.Seat(s.facts().Seat()).GetVoting(),
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
+	warn(m.GetNoCopy() && s.knownState().Roster != nil && s.knownState().Roster.Devices[s.device.Self].Storage,
+		"this device is meant to store the strand, but keeps no copy. Fetch one with `strandline copy`")
 	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
 	warn(s.device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
 		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))

@@ -89,6 +89,7 @@ type Strand struct {
 	direct  numbering
 
 	transactions *txn.Manager
+	outline      outline
 
 	ctx    context.Context //nolint:containedctx // the strand's lifetime
 	cancel context.CancelCauseFunc
@@ -149,10 +150,12 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.forgetful.Store(m.GetForgetful())
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.steward = task.NewWorker(s.adjust)
-	var err error
-	s.replica, err = replica.Open(replica.Options{
-		Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
-	})
+	err := s.prepareWithoutCopy(m)
+	if err == nil {
+		s.replica, err = replica.Open(replica.Options{
+			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.log, KeepLog: s.keepLog, Changed: s.replicaChanged,
+		})
+	}
 	if err == nil {
 		s.transactions = txn.New(s.ctx, txnHost{s}, s.replica, d.Pool)
 		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
@@ -317,9 +320,9 @@ func (s *Strand) Member() string {
 	return s.membership.Load().GetMember()
 }
 
-// Roster returns the roster as of the local replica.
+// Roster returns the roster as of the local replica, or the outline of a device that has none.
 func (s *Strand) Roster() (*roster.Roster, error) {
-	if r := s.replica.State().Roster; r != nil {
+	if r := s.knownState().Roster; r != nil {
 		return r, nil
 	}
 	return nil, replica.ErrCopying

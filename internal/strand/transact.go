@@ -15,9 +15,6 @@ import (
 // Transactions returns what runs the device's interactive transactions.
 func (s *Strand) Transactions() *txn.Manager { return s.transactions }
 
-// KeepsNoCopy reports whether the device does without a replica.
-func (s *Strand) KeepsNoCopy() bool { return false }
-
 // txnHost is the strand as package txn sees it. [txn.Host] documents its methods.
 type txnHost struct{ s *Strand }
 

@@ -27,7 +27,7 @@ type miss struct {
 // behind reports whether the replica is known not to be worth waiting for.
 func (m *Manager) behind() bool {
 	missed := m.missed.Load()
-	return m.host.Copying() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < missLasts
+	return m.host.Copying() || m.host.KeepsNoCopy() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < missLasts
 }
 
 // reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.

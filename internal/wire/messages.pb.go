@@ -2052,13 +2052,14 @@ type Call struct {
 	//	*Call_RemoteRead
 	//	*Call_Enlist
 	//	*Call_Step
+	//	*Call_Outline
 	//	*Call_Progress
 	//	*Call_LogEnd
 	//	*Call_LogEntries
 	//	*Call_Appeal
 	//	*Call_RollCall
 	Request isCall_Request `protobuf_oneof:"request"`
-	// With pages: the history whose pages are wanted.
+	// With pages or an outline: the history that they must be of.
 	History       uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2144,6 +2145,15 @@ func (x *Call) GetStep() *Step {
 	return nil
 }
 
+func (x *Call) GetOutline() *Outline {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Outline); ok {
+			return x.Outline
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetProgress() bool {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Progress); ok {
@@ -2216,6 +2226,10 @@ type Call_Step struct {
 	Step *Step `protobuf:"bytes,20,opt,name=step,proto3,oneof"`
 }
 
+type Call_Outline struct {
+	Outline *Outline `protobuf:"bytes,21,opt,name=outline,proto3,oneof"`
+}
+
 type Call_Progress struct {
 	Progress bool `protobuf:"varint,5,opt,name=progress,proto3,oneof"` // how far has your replica got?
 }
@@ -2243,6 +2257,8 @@ func (*Call_RemoteRead) isCall_Request() {}
 func (*Call_Enlist) isCall_Request() {}
 
 func (*Call_Step) isCall_Request() {}
+
+func (*Call_Outline) isCall_Request() {}
 
 func (*Call_Progress) isCall_Request() {}
 
@@ -2317,6 +2333,51 @@ func (x *Appeal) GetFounder() []byte {
 	return nil
 }
 
+// Outline asks a voter for the present roster, for a device that keeps no copy. The body of the reply is roster.Outline's.
+type Outline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Whole         bool                   `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outline) Reset() {
+	*x = Outline{}
+	mi := &file_messages_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outline) ProtoMessage() {}
+
+func (x *Outline) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outline.ProtoReflect.Descriptor instead.
+func (*Outline) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Outline) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 // Step is part of a transaction that runs in a session on a voter. One with no program ends the session.
 type Step struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2337,7 +2398,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2410,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2423,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -2426,7 +2487,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2499,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2512,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2488,7 +2549,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2561,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2574,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2561,7 +2622,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2634,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2647,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2682,7 +2743,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2755,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2768,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2728,7 +2789,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2801,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2814,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ticket) GetName() string {
@@ -2808,7 +2869,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2881,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2894,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3021,14 +3082,15 @@ const file_messages_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x1d\n" +
 	"\tStaleDisk\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\"\xba\x03\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\"\xf0\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
 	"\vremote_read\x18\x03 \x01(\fH\x00R\n" +
 	"remoteRead\x121\n" +
 	"\x06enlist\x18\x04 \x01(\v2\x17.strandline.wire.EnlistH\x00R\x06enlist\x12+\n" +
-	"\x04step\x18\x14 \x01(\v2\x15.strandline.wire.StepH\x00R\x04step\x12\x1c\n" +
+	"\x04step\x18\x14 \x01(\v2\x15.strandline.wire.StepH\x00R\x04step\x124\n" +
+	"\aoutline\x18\x15 \x01(\v2\x18.strandline.wire.OutlineH\x00R\aoutline\x12\x1c\n" +
 	"\bprogress\x18\x05 \x01(\bH\x00R\bprogress\x124\n" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
@@ -3040,7 +3102,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Appeal\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\afounder\x18\x03 \x01(\fR\afounder\"\xb7\x01\n" +
+	"\afounder\x18\x03 \x01(\fR\afounder\"\x1f\n" +
+	"\aOutline\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xb7\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x1a\n" +
@@ -3094,7 +3158,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),       // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),      // 1: strandline.wire.Envelope
@@ -3119,13 +3183,14 @@ var file_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),     // 20: strandline.wire.StaleDisk
 	(*Call)(nil),          // 21: strandline.wire.Call
 	(*Appeal)(nil),        // 22: strandline.wire.Appeal
-	(*Step)(nil),          // 23: strandline.wire.Step
-	(*LogAfter)(nil),      // 24: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 25: strandline.wire.Enlist
-	(*Reply)(nil),         // 26: strandline.wire.Reply
-	(*Unknown)(nil),       // 27: strandline.wire.Unknown
-	(*Ticket)(nil),        // 28: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 29: strandline.wire.Whereabouts
+	(*Outline)(nil),       // 23: strandline.wire.Outline
+	(*Step)(nil),          // 24: strandline.wire.Step
+	(*LogAfter)(nil),      // 25: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 26: strandline.wire.Enlist
+	(*Reply)(nil),         // 27: strandline.wire.Reply
+	(*Unknown)(nil),       // 28: strandline.wire.Unknown
+	(*Ticket)(nil),        // 29: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 30: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -3137,9 +3202,9 @@ var file_messages_proto_depIdxs = []int32{
 	15, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	18, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	21, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	26, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	27, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	28, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	27, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	28, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	29, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	20, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
@@ -3155,20 +3220,21 @@ var file_messages_proto_depIdxs = []int32{
 	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
 	19, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
 	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	25, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	23, // 28: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	24, // 29: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	24, // 30: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	22, // 31: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	4,  // 32: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	2,  // 33: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 34: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 35: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	24, // 28: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	23, // 29: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	25, // 30: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	25, // 31: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	22, // 32: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	4,  // 33: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	2,  // 34: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 35: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 36: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3199,6 +3265,7 @@ func file_messages_proto_init() {
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
 		(*Call_Step)(nil),
+		(*Call_Outline)(nil),
 		(*Call_Progress)(nil),
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
@@ -3211,7 +3278,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -535,7 +535,12 @@ type Membership struct {
 	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
 	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
 	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
-	RelayHints    []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
+	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
+	// The device keeps no replica, and the one that it had may still have to be deleted.
+	NoCopy    bool `protobuf:"varint,50,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
+	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
+	// What such a device knows of the roster, as JSON. It is fetched again if it can't be read.
+	Outline       []byte `protobuf:"bytes,52,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +725,27 @@ func (x *Membership) GetOpenAppeals() []*OpenAppeal {
 func (x *Membership) GetRelayHints() []string {
 	if x != nil {
 		return x.RelayHints
+	}
+	return nil
+}
+
+func (x *Membership) GetNoCopy() bool {
+	if x != nil {
+		return x.NoCopy
+	}
+	return false
+}
+
+func (x *Membership) GetEraseCopy() bool {
+	if x != nil {
+		return x.EraseCopy
+	}
+	return false
+}
+
+func (x *Membership) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
 	}
 	return nil
 }
@@ -1091,7 +1117,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xcc\x05\n" +
+	"\x04KEPT\x10\x02\"\x9e\x06\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1121,7 +1147,11 @@ const file_records_proto_rawDesc = "" +
 	"floorIndex\x12>\n" +
 	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
-	"relayHints\"\xa5\x01\n" +
+	"relayHints\x12\x17\n" +
+	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
+	"\n" +
+	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
+	"\aoutline\x184 \x01(\fR\aoutline\"\xa5\x01\n" +
 	"\n" +
 	"OpenAppeal\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +

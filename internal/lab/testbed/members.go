@@ -43,6 +43,11 @@ func (b *Bed) Applications(level client.Level, nodes ...*devnet.Process) []load.
 // Embed starts devices inside this process, each a new member of the strand, and reaches them through the Go API.
 // They share one NAT, so unless the bed is bare the process must have been through netlab.Isolate. Call it once.
 func (b *Bed) Embed(ctx context.Context, count int) ([]load.DB, error) {
+	return b.EmbedWith(ctx, count, strandline.JoinOptions{})
+}
+
+// EmbedWith is Embed for devices that join in another way.
+func (b *Bed) EmbedWith(ctx context.Context, count int, o strandline.JoinOptions) ([]load.DB, error) {
 	if b.Lab != nil {
 		if _, err := b.Lab.AddSelf("embedded", netlab.Cone, b.options.Profile.Device); err != nil {
 			return nil, err
@@ -65,7 +70,7 @@ func (b *Bed) Embed(ctx context.Context, count int) ([]load.DB, error) {
 			if err != nil {
 				return fmt.Errorf("invite %s: %w", name, err)
 			}
-			strand, err := node.Join(ctx, invitation.Link, strandline.JoinOptions{})
+			strand, err := node.Join(ctx, invitation.Link, o)
 			if err != nil {
 				return fmt.Errorf("join as %s: %w", name, err)
 			}

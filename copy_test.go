@@ -1,0 +1,146 @@
+package strandline_test
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+)
+
+func (n *network) joinWithoutCopy(name, can string) *peer {
+	p := n.open(strandline.Config{})
+	invitation := must(n.root.Invite(n.ctx, strandline.InviteOptions{Can: can}))
+	p.Strand = must(p.node.Join(n.ctx, invitation.Link, strandline.JoinOptions{As: name, NoCopy: true}))
+	return p
+}
+
+// pageBytes is the size of a peer's page files.
+func (p *peer) pageBytes() (size int64) {
+	must(0, filepath.WalkDir(p.config.Dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() && strings.Contains(path, p.ID()) {
+			size += must(d.Info()).Size()
+		}
+		return nil
+	}))
+	return size
+}
+
+func (n *network) payTen(p *peer) {
+	n.Helper()
+	n.is(errOf(p.Update(n.ctx, func(tx *strandline.Tx) error {
+		var balance int
+		if err := tx.QueryRow(firstBalance).Scan(&balance); err != nil {
+			return err
+		}
+		return errOf(tx.Exec("UPDATE accounts SET balance = ? WHERE id = 1", balance-10))
+	})), nil)
+}
+
+func TestADeviceWithNoCopyDoesAllThatNeedsNone(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.joinWithoutCopy("ada", "write,invite")
+	for _, want := range []string{"[[70]]", "[[40]]"} {
+		n.payTen(ada)
+		tx := must(ada.DB().BeginTx(n.ctx, nil))
+		if rows := must(must(tx.Exec("UPDATE accounts SET balance = balance - 10 WHERE id = 1")).RowsAffected()); rows != 1 {
+			t.Errorf("%d rows were changed", rows)
+		}
+		n.is(tx.Commit(), nil)
+		must(ada.Await(n.ctx, must(ada.Queue(n.ctx, statements("UPDATE accounts SET balance = balance - 10 WHERE id = 1")))))
+		if r := n.shows(ada, firstBalance, want); !r.Remote || r.Stale {
+			t.Errorf("the read was stamped %+v", r.Stamp)
+		}
+		n.is(ada.node.SyncOnce(n.ctx), nil)
+		ada.restart()
+	}
+	if d := must(ada.Describe(n.ctx, firstBalance)); d.Columns[0].Name != "balance" {
+		t.Errorf("the description is %+v", d)
+	}
+	must(n.open(strandline.Config{}).node.Join(n.ctx, must(ada.Invite(n.ctx, strandline.InviteOptions{Name: "ben"})).Link, strandline.JoinOptions{}))
+	if members := must(ada.Members(n.ctx)); len(members) != 3 {
+		t.Errorf("the members are %+v", members)
+	}
+	if s := must(ada.Status(n.ctx)); !s.NoCopy || s.State != strandline.Ready || !strings.Contains(s.Can, "invite") || ada.pageBytes() > 64<<10 {
+		t.Errorf("the status is %+v, with %d bytes of pages", s, ada.pageBytes())
+	}
+	n.is(errOf(ada.Query(n.ctx, strandline.SQL(firstBalance), strandline.Stale())), strandline.ErrInvalid)
+	n.is(errOf(ada.Export(n.ctx, filepath.Join(t.TempDir(), "x.db"))), strandline.ErrInvalid)
+	for _, err := range ada.Watch(n.ctx, strandline.SQL(firstBalance)) {
+		n.is(err, strandline.ErrInvalid)
+	}
+
+	must(n.root.Remove(n.ctx, "ada"))
+	n.is(errOf(ada.Query(n.ctx, strandline.SQL(firstBalance))), strandline.ErrRemoved)
+	n.is(ada.node.Forget("market"), nil)
+}
+
+func TestACopyCanBeDroppedAndFetchedAgain(t *testing.T) {
+	n := newNetwork(t)
+	must(n.root.Exec(n.ctx, "INSERT INTO notes(body) VALUES (randomblob(2e6))"))
+	ada := n.join("ada", "write")
+	handle := must(ada.node.Strand("market"))
+	for _, want := range []string{"[[90]]", "[[80]]"} {
+		if ada.pageBytes() < 2e6 {
+			t.Fatalf("the copy takes %d bytes", ada.pageBytes())
+		}
+		n.is(ada.DropCopy(n.ctx), nil)
+		if ada.pageBytes() > 64<<10 {
+			t.Fatalf("%d bytes are left", ada.pageBytes())
+		}
+		n.payTen(&peer{Strand: handle})
+		n.is(ada.FetchCopy(), nil)
+		n.is(ada.WaitReady(n.ctx, nil), nil)
+		n.shows(ada, firstBalance, want, strandline.Stale())
+	}
+}
+
+func TestANeededCopyIsNotDropped(t *testing.T) {
+	n := newNetwork(t)
+	n.is(n.root.DropCopy(n.ctx), strandline.ErrInvalid)
+	link := must(n.root.Invite(n.ctx, strandline.InviteOptions{Can: "storage"})).Link
+	n.is(errOf(n.open(strandline.Config{}).node.Join(n.ctx, link, strandline.JoinOptions{NoCopy: true})), strandline.ErrInvalid)
+
+	ada := n.join("ada", "write")
+	n.root.node.Close()
+	n.is(ada.DropCopy(n.ctx), strandline.ErrNoQuorum)
+	n.shows(ada, firstBalance, "[[100]]", strandline.Stale())
+}
+
+func TestADeviceWithNoCopyFollowsTheStrandThroughARecovery(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		admin := b.voters[0].Strands()[0]
+		must(admin.Grant(b.Context(), device.Member(), "admin"))
+		must(0, device.DropCopy(b.Context()))
+		must(device.Exec(b.Context(), "UPDATE flag SET n = 1"))
+		must(admin.Query(b.Context(), strandline.SQL("SELECT 1")))
+		must(0, errors.Join(b.voters[1].Close(), b.voters[2].Close()))
+		if _, err := device.Recover(b.Context()); !errors.Is(err, strandline.ErrInvalid) {
+			b.Errorf("a recovery with no copy gave %v", err)
+		}
+		must(admin.Recover(b.Context()))
+		time.Sleep(time.Minute)
+		must(device.Update(b.Context(), func(tx *strandline.Tx) error { return errOf(tx.Exec("UPDATE flag SET n = ?", flagIn(tx)+1)) }))
+		must(admin.View(b.Context(), func(tx *strandline.Tx) error {
+			if n := flagIn(tx); n != 2 {
+				b.Errorf("the flag is %d", n)
+			}
+			return nil
+		}))
+	})
+}
+
+func TestADeviceWithNoCopyLearnsOfNewRelaysAndVoters(t *testing.T) {
+	n := newNetwork(t)
+	ada, heir := n.joinWithoutCopy("ada", "write"), n.join("heir", "admin,storage")
+	n.awaitVoters(heir, 2)
+	must(heir.AddRelay(n.ctx, n.startRelay().Address()))
+	must(heir.Remove(n.ctx, "root"))
+	n.root.node.Close()
+	ada.restart()
+	n.eventually("ada finds the new voter", func() bool { return errOf(ada.Query(n.ctx, strandline.SQL(firstBalance))) == nil })
+	n.eventually("ada knows both relays", func() bool { return len(must(ada.Status(n.ctx)).Relays) == 2 })
+}

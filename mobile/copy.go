@@ -1,0 +1,24 @@
+package mobile
+
+import (
+	"context"
+
+	"github.com/strandline/strandline"
+)
+
+// JoinWithoutCopy is [Node.Join] for a phone that is to keep no replica. See [Strand.DropCopy].
+func (n *Node) JoinWithoutCopy(link, name string) (*Strand, error) {
+	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
+		return n.wrap(n.node.Join(ctx, link, strandline.JoinOptions{As: name, NoCopy: true}))
+	})
+}
+
+// DropCopy deletes the phone's replica, and keeps its membership and its outbox. From then on transactions and fresh
+// reads run on a storage device, and stale reads and Watch fail. It needs the network.
+func (s *Strand) DropCopy() error {
+	_, err := call(s, func(ctx context.Context) (any, error) { return nil, s.strand.DropCopy(ctx) })
+	return err
+}
+
+// FetchCopy has a phone that keeps no replica start on one. [Strand.WaitReady] waits for it.
+func (s *Strand) FetchCopy() error { return coded(s.strand.FetchCopy()) }
