@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,12 +15,13 @@ import (
 )
 
 type relayOptions struct {
-	listen, metrics hostPort
-	announce        string
-	maxReservations uint32
-	bandwidth       byteRate
-	drain           time.Duration
-	log             logOptions
+	listen, metrics     hostPort
+	announce, successor string
+	monthlyTraffic      byteCount
+	maxReservations     uint32
+	bandwidth           byteRate
+	drain               time.Duration
+	log                 logOptions
 }
 
 func (a *app) relayCommand() *cobra.Command {
@@ -42,10 +42,14 @@ When told to stop, it first moves its devices to other relays.`,
 	flags.StringVar(&o.announce, "announce", "", "put this public `NAME` or NAME:PORT in the address")
 	flags.Uint32Var(&o.maxReservations, "max-reservations", 50_000, "be home to at most `N` devices")
 	flags.Var(&o.bandwidth, "bandwidth", "forward at most this much a second, as in 100Mbit or 12MB")
+	flags.Var(&o.monthlyTraffic, "monthly-traffic", "turn devices away after sending this much in a calendar month, as in 500GB")
+	flags.StringVar(&o.successor, "successor", "", "retire, and send devices to the relay with this `ADDRESS`")
 	flags.Var(&o.metrics, "metrics", "serve /metrics here, with no password")
 	flags.DurationVar(&o.drain, "drain", 10*time.Second, "when stopping, give devices this `TIME` to move")
 	o.log.register(cmd)
 	must(cmd.MarkFlagRequired("listen"))
+	cmd.AddCommand(a.relayUsageCommand())
+	cmd.AddCommand(a.relayBanCommands()...)
 	return cmd
 }
 
@@ -53,7 +57,7 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 	if o.maxReservations == 0 {
 		return usagef("--max-reservations must be at least 1")
 	}
-	dir, err := a.dataDir()
+	dir, err := a.relayDir()
 	if err != nil {
 		return err
 	}
@@ -66,7 +70,7 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 		defer server.Close()
 	}
 	server, err := relay.Start(relay.Config{
-		Dir:    filepath.Join(dir, "relay"), // so that a node can share the data folder
+		Dir: dir, MonthlyTraffic: int64(o.monthlyTraffic), Successor: clean(o.successor),
 		Listen: string(o.listen), Announce: o.announce, MaxReservations: int(o.maxReservations), Bandwidth: int64(o.bandwidth),
 		Logger: log, Metrics: metrics,
 	})
@@ -77,7 +81,11 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 	if err := a.tell(object{"address": server.Address()}, "%s", server.Address()); err != nil {
 		return errors.Join(err, server.Close())
 	}
-	if o.log.format != "json" { // which programs read from the same stream
+	switch {
+	case o.log.format == "json": // which programs read from the same stream
+	case o.successor != "":
+		a.note("The relay has retired. Keep it running until its strands have moved, and devices that sleep have had time to hear.")
+	default:
 		a.note("The relay is running. Give its address to `strandline node --relay`, and only to people you mean to serve.")
 	}
 

@@ -28,8 +28,6 @@ func (t *turn) admit(up hop.Up, p *datagram.Packet) bool {
 	switch {
 	case up.Kind == hop.KindUp:
 		t.refuse(p, up.Conn, hop.Unknown)
-	case t.usage.overQuota():
-		t.refuse(p, up.Conn, hop.OverQuota)
 	case up.Kind == hop.KindTicket:
 		if identity, ok := t.checker.OpenTicket(up, t.now); ok {
 			return t.enter(identity, up, p)

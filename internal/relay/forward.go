@@ -47,7 +47,7 @@ func (t *turn) finish() {
 		bytes += len(p.Data) + datagram.Overhead
 	}
 	t.batch.Send(t.socket)
-	t.usage.add(bytes)
+	t.meter.sent.Add(int64(bytes))
 	for class, n := range t.forwarded {
 		if n > 0 {
 			t.metrics.forwarded[class].Add(float64(n))
@@ -78,6 +78,10 @@ func (t *turn) take(p *datagram.Packet) bool {
 	up, ok := hop.ParseUp(p.Data)
 	if !ok {
 		t.refuseOtherVersion(p)
+		return false
+	}
+	if t.meter.overQuota() {
+		t.refuse(p, up.Conn, hop.OverQuota)
 		return false
 	}
 	if g := t.registry.guest(up.Conn); g != nil {

@@ -14,7 +14,19 @@ import (
 	"github.com/strandline/strandline/internal/secretfile"
 )
 
-const secretPrefix = "strandline-1:"
+const (
+	secretPrefix = "strandline-1:"
+	keyFile      = "relay.key"
+)
+
+// checkFolder keeps a command that was given the wrong folder from seeming to work.
+func checkFolder(dir string) error {
+	_, err := os.Stat(filepath.Join(dir, keyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("no relay has run in %s; give the same --data as the relay has", filepath.Dir(dir))
+	}
+	return err
+}
 
 // loadIdentity reads the relay's key and pass, and makes whichever is missing.
 // They are separate files so that an operator can change the pass by deleting one.
@@ -25,7 +37,7 @@ func loadIdentity(dir string) (ed25519.PrivateKey, Pass, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, Pass{}, err
 	}
-	seed, err := loadSecret(filepath.Join(dir, "relay.key"), ed25519.SeedSize)
+	seed, err := loadSecret(filepath.Join(dir, keyFile), ed25519.SeedSize)
 	if err != nil {
 		return nil, Pass{}, err
 	}

@@ -40,6 +40,8 @@ func newMetrics(s *Server) *metrics {
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
 		gauge("max_reservations", "The limit on reservations.", func() int { return s.registry.maxReservations }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts(counter("month_sent_bytes", "What it has sent in this calendar month.")),
+			func() float64 { return float64(s.meter.sent.Load()) }),
 		gauge("record_bytes", "Memory held by rendezvous records.", s.board.Bytes),
 	}
 	return m

@@ -37,7 +37,7 @@ const noticesTogether = 100
 
 // Config says how to run a relay.
 type Config struct {
-	// Dir keeps the relay's key and pass.
+	// Dir keeps the relay's key and pass, its bans and its counts of traffic.
 	Dir string
 	// Listen is HOST:PORT, for UDP and TCP. Port 0 picks a free one.
 	Listen string
@@ -47,6 +47,8 @@ type Config struct {
 	MaxReservations int
 	// Bandwidth caps what the relay sends, headers included, in bytes a second. Zero means no cap.
 	Bandwidth int64
+	// MonthlyTraffic caps what the relay sends in a calendar month, in bytes. Zero means no cap.
+	MonthlyTraffic int64
 	// Successor retires the relay. It is the address of another, which devices use in this one's place.
 	Successor string
 	Logger    *slog.Logger
@@ -70,7 +72,7 @@ type Server struct {
 	registry *registry
 	board    rendezvous.Board
 	shaper   *shaper
-	usage    usage
+	meter    *meter
 	bans     bans
 	// held counts the frames that wait for an address to be proved.
 	held       atomic.Int32
@@ -85,8 +87,8 @@ type Server struct {
 
 // Start runs a relay.
 func Start(c Config) (*Server, error) {
-	if c.MaxReservations < 0 || c.Bandwidth < 0 {
-		return nil, errors.New("start relay: the limits on reservations and bandwidth can't be negative")
+	if c.MaxReservations < 0 || c.Bandwidth < 0 || c.MonthlyTraffic < 0 {
+		return nil, errors.New("start relay: the limits on reservations and traffic can't be negative")
 	}
 	key, pass, err := loadIdentity(c.Dir)
 	if err != nil {
@@ -102,6 +104,7 @@ func Start(c Config) (*Server, error) {
 		registry:   newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
 		oldRelease: rate.Sometimes{Interval: time.Hour},
 	}
+	s.bans.dir = c.Dir
 	s.metrics = newMetrics(s)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	if err := s.start(c); err != nil {
@@ -116,6 +119,13 @@ func (s *Server) start(c Config) (err error) {
 		return err
 	}
 	if err := s.listen(c); err != nil {
+		return err
+	}
+	if err := s.bans.load(); err != nil {
+		return err
+	}
+	// This comes after the port is had, so that a second start by mistake leaves the counts alone.
+	if s.meter, err = openMeter(c.Dir, c.MonthlyTraffic, time.Now()); err != nil {
 		return err
 	}
 	if s.address.HostPort, err = announced(c.Announce, s.sockets[0].Local()); err != nil {
@@ -145,12 +155,15 @@ func (s *Server) retire(successor string) error {
 		return nil
 	}
 	a, err := ParseAddress(successor)
-	if err == nil && a.Key == s.address.Key {
-		err = errors.New("a relay can't succeed itself")
+	if err != nil {
+		return fmt.Errorf("its successor is %w", err)
+	}
+	if a.Key == s.address.Key {
+		return errors.New("a relay can't succeed itself")
 	}
 	s.successor = a.String()
 	s.leaving.Store(true)
-	return err
+	return nil
 }
 
 // listen opens a socket for each core. TCP comes first, because only it fails if another relay has the port.
@@ -177,22 +190,31 @@ func (s *Server) listen(c Config) (err error) {
 	}
 }
 
-// sweep forgets the connections that have fallen silent, and now and then the records that have expired.
+// sweep forgets the connections that have fallen silent or may not stay, and now and then the records that have expired.
 func (s *Server) sweep() {
-	records := rate.Sometimes{Interval: time.Hour}
+	records, complaints := rate.Sometimes{Interval: time.Hour}, rate.Sometimes{Interval: time.Hour}
+	wasSpent := false
 	for task.Sleep(s.ctx, timing.Sweep) {
-		now := time.Now()
+		now, spent, banError := time.Now(), s.meter.overQuota(), s.bans.load()
 		for _, g := range s.registry.all() {
-			if g.silentFor(now) > timing.ConnIdle {
+			if s.meter.collect(g); spent || s.bans.has(g.Device) || g.silentFor(now) > timing.ConnIdle {
 				s.remove(g)
 			}
 		}
+		if spent && !wasSpent {
+			s.log.Warn("the relay has sent all that it may this month, and turns devices away until the next")
+		}
+		if err := errors.Join(banError, s.meter.save(now, spent != wasSpent)); err != nil {
+			complaints.Do(func() { s.log.Warn("can't read the bans, or save the counts of traffic", "error", err) })
+		}
+		wasSpent = spent
 		records.Do(func() { s.board.Sweep(now) })
 	}
 }
 
 func (s *Server) remove(g *guest) {
 	s.registry.leave(g)
+	s.meter.collect(g)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.takeHeld(&s.held)
@@ -248,6 +270,14 @@ func (s *Server) Close() error {
 		}
 		s.running.Wait()
 		s.metrics.unregister()
+		if s.meter != nil {
+			for _, g := range s.registry.all() {
+				s.meter.collect(g)
+			}
+			if err := s.meter.save(time.Now(), true); err != nil {
+				s.log.Warn("can't save the counts of traffic", "error", err)
+			}
+		}
 	})
 	return nil
 }
