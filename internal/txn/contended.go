@@ -24,7 +24,7 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 	if !t.ran && t.options.Level == Fresh && !t.options.ReadOnly {
 		t.opening = s.SQL
 		if hot, alone := m.conflictsAfter(s.SQL); hot {
-			if err := t.lineUp(ctx, t.local.Record, contention.Claim{Topic: topicOf(s), Alone: alone || hot}); err != nil {
+			if err := t.lineUp(ctx, t.local.Record, contention.Claim{Topic: topicOf(s), Alone: alone}); err != nil {
 				return nil, err
 			}
 		}
