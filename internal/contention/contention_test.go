@@ -278,9 +278,9 @@ func TestAPlaceWaitsForItsTopicAndItsBase(t *testing.T) {
 		defer g.Open()
 		admit := g.Admit(10)
 		for _, want := range []uint64{3, 0} {
-			granted, claim := admit([]uint64{1}, false)
-			if claim.Topic != want {
-				t.Errorf("topic %d was admitted, want %d", claim.Topic, want)
+			granted, topic := admit([]uint64{1}, false)
+			if topic != want {
+				t.Errorf("topic %d was admitted, want %d", topic, want)
 			}
 			if granted != nil {
 				granted <- 1

@@ -45,12 +45,10 @@ type Gate[T any] struct {
 	answered    time.Time
 	grown       int // the length allowed out of turn, if over shortChain
 	turn        bool
-	// rivals is how many transactions that must be first may join the next chain all the same, in case the first loses.
-	rivals     int
-	retries    int // expected, from the last chain's conflicts
-	stragglers int
-	doomed     int     // links of the latest chain that conflicted within it
-	overlap    float64 // how many places may be open beside the first
+	retries     int // expected, from the last chain's conflicts
+	stragglers  int
+	doomed      int     // links of the latest chain that conflicted within it
+	overlap     float64 // how many places may be open beside the first
 }
 
 // Claim is what a transaction asks of its place.
@@ -145,22 +143,22 @@ func (g *Gate[T]) hasTime() func(waiter[T]) bool {
 // Admit starts a chain that is based on a log index. admit is given the topics of the open places, and whether the chain has links yet.
 // It returns the next
 // transaction, to which the caller must send its place, or nil if there should be none until an open one has ended.
-func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (granted chan<- T, _ Claim)) {
+func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (granted chan<- T, topic uint64)) {
 	began, admitted := time.Now(), 0
-	limit, rivals := g.begin(began)
-	return func(open []uint64, linked bool) (chan<- T, Claim) {
-		if admitted == limit+rivals || time.Since(began) >= maxBuildTime || len(open) >= g.abreast() {
-			return nil, Claim{}
+	limit := g.begin(began)
+	return func(open []uint64, linked bool) (chan<- T, uint64) {
+		if admitted == limit || time.Since(began) >= maxBuildTime || len(open) >= g.abreast() {
+			return nil, 0
 		}
 		suits := func(c Claim) bool {
-			clashes := c.Topic != 0 && slices.Contains(open, c.Topic) || c.Alone && (linked && rivals == 0 || len(open) > 0)
+			clashes := c.Topic != 0 && slices.Contains(open, c.Topic) || c.Alone && (linked || len(open) > 0)
 			return c.Needs <= base && !clashes
 		}
 		w := g.next(suits, (admitted+1)%oldestEvery == 0, len(open) == 0)
 		if w.granted != nil {
 			admitted++
 		}
-		return w.granted, w.Claim
+		return w.granted, w.Topic
 	}
 }
 
@@ -189,13 +187,13 @@ func (g *Gate[T]) Linked(overlapped, conflict bool) {
 }
 
 // begin starts a chain, and returns how long it may be.
-func (g *Gate[T]) begin(now time.Time) (limit, rivals int) {
+func (g *Gate[T]) begin(now time.Time) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.began, g.doomed = now, 0; g.turn {
-		return MaxChain, 0
+		return MaxChain
 	}
-	return max(g.grown, shortChain), g.rivals
+	return max(g.grown, shortChain)
 }
 
 func (g *Gate[T]) next(suits func(Claim) bool, oldest, linger bool) waiter[T] {
@@ -261,18 +259,6 @@ func (g *Gate[T]) Answered(conflicts int, turn bool) {
 	}
 	g.retries, g.turn, g.answered = conflicts, turn, time.Now()
 	g.trip += (min(time.Since(g.began), maxPatience) - g.trip) / 4
-}
-
-// Rivalled records whether the first transaction of a chain lost, and whether a rival of it won.
-func (g *Gate[T]) Rivalled(lost, won bool) {
-	const maxRivals = 6
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if lost && (won || g.rivals == 0) {
-		g.rivals = min(g.rivals+2, maxRivals)
-	} else if !lost {
-		g.rivals = max(g.rivals-1, 0)
-	}
 }
 
 // Open lets every transaction run alone, until conflicts close the gate again.

@@ -143,11 +143,11 @@ func (m *Manager) buildChain() (*chain, error) {
 	for {
 		arrival := m.gate.Arrival()
 		for c.hasRoom() {
-			granted, claim := admit(c.topics(), len(c.links) > 0)
+			granted, topic := admit(c.topics(), len(c.links) > 0)
 			if granted == nil {
 				break
 			}
-			granted <- m.openPlace(c, claim)
+			granted <- m.openPlace(c, topic)
 		}
 		if len(c.open) == 0 {
 			return c, nil
@@ -174,16 +174,12 @@ func (c *chain) hasRoom() bool {
 	return c.bytes <= contention.MaxChainBytes/2 && len(changesAfter(c.links).Pages) <= contention.MaxChainPages
 }
 
-func (m *Manager) openPlace(c *chain, claim contention.Claim) *place {
-	before := c.links
-	if claim.Alone {
-		before = nil
-	}
+func (m *Manager) openPlace(c *chain, topic uint64) *place {
 	r := *c.base
 	r.Snapshot.Retain()
 	m.host.Freshen(&r.Env)
-	r.Base, r.LacksOwnWrites = c.after(before), m.host.MayLackOwnCommits(r.Snapshot.Index)
-	p := &place{chain: c, reading: &r, saw: len(before), topic: claim.Topic, deadline: time.Now().Add(contention.PlaceTime)}
+	r.Base, r.LacksOwnWrites = c.after(c.links), m.host.MayLackOwnCommits(r.Snapshot.Index)
+	p := &place{chain: c, reading: &r, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
 	c.open = append(c.open, p)
 	return p
 }
@@ -231,7 +227,6 @@ func (m *Manager) sendChain(c *chain) error {
 			conflicts++
 		}
 	}
-	m.gate.Rivalled(len(verdicts) > 0 && verdicts[0].GetFailure().Is(failure.Conflict), conflicts < len(verdicts))
 	m.gate.Answered(conflicts, turn)
 	close(c.answered)
 	if c.err != nil {
