@@ -41,15 +41,19 @@ func (a *app) showRelayUsage() error {
 	if err != nil {
 		return err
 	}
-	banned, err := relay.Banned(dir)
+	devices, err := relay.Banned(dir)
 	if err != nil {
 		return err
+	}
+	banned := []string{}
+	for _, device := range devices {
+		banned = append(banned, device.String())
 	}
 	usage.Devices = list(usage.Devices)
 	report := struct {
 		relay.Usage
-		Banned []ids.Device `json:"banned"`
-	}{usage, list(banned)}
+		Banned []string `json:"banned"`
+	}{usage, banned}
 	return a.answer(report, func() error {
 		if err := a.sayRelayTotal(usage); err != nil {
 			return err
@@ -72,17 +76,17 @@ func (a *app) sayRelayTotal(u relay.Usage) error {
 	return say(a.stdout, "The relay has sent %s in %s, as of %s UTC.%s", sent, u.Month, u.Saved.Format(time.DateTime), state)
 }
 
-func usageTable(heaviest []relay.DeviceUsage, banned []ids.Device) screen.Table {
+func usageTable(heaviest []relay.DeviceUsage, banned []string) screen.Table {
 	table := screen.Table{Header: []string{"device", "forwarded", "state"}}
 	for _, d := range heaviest {
 		state := ""
 		if i := slices.Index(banned, d.Device); i >= 0 {
 			state, banned = "banned", slices.Delete(banned, i, i+1)
 		}
-		table.Add(d.Device.String(), humanize.Bytes(uint64(d.Bytes)), state)
+		table.Add(d.Device, humanize.Bytes(uint64(d.Bytes)), state)
 	}
 	for _, device := range banned {
-		table.Add(device.String(), "", "banned")
+		table.Add(device, "", "banned")
 	}
 	return table
 }
@@ -103,7 +107,7 @@ func (a *app) relayBanCommands() []*cobra.Command {
 				if err := edit(dir, device); err != nil {
 					return err
 				}
-				return a.tell(object{"device": device}, "%s A running relay notices within 5 seconds.", done)
+				return a.tell(object{"device": device.String()}, "%s A running relay notices within 5 seconds.", done)
 			}),
 		}
 	}

@@ -36,8 +36,6 @@ type rig struct {
 
 var (
 	relayAt = netip.MustParseAddrPort("10.0.0.1:4710")
-	// elsewhere is where copies of a device's packets are sent from.
-	elsewhere = netip.MustParseAddrPort("10.0.0.9:9")
 )
 
 func withRelay(t *testing.T, c Config, test func(*testing.T, *rig)) {
@@ -58,13 +56,6 @@ func (r *rig) restart() {
 
 // settle lets the packets that are under way arrive, and their answers too.
 func settle() { time.Sleep(10 * time.Millisecond) }
-
-func (r *rig) replay(packets ...[]byte) {
-	for _, packet := range packets {
-		r.net.Inject(elsewhere, relayAt, packet)
-		settle()
-	}
-}
 
 // visitor is one connection, driven packet by packet.
 type visitor struct {

@@ -43,8 +43,8 @@ type Usage struct {
 
 // DeviceUsage counts the bytes that were forwarded from and to one device.
 type DeviceUsage struct {
-	Device ids.Device `json:"device"`
-	Bytes  int64      `json:"bytes"`
+	Device string `json:"device"`
+	Bytes  int64  `json:"bytes"`
 }
 
 // ReadUsage returns what the relay with that folder saved last. One that is running saves every few seconds.
@@ -88,7 +88,9 @@ func openMeter(dir string, limit int64, now time.Time) (*meter, error) {
 	m := &meter{dir: dir, limit: limit, month: u.Month, otherMonths: u.OtherMonths, devices: map[ids.Device]int64{}}
 	m.sent.Store(u.Sent)
 	for _, d := range u.Devices {
-		m.devices[d.Device] = d.Bytes
+		if device, err := ids.ParseDevice(d.Device); err == nil {
+			m.devices[device] = d.Bytes
+		}
 	}
 	m.turnMonth(now)
 	return m, nil
@@ -128,17 +130,19 @@ func (m *meter) save(now time.Time, must bool) error {
 		return nil
 	}
 	u := Usage{Month: m.month, Sent: m.sent.Load(), Limit: m.limit, OtherMonths: maps.Clone(m.otherMonths), Saved: now.UTC().Truncate(time.Second)}
-	u.Devices = make([]DeviceUsage, 0, len(m.devices))
+	all := make([]tally, 0, len(m.devices))
 	for device, bytes := range m.devices {
-		u.Devices = append(u.Devices, DeviceUsage{device, bytes})
+		all = append(all, tally{device, bytes})
 	}
 	m.changed, m.savedAt = false, now
 	m.mu.Unlock()
 
 	// Forwarding takes the lock at each goodbye, so the sorting is done without it.
-	slices.SortFunc(u.Devices, func(a, b DeviceUsage) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	m.forget(u.Devices[min(len(u.Devices), countedDevices):])
-	u.Devices = u.Devices[:min(len(u.Devices), savedDevices)]
+	slices.SortFunc(all, func(a, b tally) int { return cmp.Compare(b.bytes, a.bytes) })
+	m.forget(all[min(len(all), countedDevices):])
+	for _, d := range all[:min(len(all), savedDevices)] {
+		u.Devices = append(u.Devices, DeviceUsage{d.device.String(), d.bytes})
+	}
 	text, err := json.Marshal(u)
 	if err != nil {
 		return err
@@ -146,10 +150,15 @@ func (m *meter) save(now time.Time, must bool) error {
 	return secretfile.Write(filepath.Join(m.dir, usageFile), string(text))
 }
 
-func (m *meter) forget(lightest []DeviceUsage) {
+type tally struct {
+	device ids.Device
+	bytes  int64
+}
+
+func (m *meter) forget(lightest []tally) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, d := range lightest {
-		delete(m.devices, d.Device)
+		delete(m.devices, d.device)
 	}
 }

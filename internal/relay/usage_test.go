@@ -20,7 +20,7 @@ func TestHeaviestUsersAreShownAndOutlastARestart(t *testing.T) {
 		}
 		light.send(callTo(server, 10), hop.Frame{Type: hop.TypeBye})
 		time.Sleep(timing.Sweep)
-		want := []DeviceUsage{{server.device, 5010}, {heavy.device, 5000}, {light.device, 10}}
+		want := []DeviceUsage{{server.device.String(), 5010}, {heavy.device.String(), 5000}, {light.device.String(), 10}}
 		before := must(ReadUsage(r.config.Dir))
 		if !slices.Equal(before.Devices, want) || before.Sent < 5010 {
 			t.Fatalf("while it runs: %+v", before)
