@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
@@ -39,16 +38,15 @@ func (f *Follower) Prefer(source ids.Device) {
 	f.favour.source, f.pressed = source, time.Now()
 	move := !previous.IsZero() && source != previous && time.Since(f.favour.switched) > preferEvery
 	if move {
-		f.retire()
 		f.source, f.favour.switched, f.asked = source, time.Now(), time.Now()
 	}
-	tell := move || f.told > promptPace
+	slow := move || f.told > promptPace
 	f.mu.Unlock()
 	if move {
-		f.follow(source, true)
-		f.send(previous, &wire.Follow{Stop: true})
+		f.follow(source, restart)
+		unsubscribe(f.Send, previous)
 	}
-	if tell {
+	if slow {
 		f.worker.Kick()
 	}
 }
@@ -73,10 +71,10 @@ func (f *Follower) disappointed(now time.Time, applied uint64) bool {
 }
 
 // leave subscribes to the best source but one.
-func (f *Follower) leave(source ids.Device) {
-	f.send(source, &wire.Follow{Stop: true})
+func (f *Follower) leave() {
+	unsubscribe(f.Send, f.Source())
 	if next := f.choose(false); !next.IsZero() {
-		f.follow(next, true)
+		f.follow(next, restart)
 	}
 	f.worker.Kick()
 }

@@ -2,8 +2,8 @@ package feed
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,9 +18,8 @@ import (
 const (
 	// A follower that knows of newer entries, and gets none for stalledAfter, asks again and then asks elsewhere.
 	stalledAfter = 300 * time.Millisecond
-	// On a slow link one message takes longer than that, and asking again would fill the link with repeats. So until it
-	// has caught up, a follower also allows a few times the longest that a message has taken.
-	slackFactor, maxSlack = 3, 15 * time.Second
+	// It also allows this many times the voters' recent delay.
+	lagFactor = 3
 	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
 	// For livelyFor after a use, a source that fails is soon replaced.
 	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
@@ -33,8 +32,10 @@ const (
 	lastRetry = 3 * time.Second
 	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
 	eagerMoves = 4
-	// maxInbox bounds the messages that wait to be applied. A source that keeps to its window never fills it.
-	maxInbox = 4096
+	// maxInbox bounds the bytes that wait to be applied. What comes beyond that is dropped, and asked for again.
+	maxInbox = 16 << 20
+	// messageOverhead and entryOverhead are what each weighs there beside its data.
+	messageOverhead, entryOverhead = 256, 128
 )
 
 // FollowerOptions configure a Follower.
@@ -60,14 +61,15 @@ type Follower struct {
 
 	mu       sync.Mutex
 	inbox    []*wire.Feed
-	assembly assembly
+	waiting  int // the inbox's weight
 	source   ids.Device
-	former   [3]ids.Device // the sources before it, whose entries may still be on their way
-	wanted   uint64        // an index known to be committed
-	wantedAt time.Time     // since when the replica has been behind it without progress
-	slack    time.Duration
+	wanted   uint64    // an index known to be committed
+	wantedAt time.Time // since when the replica has been behind it without progress
+	delays   int       // how often in a row the source has said that entries are on their way
 	heard    time.Time
 	asked    time.Time // zero unless an answer is awaited
+	// restarting says that the source has been told to start again, and has yet to.
+	restarting bool
 	interest
 	told     time.Duration // the pace that the source has
 	hurry    bool          // the source is yet to be told of an index that can't wait for that
@@ -148,26 +150,41 @@ func (f *Follower) Poke() {
 	}
 }
 
-func (f *Follower) follow(source ids.Device, restart bool) {
+// follow tells a source what the follower has and wants.
+func (f *Follower) follow(source ids.Device, next step) {
 	f.mu.Lock()
 	f.told, f.hurry = f.pace(time.Now(), f.Replica.Watched()), false
-	m := &wire.Follow{Applied: f.Replica.State().Index, Restart: restart, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted}
-	m.Held, m.HeldSum = uint32(len(f.assembly.data)), f.assembly.sum
-	f.mu.Unlock()
-	f.send(source, m)
-}
-
-func (f *Follower) send(to ids.Device, m *wire.Follow) {
-	f.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: m}})
-}
-
-// retire makes the present source a former one, and returns it.
-func (f *Follower) retire() (previous ids.Device) {
-	if previous, f.source = f.source, (ids.Device{}); !previous.IsZero() {
-		copy(f.former[1:], f.former[:])
-		f.former[0] = previous
+	m := &wire.Follow{
+		Applied: f.Replica.State().Index, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted, Ask: next >= ask, Restart: next >= restart,
 	}
-	return previous
+	f.mu.Unlock()
+	sendFollow(f.Send, source, m)
+}
+
+// numbers orders the Follows of this process.
+var numbers = func() *atomic.Uint64 {
+	n := new(atomic.Uint64)
+	n.Store(ids.Nonce())
+	return n
+}()
+
+func sendFollow(send wire.Sender, to ids.Device, m *wire.Follow) {
+	m.Number = numbers.Add(1)
+	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: m}})
+}
+
+// unsubscribe tells a source, unless it is zero, to send no more. It would otherwise go on for as long as it hears this node.
+func unsubscribe(send wire.Sender, source ids.Device) {
+	if !source.IsZero() {
+		sendFollow(send, source, &wire.Follow{Stop: true})
+	}
+}
+
+// Refuse answers a message of a feed that this device doesn't follow.
+func Refuse(send wire.Sender, from ids.Device, m *wire.Feed) {
+	if len(m.GetEntries()) > 0 {
+		unsubscribe(send, from)
+	}
 }
 
 // Pause stops all traffic, or with false subscribes afresh.
@@ -178,29 +195,28 @@ func (f *Follower) Pause(paused bool) {
 		f.dozing, f.interest = time.Now().Add(dozeFor+rand.N(dozeFor)), interest{read: f.read}
 	}
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
-	clear(f.former[:])
 	f.mu.Unlock()
-	if paused && !source.IsZero() { // or else the source would search every relay for this device
-		f.send(source, &wire.Follow{Stop: true})
+	if paused { // or else the source would search every relay for this device
+		unsubscribe(f.Send, source)
 	}
 	f.worker.Kick()
 }
 
-// Feed takes a message, and reports whether it came from the present source or a recent one.
+// Feed takes a message, and reports whether it came from the present source.
 func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
+	weight := messageOverhead
+	for _, e := range m.GetEntries() {
+		weight += entryOverhead + len(e.GetData())
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if from != f.source {
-		// On a slow link a source is given up while its entries are in flight. Dropping them would fill the link with repeats.
-		if len(m.GetEntries()) == 0 && m.GetPart() == nil || !slices.Contains(f.former[:], from) {
-			return false
-		}
-		m = &wire.Feed{Entries: m.GetEntries(), Part: m.GetPart()}
-	}
-	if len(f.inbox) >= maxInbox {
+		Refuse(f.Send, from, m) // under the lock, so that it is numbered before any new subscription
 		return false
 	}
-	f.inbox = append(f.inbox, m)
+	if f.waiting < maxInbox {
+		f.inbox, f.waiting = append(f.inbox, m), f.waiting+weight
+	}
 	f.worker.Kick()
 	return true
 }
@@ -208,8 +224,12 @@ func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 func (f *Follower) work() {
 	f.mu.Lock()
 	inbox := f.inbox
-	f.inbox = nil
+	f.inbox, f.waiting = nil, 0
 	f.mu.Unlock()
+	if f.Replica.Full() {
+		f.awaitRoom()
+		return
+	}
 	r := f.absorb(inbox)
 	if r.tooFar {
 		f.TooFarBehind(r.sourceApplied)
@@ -222,32 +242,43 @@ func (f *Follower) work() {
 	disappointed := f.disappointed(time.Now(), f.Replica.State().Index)
 	f.mu.Unlock()
 	if disappointed {
-		f.leave(source)
+		f.leave()
 		return
 	}
 	if step == lookAround || step == moveOn {
 		source = f.choose(step == moveOn)
 	}
 	if step != wait && !source.IsZero() {
-		f.follow(source, step != acknowledge)
+		f.follow(source, step)
+	}
+}
+
+// awaitRoom does without a feed while its entries could only be thrown away.
+func (f *Follower) awaitRoom() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	unsubscribe(f.Send, f.source)
+	f.source, f.asked = ids.Device{}, time.Time{}
+	if !f.paused {
+		f.timer.Reset(time.Second)
 	}
 }
 
 // report sums up a run of messages.
 type report struct {
-	heard, repeated, advanced, gap, acknowledge, declined, tooFar bool
-	began, sourceApplied                                          uint64
+	heard, advanced, gap, sending, declined, tooFar bool
+	sourceApplied                                   uint64
 }
 
+// absorb applies the entries of a run of messages together.
 func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
-	r.began = f.Replica.State().Index
-	next := r.began + 1
+	next := f.Replica.State().Index + 1
 	var entries []*raftpb.Entry
 	for _, m := range inbox {
-		r.heard, r.acknowledge, r.declined = true, r.acknowledge || m.GetAcknowledge(), r.declined || m.GetDeclined()
+		r.heard, r.sending, r.declined = true, r.sending || m.GetSending(), r.declined || m.GetDeclined()
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
-		for _, e := range f.entriesOf(m, next, &r) {
-			r.repeated = r.repeated || e.GetIndex() < next
+		r.gap = r.gap || m.GetSent() >= next
+		for _, e := range m.GetEntries() {
 			if r.gap = e.GetIndex() > next; e.GetIndex() == next {
 				entries = append(entries, raftEntry(e))
 				next++
@@ -262,31 +293,16 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 	return r
 }
 
-// entriesOf returns a message's whole entries. A part of any entry but the next stands for its entry, as a gap or a repeat.
-func (f *Follower) entriesOf(m *wire.Feed, next uint64, r *report) []*wire.Entry {
-	p := m.GetPart()
-	if p == nil {
-		return m.GetEntries()
-	}
-	if p.GetEntry().GetIndex() != next {
-		return []*wire.Entry{p.GetEntry()}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if whole := f.assembly.add(p, r); whole != nil {
-		return []*wire.Entry{whole}
-	}
-	return nil
-}
-
+// step is what a follower sends next. Each but the first includes those before it.
 type step int
 
 const (
-	wait        step = iota
-	acknowledge      // tell the source how far the replica is
-	askAgain         // have the source start again from there
-	lookAround       // find a source
-	moveOn           // find another
+	wait       step = iota
+	tell            // give the source a new pace, or an index that can't wait
+	ask             // have it answer
+	restart         // have it start again from where the replica is
+	lookAround      // find a source
+	moveOn          // find another
 )
 
 // note learns from a report how the source and the link are doing.
@@ -294,24 +310,18 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 	if r.heard && !r.declined {
 		f.heard = now
 		// A source that answers but lags behind what is known to be committed is still a poor one.
-		if r.advanced || r.sourceApplied >= f.wanted && !r.gap {
+		if r.advanced || r.sending || r.sourceApplied >= f.wanted && !r.gap {
 			f.asked, f.failures = time.Time{}, 0
 		}
 	}
-	// Repeats show that the link is busy rather than dead, and asking again would only add to them.
-	if r.repeated && !f.asked.IsZero() {
-		f.asked = now
+	switch {
+	case r.advanced || f.wanted <= applied:
+		f.wantedAt, f.delays = now, 0
+	case r.sending:
+		f.wantedAt, f.delays = now, f.delays+1
 	}
-	if r.advanced && f.wanted > r.began { // a repeat may be a stray from long ago
-		f.slack = min(max(f.slack, slackFactor*now.Sub(f.wantedAt)), maxSlack)
-	}
-	if r.advanced || r.repeated || f.wanted <= applied {
-		f.wantedAt = now
-	}
-	// Once a source has no more to send, or later entries have come, a wait is no longer the link's doing.
-	if f.wanted = max(f.wanted, r.sourceApplied); f.wanted <= applied || r.gap || r.sourceApplied > 0 && r.sourceApplied <= applied {
-		f.slack = 0
-	}
+	f.wanted = max(f.wanted, r.sourceApplied)
+	f.restarting = f.restarting && !r.advanced && !f.asked.IsZero()
 }
 
 // plan decides what to send, and sets the timer for the next look.
@@ -327,14 +337,13 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		f.timer.Reset(f.dozing.Sub(now))
 		return wait
 	}
-	lively := f.lively(now) || watched
-	slack := max(f.slack, slackFactor*(lag-stalledAfter/2))
+	slack := max(lagFactor*(lag-stalledAfter/2), 0)
 	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry) + slack
-	switch {
+	switch lively := f.lively(now) || watched; {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(stalledAfter + slack + min(f.told, writerPace))
+		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, lastRetry) + slack + min(f.told, writerPace))
 	case watched || f.readUnchecked():
 		due = f.heard.Add(livelyCheck)
 	}
@@ -345,14 +354,17 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		next = moveOn
 	case f.source.IsZero():
 		next = lookAround
-	case f.asked.IsZero() && (r.gap || !now.Before(due)):
-		next = askAgain
-	case r.acknowledge || f.wantsSooner(now, watched):
-		next = acknowledge
+	case r.gap && !f.restarting: // what was in flight behind the loss shows the same gap
+		next = restart
+	case f.asked.IsZero() && !now.Before(due):
+		next = ask
+	case f.wantsSooner(now, watched) || r.advanced && f.pace(now, watched) > f.told:
+		next = tell
 	}
-	if next == moveOn || next > acknowledge && f.asked.IsZero() {
+	if next == moveOn || next == restart || next >= ask && f.asked.IsZero() {
 		f.asked = now
 	}
+	f.restarting = f.restarting || next >= restart
 	if !f.asked.IsZero() {
 		due = f.asked.Add(patience)
 	}
@@ -365,7 +377,8 @@ func (f *Follower) choose(failed bool) ids.Device {
 	sources := f.Sources(failed)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	previous := f.retire()
+	previous := f.source
+	f.source = ids.Device{}
 	for i := range sources {
 		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {
 			f.source = candidate

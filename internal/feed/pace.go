@@ -1,12 +1,6 @@
 package feed
 
-import (
-	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/strandline/strandline/internal/wire"
-)
+import "time"
 
 // A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
 // and most subscribers are not looking.
@@ -54,8 +48,8 @@ const sharedSlotBytes = 1200
 
 // offset moves a subscriber's slots away from the others' once its messages are large. A busy strand's would
 // otherwise leave as one burst, and the commits of the next 80 ms would queue behind it.
-func (s *Source) offset(sub *subscriber, last *wire.Feed) time.Duration {
-	if sub.phase == 0 && proto.Size(last) > sharedSlotBytes {
+func (s *Source) offset(sub *subscriber, bytes int) time.Duration {
+	if sub.phase == 0 && sub.pace > readerPace && bytes > sharedSlotBytes {
 		sub.phase = s.phases.Next()
 	}
 	return time.Duration(sub.phase * float64(sub.pace))

@@ -1,15 +1,15 @@
 // Package feed carries committed entries from a storage member to the devices that don't vote.
+//
+// A source pushes entries in order, and the network delivers them. So the feed has no window and no acknowledgement.
+// A follower speaks only to change its pace, or when it misses something: then it asks how things stand.
 package feed
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -20,7 +20,8 @@ import (
 
 const (
 	// newsFor is how long a commit shows that there is a quorum. After that it is a backlog, though it may be the latest.
-	newsFor      = 250 * time.Millisecond
+	newsFor = 250 * time.Millisecond
+	// messageBytes bounds a message of several entries. A subscriber with that much still unsent gets no more for now.
 	messageBytes = 128 << 10
 	// A subscriber is sent to package catchup, which takes turns and yields to live traffic, if it needs an entry larger
 	// than largeEntry. So is a newcomer that needs more than a message of old entries.
@@ -28,23 +29,54 @@ const (
 	largeEntry = 4 << 20
 	livePeriod = 5 * time.Second
 	referEvery = 5 * time.Second
+	// maxShared bounds the large entries that are kept encoded for subscribers who have yet to be sent them.
+	maxShared = 4
+	// maxRequests bounds the messages of subscribers that wait while the log is being read.
+	maxRequests = 1 << 14
 )
 
-// Source feeds one strand's subscribers from the local replica. It is safe for concurrent use.
-type Source struct {
-	replica *replica.Replica
-	send    wire.Sender
-	current func() bool
-	pump    *task.Worker
-	prompt  *task.Worker // a quicker pump, for the subscribers at promptPace
-	born    time.Time
-	slot    *time.Timer // for the next subscriber whose pace holds entries back
+// Paths is the part of [link.Network] by which a source judges its subscribers' links.
+type Paths interface {
+	Unsent(to ids.Device, lane link.Lane) int
+	Heard(peer ids.Device) time.Time
+	Path(peer ids.Device) link.Path
+}
 
-	mu          sync.Mutex
+// SourceOptions configure a Source.
+type SourceOptions struct {
+	Replica *replica.Replica
+	Paths   Paths
+	// Encode returns a function that sends a message, whose bytes all its receivers share.
+	Encode func(*wire.Envelope) func(to ids.Device, lane link.Lane)
+	// Current reports whether Raft keeps the replica current. Subscribers are declined otherwise:
+	// they can't tell an ex-voter that hears nothing from a strand in which nothing happens.
+	Current func() bool
+}
+
+// Source feeds one strand's subscribers from the local replica. It is safe for concurrent use, and only Refer may block.
+type Source struct {
+	SourceOptions
+	pump *task.Worker
+	born time.Time
+
+	mu       sync.Mutex
+	requests []request
+	horizon  horizon
+	// due is when the first subscriber may be sent the next commit. slot kicks the pump at armed, unless that is zero.
+	due, armed time.Time
+	subscribed bool
+	slot       *time.Timer
+
+	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
+	pushing     sync.Mutex
 	subscribers map[ids.Device]*subscriber
-	horizon     horizon
-	begun       map[uint64]chunk // by the index before it
+	messages    map[uint64]*message // by the index before them
 	phases      task.Spread
+}
+
+type request struct {
+	from ids.Device
+	*wire.Follow
 }
 
 // horizon tracks where the live entries begin, without a timer.
@@ -68,83 +100,71 @@ func (h *horizon) observe(index uint64, now time.Time) {
 	}
 }
 
-// NewSource returns a Source with no subscribers. It declines them unless current says that Raft keeps the replica so:
-// a subscriber can't tell an ex-voter that hears nothing from a strand in which nothing happens.
-func NewSource(r *replica.Replica, send wire.Sender, current func() bool) *Source {
-	s := &Source{replica: r, send: send, current: current, born: time.Now(), subscribers: map[ids.Device]*subscriber{}, begun: map[uint64]chunk{}}
-	s.horizon.last = r.State().Index
-	s.born = s.born.Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
-	s.pump, s.prompt = s.pusher(idlePace, readerPace), s.pusher(promptPace, promptPace)
+// NewSource returns a Source with no subscribers.
+func NewSource(o SourceOptions) *Source {
+	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
+	s.horizon.last = o.Replica.State().Index
+	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
+	s.pump = task.NewWorker(s.push)
 	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
 	s.slot.Stop()
 	return s
 }
 
-// pusher returns a worker that serves the subscribers up to a pace, and leaves a gap after it has sent entries.
-// It waits at the start of the next run, since after most there is none.
-func (s *Source) pusher(pace, gap time.Duration) *task.Worker {
-	var rested time.Time
-	return task.NewWorker(func() {
-		if time.Sleep(time.Until(rested)); s.push(pace) {
-			rested = time.Now().Add(gap)
-		}
-	})
-}
-
 // Close stops the feed.
 func (s *Source) Close() {
 	s.pump.Close()
-	s.prompt.Close()
 	s.slot.Stop()
 }
 
-// Follow starts or renews a member's subscription.
+// Follow starts, changes or ends a member's subscription.
 func (s *Source) Follow(from ids.Device, m *wire.Follow) {
-	if m.GetStop() {
-		s.Unsubscribe(from)
+	if !m.GetStop() && !s.Replica.State().Admits(from) {
+		s.notify(from, &wire.Feed{Declined: true})
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sub := s.subscribers[from]
-	if sub == nil || m.GetRestart() {
-		old := cmp.Or(sub, new(subscriber))
-		sub = &subscriber{window: firstWindow, owed: true, admitted: old.admitted, referred: old.referred}
-		sub.place = place{m.GetHeldSum(), int(m.GetHeld())}
-		s.subscribers[from] = sub
+	if len(s.requests) < maxRequests {
+		s.requests = append(s.requests, request{from, m})
 	}
-	sub.heard(m.GetApplied(), time.Now())
-	sub.setPace(time.Duration(m.GetPaceMs())*time.Millisecond, m.GetWanted())
 	s.pump.Kick()
 }
 
-// Applied says that the replica has advanced, or is no longer kept current.
+// Unsubscribe stops feeding a device.
+func (s *Source) Unsubscribe(d ids.Device) { s.Follow(d, &wire.Follow{Stop: true}) }
+
+// Applied says that the replica has advanced, or is no longer kept current. It wakes the pump only for a subscriber that is due.
 func (s *Source) Applied() {
+	now, current := time.Now(), s.Current()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.horizon.observe(s.replica.State().Index, time.Now()); len(s.subscribers) > 0 {
+	s.horizon.observe(s.Replica.State().Index, now)
+	switch {
+	case !s.subscribed:
+	case current:
+		s.wakeAt(s.due, now)
+	default:
 		s.pump.Kick()
-	}
-	for _, sub := range s.subscribers {
-		if sub.pace <= promptPace {
-			s.prompt.Kick()
-			break
-		}
 	}
 }
 
-// Unsubscribe stops feeding a device.
-func (s *Source) Unsubscribe(d ids.Device) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.subscribers, d)
+// wakeAt has the pump run at a time, or sooner. The caller holds s.mu.
+func (s *Source) wakeAt(at, now time.Time) {
+	switch {
+	case !at.After(now):
+		s.pump.Kick()
+	case !s.armed.After(now) || at.Before(s.armed):
+		s.armed = at
+		s.slot.Reset(at.Sub(now))
+	}
 }
 
 // Refer picks subscribers that a device which is far behind might take pages from: one that is preferred, and one other.
 // Each is picked only now and then, so that a crowd doesn't all call it.
 func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.pushing.Lock()
+	defer s.pushing.Unlock()
 	now, picked := time.Now(), map[bool]ids.Device{}
 	for device, sub := range s.subscribers {
 		kind := preferred(device)
@@ -155,120 +175,188 @@ func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
 	return slices.Collect(maps.Values(picked))
 }
 
-// push sends the next message to each subscriber at a pace or a quicker one, and reports whether any entries went out.
-func (s *Source) push(pace time.Duration) (sent bool) {
+// turn is what one run of the pump goes by. One state decides both who is a member and how far the feed goes,
+// so nothing after a removal reaches the removed.
+type turn struct {
+	*replica.State
+	horizon horizon
+	now     time.Time
+}
+
+// push sends the next message to each subscriber that is due one.
+func (s *Source) push() {
+	s.pushing.Lock()
+	defer s.pushing.Unlock()
+	s.mu.Lock()
+	requests, t := s.requests, turn{State: s.Replica.State(), now: time.Now()}
+	s.horizon.observe(t.Index, t.now)
+	s.requests, t.horizon = nil, s.horizon
+	s.mu.Unlock()
+	for _, r := range requests {
+		s.take(r, t)
+	}
+
+	never := t.now.Add(IdleCheck)
+	due, unfinished := never, never
+	serving := t.Usable() && s.Current()
+	for device, sub := range s.subscribers {
+		if !serving || !t.Admits(device) {
+			s.drop(device, &wire.Feed{Declined: true})
+		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
+			due = earlier(due, next)
+			if sub.owed || sub.sent < t.Index {
+				unfinished = earlier(unfinished, next)
+			}
+		}
+	}
+	s.forgetMessages()
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// One state decides both who is a member and how far the feed goes, so nothing after a removal reaches the removed.
-	// It is taken under the lock, so that it is no older than what the other pump has read.
-	state := s.replica.State()
-	chunks := s.begun
-	now := time.Now()
-	s.horizon.observe(state.Index, now)
-	soonest := time.Duration(math.MaxInt64)
-	for device, sub := range s.subscribers {
-		if sub.pace > pace {
-			continue
-		}
-		if !state.Admits(device) || !state.Usable() || !s.current() {
-			s.drop(device, &wire.Feed{Declined: true})
-			continue
-		}
-		if sub.vanished(now) {
-			delete(s.subscribers, device)
-			continue
-		}
-		if !sub.owed && (sub.sent >= state.Index || sub.inFlight >= sub.window) {
-			continue
-		}
-		if wait := sub.holdFor(now); wait > 0 {
-			soonest = min(soonest, wait)
-			continue
-		}
-		c, ok := chunks[sub.sent]
-		if !ok && s.isHopeless(sub) {
-			c.gone = true
-		} else if !ok {
-			c = s.read(sub.sent, state.Index)
-			chunks[sub.sent] = c
-		}
-		if c.gone || sub.sent < state.LogFrom(device) || !sub.suits(c.entries, s.horizon.index) {
-			s.drop(device, &wire.Feed{TooFarBehind: true, Applied: state.Index})
-			continue
-		}
-		s.feed(device, sub, c, state.Index, now)
-		sent = sent || len(c.entries) > 0
+	s.due, s.subscribed = due, len(s.subscribers) > 0
+	switch {
+	case !s.subscribed:
+	case !s.Current():
+		s.pump.Kick()
+	case s.Replica.State().Index > t.Index: // Applied went by the last turn's time
+		s.wakeAt(due, time.Now())
+	case unfinished != never:
+		s.wakeAt(unfinished, time.Now())
 	}
-	if s.keepBegun(); len(s.begun) > 0 {
-		soonest = min(soonest, idlePace) // to let go of it if its subscriber vanishes
-	}
-	if soonest <= pace {
-		s.slot.Reset(soonest)
-	}
-	return sent
 }
 
-// isHopeless spares the pump from reading the log for each of a crowd that is plainly too far behind.
-func (s *Source) isHopeless(sub *subscriber) bool {
-	if sub.admitted || sub.sent >= s.horizon.index {
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// take acts on a Follow.
+func (s *Source) take(r request, t turn) {
+	sub := s.subscribers[r.from]
+	switch {
+	case sub != nil && r.GetNumber() != 0 && overtaken(r.GetNumber(), sub.number):
+		return
+	case r.GetStop():
+		delete(s.subscribers, r.from)
+		return
+	case sub == nil:
+		sub = &subscriber{owed: true}
+		s.subscribers[r.from] = sub
+	}
+	sub.follow(r.Follow)
+	sub.sentAt = time.Time{} // it has just been heard
+	// The answer proper waits in line behind the entries. Without this one, a slow link would pass for a dead source.
+	if r.GetAsk() && r.GetApplied() < sub.sent && t.Admits(r.from) && s.Paths.Unsent(r.from, link.Steady) > 0 {
+		s.notify(r.from, &wire.Feed{Sending: true})
+	}
+}
+
+// serve sends a subscriber its next message if that is due, and returns when the one after may go.
+func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
+	if !sub.owed && sub.sent >= t.Index || sub.dueAt().After(t.now) {
+		return sub.dueAt()
+	}
+	if s.hasGone(device, sub, t.now) {
+		delete(s.subscribers, device)
+		return t.now
+	}
+	if s.Paths.Unsent(device, link.Steady) >= messageBytes {
+		return nextSlot(s.born, t.now, readerPace)
+	}
+	m := s.messageFor(sub, t)
+	if m == nil || sub.sent < t.LogFrom(device) || !sub.suits(m, t.horizon.index) {
+		s.drop(device, &wire.Feed{TooFarBehind: true, Applied: t.Index})
+		return t.now
+	}
+	m.send(device, link.Steady)
+	sub.sent, sub.sentAt, sub.owed, sub.admitted = m.last, t.now, false, true
+	if sub.sent >= t.Index && m.bytes > 0 {
+		sub.notBefore = nextSlot(s.born.Add(-s.offset(sub, m.bytes)), t.now, max(sub.pace, promptPace))
+	}
+	return sub.dueAt()
+}
+
+// hasGone reports whether the network has given a subscriber up. Each further message would start a search of the relays.
+func (s *Source) hasGone(device ids.Device, sub *subscriber, now time.Time) bool {
+	heard := s.Paths.Heard(device)
+	if !heard.Before(sub.sentAt) || now.Sub(heard) < newsFor {
 		return false
 	}
-	size, held := Backlog{Replica: s.replica}.SizeAfter(sub.sent)
-	return !held || size > 2*largeEntry
-}
-
-// keepBegun forgets what has been read, but for a few entries that subscribers are in the middle of.
-func (s *Source) keepBegun() {
-	const maxBegun = 4
-	begun := map[uint64]bool{}
-	for _, sub := range s.subscribers {
-		if sub.place.offset > 0 && s.begun[sub.sent].sum == sub.place.sum && len(begun) < maxBegun {
-			begun[sub.sent] = true
-		}
-	}
-	maps.DeleteFunc(s.begun, func(after uint64, c chunk) bool { return !begun[after] || !inParts(c.entries) })
+	path := s.Paths.Path(device)
+	return path.Offline || path.Kind == link.NoPath && now.Sub(heard) > 2*livePeriod
 }
 
 func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 	delete(s.subscribers, device)
-	s.send(device, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})
+	s.notify(device, notice)
 }
 
-func (s *Source) feed(device ids.Device, sub *subscriber, c chunk, applied uint64, now time.Time) {
-	var m *wire.Feed
-	// Parts go until the window is full. One at each turn of the pump would never fill it, and so never let it grow.
-	for more := true; more; more = m.GetPart() != nil && sub.place.offset > 0 && sub.inFlight < sub.window {
-		if inParts(c.entries) {
-			m = sub.sending(sub.takePart(c.entries[0], c.sum), now)
-		} else {
-			m = sub.take(c.entries, now)
+func (s *Source) notify(device ids.Device, notice *wire.Feed) {
+	s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})(device, link.Urgent)
+}
+
+// message is the entries after some index, encoded once for all the subscribers who have got that far.
+type message struct {
+	send func(to ids.Device, lane link.Lane)
+	// last is the index of the last entry, and bytes the size of them all.
+	last  uint64
+	bytes int
+}
+
+func (m *message) isLarge() bool { return m.bytes > messageBytes }
+
+// messageFor returns nil if the feed can't carry the subscriber's next entries.
+func (s *Source) messageFor(sub *subscriber, t turn) *message {
+	if m := s.messages[sub.sent]; m != nil {
+		return m
+	}
+	m, feed := &message{last: sub.sent}, &wire.Feed{Applied: t.Index}
+	if sub.sent >= t.Index {
+		feed.Sent = sub.sent
+	} else if entries, ok := s.read(sub, t); ok {
+		feed.Entries, m.last = entries, entries[len(entries)-1].GetIndex()
+	} else {
+		return nil
+	}
+	for _, e := range feed.GetEntries() {
+		m.bytes += len(e.GetData()) + 1
+	}
+	if m.bytes > largeEntry {
+		return nil
+	}
+	feed.News = m.bytes > 0 && !m.isLarge() && m.last == t.Index && t.now.Sub(t.horizon.advanced) < newsFor
+	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
+	s.messages[sub.sent] = m
+	return m
+}
+
+func (s *Source) read(sub *subscriber, t turn) (entries []*wire.Entry, ok bool) {
+	// This spares the pump from reading the log for each of a crowd that is plainly too far behind.
+	if !sub.admitted && sub.sent < t.horizon.index {
+		if size, held := (Backlog{Replica: s.Replica}).SizeAfter(sub.sent); !held || size > 2*largeEntry {
+			return nil, false
 		}
-		m.Applied = applied
-		m.News = len(m.GetEntries()) > 0 && sub.sent == applied && now.Sub(s.horizon.advanced) < newsFor
-		s.send(device, link.Steady, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: m}})
 	}
-	if sub.sent < applied {
-		s.pump.Kick()
-	} else if sub.pace > readerPace {
-		sub.notBefore = nextSlot(s.born.Add(-s.offset(sub, m)), now, sub.pace)
-	}
+	entries, err := readEntries(s.Replica, sub.sent, t.Index, messageBytes)
+	return entries, err == nil && len(entries) > 0
 }
 
-// chunk is up to a message of entries.
-type chunk struct {
-	entries []*wire.Entry
-	gone    bool
-	sum     uint64 // of an entry that goes in parts
-}
-
-func (s *Source) read(after, upTo uint64) chunk {
-	if after >= upTo {
-		return chunk{}
+// forgetMessages keeps only a few large ones that subscribers have yet to be sent. Otherwise each subscriber's queue
+// would hold a copy of its own.
+func (s *Source) forgetMessages() {
+	maps.DeleteFunc(s.messages, func(_ uint64, m *message) bool { return !m.isLarge() })
+	if len(s.messages) == 0 {
+		return
 	}
-	entries, err := readEntries(s.replica, after, upTo, messageBytes)
-	c := chunk{entries: entries, gone: err != nil}
-	if inParts(entries) {
-		c.sum = xxh3.Hash(entries[0].GetData())
+	hindmost := uint64(math.MaxUint64)
+	for _, sub := range s.subscribers {
+		hindmost = min(hindmost, sub.sent)
 	}
-	return c
+	for i, after := range slices.Sorted(maps.Keys(s.messages)) {
+		if after < hindmost || i >= maxShared {
+			delete(s.messages, after)
+		}
+	}
 }

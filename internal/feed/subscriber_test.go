@@ -1,37 +1,20 @@
 package feed
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/strandline/strandline/internal/wire"
 )
 
-// The subscriber has an endless backlog, and a link of some rate with a round trip of 100 ms.
-func TestTheWindowFitsTheLink(t *testing.T) {
-	backlog := slices.Repeat([]*wire.Entry{{Data: make([]byte, 1000)}}, 2000)
-	for rate, want := range map[time.Duration][2]int{100_000: {firstWindow, 2 * firstWindow}, 100_000_000: {maxWindow, maxWindow}} {
-		now, sub := time.Unix(1, 0), &subscriber{window: firstWindow}
-		for range 20 {
-			m := sub.take(backlog, now)
-			if !m.GetAcknowledge() || sub.inFlight > sub.window+2000 {
-				t.Fatalf("%d bytes are in flight in a window of %d; asked: %t", sub.inFlight, sub.window, m.GetAcknowledge())
-			}
-			now = now.Add(100*time.Millisecond + time.Duration(sub.inFlight)*time.Second/rate)
-			sub.heard(sub.sent, now)
+func TestALateStopEndsNoNewerSubscription(t *testing.T) {
+	for _, c := range []struct {
+		number, by uint64
+		overtaken  bool
+	}{{5, 6, true}, {6, 5, false}, {5, 5, false}, {math.MaxUint64, 1, true}, {5, 1 << 50, false}} {
+		if overtaken(c.number, c.by) != c.overtaken {
+			t.Errorf("%d overtaken by %d is %v", c.number, c.by, !c.overtaken)
 		}
-		if sub.window < want[0] || sub.window > want[1] {
-			t.Errorf("at %d bytes a second the window is %d", rate, sub.window)
-		}
-	}
-}
-
-func TestASilentSubscriberVanishes(t *testing.T) {
-	now, sub := time.Unix(100, 0), &subscriber{window: firstWindow}
-	sub.take([]*wire.Entry{{}}, now)
-	if sub.vanished(now.Add(dropAfter)) || !sub.vanished(now.Add(dropAfter+time.Second)) {
-		t.Error("it should be dropped just after dropAfter")
 	}
 }
 
@@ -50,20 +33,18 @@ func TestTheHorizonTrailsTheReplica(t *testing.T) {
 }
 
 func TestWhoIsSentToCatchUp(t *testing.T) {
-	small, large, huge := []*wire.Entry{{}}, []*wire.Entry{{Data: make([]byte, messageBytes+1)}}, []*wire.Entry{{Data: make([]byte, largeEntry+1)}}
-	sub := &subscriber{window: firstWindow}
+	small, large, sub := &message{last: 1, bytes: 1}, &message{last: 1, bytes: messageBytes + 1}, new(subscriber)
 	if !sub.suits(small, 1) || sub.suits(small, 2) || sub.suits(large, 1) || !sub.suits(large, 0) {
 		t.Error("a newcomer should get one message of old entries, and a large one only if it is new")
 	}
-	sub.take(small, time.Now())
-	if !sub.suits(small, 1000) || !sub.suits(large, 1000) || sub.suits(huge, 0) {
-		t.Error("a subscriber that lags should stay, unless an entry is huge")
+	if sub.admitted = true; !sub.suits(small, 1000) || !sub.suits(large, 1000) {
+		t.Error("a subscriber that lags should stay")
 	}
 }
 
 func TestOnlySmallMessagesShareASlot(t *testing.T) {
 	var source Source
-	small, large := new(wire.Feed), &wire.Feed{Entries: []*wire.Entry{{Data: make([]byte, 2*sharedSlotBytes)}}}
+	const small, large = 100, 2 * sharedSlotBytes
 	var offsets []time.Duration
 	for range 13 {
 		sub := &subscriber{pace: writerPace}

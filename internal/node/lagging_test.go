@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -63,22 +63,62 @@ func TestNodeClosesCleanlyOnAFullDisk(t *testing.T) {
 func TestALargeEntryReachesACurrentFollowerByTheFeed(t *testing.T) {
 	const size = 2_000_000
 	run(t, 3, 1, func(c *cluster) {
-		for i, loseEvery := range []int{math.MaxInt, 10} {
-			phone, parts, bytes := c.devices[3], 0, 0
-			phone.wantCount(strand.Fresh, int64(i))
+		for lost := range 3 {
+			phone, copies, bytes := c.devices[3], 0, 0
+			phone.wantCount(strand.Fresh, int64(lost))
 			sent := c.overhear(func(e *wire.Envelope) bool {
-				if e.GetFeed().GetPart() == nil {
+				if proto.Size(e.GetFeed()) < size {
 					return false
 				}
-				parts, bytes = parts+1, bytes+len(e.GetFeed().GetPart().GetEntry().GetData())
-				return parts%loseEvery == 0
+				copies, bytes = copies+1, bytes+proto.Size(e.GetFeed())
+				return copies <= lost
 			}, func() {
 				c.leader().mustExec(fmt.Sprintf("UPDATE t SET n = n + 1, pad = randomblob(%d)", size))
-				phone.wantCount(strand.Fresh, int64(i+1))
+				phone.wantCount(strand.Fresh, int64(lost+1))
 			})
-			if bytes < size || bytes > 3*size || slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetCall() != nil }) {
-				c.Errorf("losing every %dth part, the feed carried %d bytes, or the phone went to catch-up", loseEvery, bytes)
+			if copies != lost+1 || slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetCall() != nil }) {
+				c.Errorf("losing %d copies, the feed carried %d of %d bytes in all, or the phone went to catch-up", lost, copies, bytes)
 			}
+		}
+	})
+}
+
+func TestAFollowerWaitsForEntriesThatAreLongOnTheirWay(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.wantCount(strand.Fresh, 0)
+		var copies atomic.Int32
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if e := new(wire.Envelope); len(message) > 1_000_000 && wire.Unmarshal(message, e) == nil && e.GetFeed() != nil {
+				copies.Add(1)
+				return time.Minute, false
+			}
+			return oneWay, false
+		})
+		c.leader().mustExec("UPDATE t SET n = 1, pad = randomblob(1000000)")
+		if phone.awaitFresh(1); copies.Load() != 1 {
+			c.Fatal("the entry was sent", copies.Load(), "times")
+		}
+	})
+}
+
+func TestTheFeedEndsForADeviceThatHasGoneOrHasAnotherSource(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		gone, moved := c.devices[3], c.devices[4]
+		gone.wantCount(strand.Fresh, 0)
+		moved.wantCount(strand.Fresh, 0)
+		gone.crash()
+		index := c.leader().mustExec("UPDATE t SET pad = 1").Index
+		moved.wantCount(strand.Fresh, 0)
+		for _, voter := range c.devices[:3] { // as if it had left each of them, and its last word had been lost
+			voter.strand().Receive(moved.id, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Restart: true, Applied: index}}})
+		}
+		commit := func() { c.leader().mustExec(increment); time.Sleep(3 * time.Second) }
+		commit()
+		commit()
+		fed := slices.DeleteFunc(c.overhear(nil, commit), func(e *wire.Envelope) bool { return e.GetFeed() == nil })
+		if moved.wantCount(strand.Stale, 3); len(fed) != 1 {
+			c.Fatal("a commit drew", len(fed), "messages")
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
@@ -55,9 +56,13 @@ func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
 	case *wire.Envelope_Check:
 		sequencer.NotLeading(s.send, from)
 	case *wire.Envelope_Feed:
+		feed.Refuse(s.send, from, body.Feed)
 		s.probeSoon()
 	case *wire.Envelope_Follow:
-		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: &wire.Feed{Declined: true}}})
+		s.source.Unsubscribe(from)
+		if !body.Follow.GetStop() {
+			s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: &wire.Feed{Declined: true}}})
+		}
 	default:
 		// A refusal is true on any history, and probes and summonses are how histories meet.
 		return indexNamedBy(e) == 0

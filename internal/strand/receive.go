@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/recovery"
@@ -31,7 +32,9 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Verdicts:
 		s.courier.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Feed:
-		if f := s.follower.Load(); f != nil && f.Feed(from, body.Feed) && body.Feed.GetNews() {
+		if f := s.follower.Load(); f == nil {
+			feed.Refuse(s.send, from, body.Feed)
+		} else if f.Feed(from, body.Feed) && body.Feed.GetNews() {
 			s.courier.Fed()
 		}
 	case *wire.Envelope_Follow:
@@ -54,7 +57,7 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 // If it slept through its own removal, nobody else would ever tell either of them.
 func (s *Strand) confirmSeat(from ids.Device, m *wire.Follow) {
 	v := s.voter.Load()
-	if v == nil || !m.GetRestart() || !s.replica.State().Admits(from) || v.group.Status().Awake {
+	if v == nil || !m.GetAsk() || !s.replica.State().Admits(from) || v.group.Status().Awake {
 		return
 	}
 	if period := time.Now().Truncate(confirmSeatEvery).Unix(); v.confirmed.Swap(period) != period {

@@ -158,7 +158,9 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	}
 	if err == nil {
 		s.transactions = txn.New(s.ctx, txnHost{s}, s.replica, d.Pool)
-		s.source = feed.NewSource(s.replica, s.send, func() bool { return s.voter.Load() != nil })
+		s.source = feed.NewSource(feed.SourceOptions{
+			Replica: s.replica, Paths: d.Network, Encode: s.encode, Current: func() bool { return s.voter.Load() != nil },
+		})
 		s.courier = courier.New(courier.Options{
 			Paths: d.Network, Budget: &d.retries,
 			Strand: id, Send: s.post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.membership.Load().GetJoinedAt() },
@@ -295,6 +297,17 @@ func (s *Strand) post(m courier.Message) {
 	e.Strand = s.id[:]
 	s.device.Metrics.Sent(e)
 	s.device.Network.Send(to, link.Message{Lane: m.Lane, Data: wire.Marshal(e), Deadline: m.Deadline, Key: m.Key})
+}
+
+// encode is send for a message that may go to many other devices.
+func (s *Strand) encode(e *wire.Envelope) func(to ids.Device, lane link.Lane) {
+	s.stamp(e)
+	e.Strand = s.id[:]
+	data := wire.Marshal(e)
+	return func(to ids.Device, lane link.Lane) {
+		s.device.Metrics.Sent(e)
+		s.device.Network.Send(to, link.Message{Lane: lane, Data: data})
+	}
 }
 
 func (s *Strand) keepLog() (keep bool, pinned uint64) {

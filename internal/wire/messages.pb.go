@@ -1453,7 +1453,7 @@ func (x *TransactionId) GetCancel() bool {
 	return false
 }
 
-// Follow subscribes to a voter's feed, or acknowledges it.
+// Follow subscribes to a voter's feed, changes its pace, or asks how it stands.
 type Follow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -1464,9 +1464,10 @@ type Follow struct {
 	// How often the subscriber wants to be fed, at most. Entries up to wanted are sent at once.
 	PaceMs uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
 	Wanted uint64 `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	// With restart: the subscriber has so many bytes of the entry with this sum.
-	Held          uint32 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
-	HeldSum       uint64 `protobuf:"fixed64,7,opt,name=held_sum,json=heldSum,proto3" json:"held_sum,omitempty"`
+	// The subscriber wants an answer, even if there is nothing new.
+	Ask bool `protobuf:"varint,8,opt,name=ask,proto3" json:"ask,omitempty"`
+	// Rises with each Follow that a node sends, from a random start.
+	Number        uint64 `protobuf:"fixed64,9,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,16 +1537,16 @@ func (x *Follow) GetWanted() uint64 {
 	return 0
 }
 
-func (x *Follow) GetHeld() uint32 {
+func (x *Follow) GetAsk() bool {
 	if x != nil {
-		return x.Held
+		return x.Ask
 	}
-	return 0
+	return false
 }
 
-func (x *Follow) GetHeldSum() uint64 {
+func (x *Follow) GetNumber() uint64 {
 	if x != nil {
-		return x.HeldSum
+		return x.Number
 	}
 	return 0
 }
@@ -1555,16 +1556,17 @@ type Feed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// How far the sender has got.
-	Applied     uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Acknowledge bool   `protobuf:"varint,3,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
+	Applied uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The subscriber is too far behind for the live feed, and must catch up.
 	TooFarBehind bool `protobuf:"varint,4,opt,name=too_far_behind,json=tooFarBehind,proto3" json:"too_far_behind,omitempty"`
 	// The sender can't feed this subscriber.
 	Declined bool `protobuf:"varint,5,opt,name=declined,proto3" json:"declined,omitempty"`
 	// The last entry was committed a moment ago, so there was a quorum then.
 	News bool `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
-	// In place of entries.
-	Part          *Part `protobuf:"bytes,7,opt,name=part,proto3" json:"part,omitempty"`
+	// With no entries: the index up to which they have been sent before this message.
+	Sent uint64 `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
+	// Entries are still on their way, and this message has overtaken them.
+	Sending       bool `protobuf:"varint,9,opt,name=sending,proto3" json:"sending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,13 +1615,6 @@ func (x *Feed) GetApplied() uint64 {
 	return 0
 }
 
-func (x *Feed) GetAcknowledge() bool {
-	if x != nil {
-		return x.Acknowledge
-	}
-	return false
-}
-
 func (x *Feed) GetTooFarBehind() bool {
 	if x != nil {
 		return x.TooFarBehind
@@ -1641,80 +1636,18 @@ func (x *Feed) GetNews() bool {
 	return false
 }
 
-func (x *Feed) GetPart() *Part {
+func (x *Feed) GetSent() uint64 {
 	if x != nil {
-		return x.Part
-	}
-	return nil
-}
-
-// Part is some of an entry's data, at an offset. Size and sum, an XXH3, are those of all of it.
-type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Sum           uint64                 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Part) Reset() {
-	*x = Part{}
-	mi := &file_messages_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Part) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Part) ProtoMessage() {}
-
-func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Part.ProtoReflect.Descriptor instead.
-func (*Part) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Part) GetEntry() *Entry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-func (x *Part) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
+		return x.Sent
 	}
 	return 0
 }
 
-func (x *Part) GetSize() uint32 {
+func (x *Feed) GetSending() bool {
 	if x != nil {
-		return x.Size
+		return x.Sending
 	}
-	return 0
-}
-
-func (x *Part) GetSum() uint64 {
-	if x != nil {
-		return x.Sum
-	}
-	return 0
+	return false
 }
 
 type Entry struct {
@@ -1729,7 +1662,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1674,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1687,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -1814,7 +1747,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1759,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1772,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Peer) GetStamp() *Stamp {
@@ -1934,7 +1867,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +1879,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +1892,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -2007,7 +1940,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +1952,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +1965,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -2067,7 +2000,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2012,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2025,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2284,7 +2217,7 @@ type Appeal struct {
 
 func (x *Appeal) Reset() {
 	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2229,7 @@ func (x *Appeal) String() string {
 func (*Appeal) ProtoMessage() {}
 
 func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2242,7 @@ func (x *Appeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
 func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Appeal) GetHistory() uint64 {
@@ -2343,7 +2276,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2288,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2301,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -2398,7 +2331,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2343,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2356,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -2487,7 +2420,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2432,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2445,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2549,7 +2482,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2494,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2507,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2622,7 +2555,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2567,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2580,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2743,7 +2676,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2688,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2701,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2789,7 +2722,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2734,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2747,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ticket) GetName() string {
@@ -2869,7 +2802,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2814,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2827,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3032,28 +2965,23 @@ const file_messages_proto_rawDesc = "" +
 	"\rTransactionId\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xb0\x01\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xab\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
 	"\x04stop\x18\x03 \x01(\bR\x04stop\x12\x17\n" +
 	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x16\n" +
-	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\rR\x04held\x12\x19\n" +
-	"\bheld_sum\x18\a \x01(\x06R\aheldSum\"\xf5\x01\n" +
+	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\x12\x10\n" +
+	"\x03ask\x18\b \x01(\bR\x03ask\x12\x16\n" +
+	"\x06number\x18\t \x01(\x06R\x06number\"\xd6\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
-	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12 \n" +
-	"\vacknowledge\x18\x03 \x01(\bR\vacknowledge\x12$\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12$\n" +
 	"\x0etoo_far_behind\x18\x04 \x01(\bR\ftooFarBehind\x12\x1a\n" +
 	"\bdeclined\x18\x05 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04news\x18\x06 \x01(\bR\x04news\x12)\n" +
-	"\x04part\x18\a \x01(\v2\x15.strandline.wire.PartR\x04part\"r\n" +
-	"\x04Part\x12,\n" +
-	"\x05entry\x18\x01 \x01(\v2\x16.strandline.wire.EntryR\x05entry\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"Y\n" +
+	"\x04news\x18\x06 \x01(\bR\x04news\x12\x12\n" +
+	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x18\n" +
+	"\asending\x18\t \x01(\bR\asending\"Y\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3158,7 +3086,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),       // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),      // 1: strandline.wire.Envelope
@@ -3176,21 +3104,20 @@ var file_messages_proto_goTypes = []any{
 	(*TransactionId)(nil), // 13: strandline.wire.TransactionId
 	(*Follow)(nil),        // 14: strandline.wire.Follow
 	(*Feed)(nil),          // 15: strandline.wire.Feed
-	(*Part)(nil),          // 16: strandline.wire.Part
-	(*Entry)(nil),         // 17: strandline.wire.Entry
-	(*Peer)(nil),          // 18: strandline.wire.Peer
-	(*Stamp)(nil),         // 19: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 20: strandline.wire.StaleDisk
-	(*Call)(nil),          // 21: strandline.wire.Call
-	(*Appeal)(nil),        // 22: strandline.wire.Appeal
-	(*Outline)(nil),       // 23: strandline.wire.Outline
-	(*Step)(nil),          // 24: strandline.wire.Step
-	(*LogAfter)(nil),      // 25: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 26: strandline.wire.Enlist
-	(*Reply)(nil),         // 27: strandline.wire.Reply
-	(*Unknown)(nil),       // 28: strandline.wire.Unknown
-	(*Ticket)(nil),        // 29: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 30: strandline.wire.Whereabouts
+	(*Entry)(nil),         // 16: strandline.wire.Entry
+	(*Peer)(nil),          // 17: strandline.wire.Peer
+	(*Stamp)(nil),         // 18: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 19: strandline.wire.StaleDisk
+	(*Call)(nil),          // 20: strandline.wire.Call
+	(*Appeal)(nil),        // 21: strandline.wire.Appeal
+	(*Outline)(nil),       // 22: strandline.wire.Outline
+	(*Step)(nil),          // 23: strandline.wire.Step
+	(*LogAfter)(nil),      // 24: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 25: strandline.wire.Enlist
+	(*Reply)(nil),         // 26: strandline.wire.Reply
+	(*Unknown)(nil),       // 27: strandline.wire.Unknown
+	(*Ticket)(nil),        // 28: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 29: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -3200,12 +3127,12 @@ var file_messages_proto_depIdxs = []int32{
 	12, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
 	14, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
 	15, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	18, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	21, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	27, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	28, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	29, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	20, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	17, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	20, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	26, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	27, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	28, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	19, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
 	0,  // 15: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
@@ -3215,26 +3142,24 @@ var file_messages_proto_depIdxs = []int32{
 	11, // 19: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
 	2,  // 20: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
 	13, // 21: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	17, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	16, // 23: strandline.wire.Feed.part:type_name -> strandline.wire.Part
-	17, // 24: strandline.wire.Part.entry:type_name -> strandline.wire.Entry
-	19, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	26, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	24, // 28: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	23, // 29: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	25, // 30: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	25, // 31: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	22, // 32: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	4,  // 33: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	2,  // 34: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 35: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 36: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	18, // 23: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	3,  // 24: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	25, // 25: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	23, // 26: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	22, // 27: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	24, // 28: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	24, // 29: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	21, // 30: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	4,  // 31: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	2,  // 32: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 33: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 34: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3259,8 +3184,8 @@ func file_messages_proto_init() {
 		(*Envelope_Summons)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[20].OneofWrappers = []any{
+	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[19].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -3278,7 +3203,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
