@@ -106,7 +106,7 @@ func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32
 
 // page reads the spelling of page i.
 func (r *deltaReader) page(old oldPages, i int) *Page {
-	page := new(Page)
+	page := pagePool.Get().(*Page) // every byte is written, or the delta fails
 	displacement := 0
 	for at := 0; at < Size && r.err == nil; {
 		literal := int(r.number(int64(Size - at)))
@@ -131,6 +131,7 @@ func (r *deltaReader) page(old oldPages, i int) *Page {
 				r.fail("a copy is out of range")
 			}
 		case copyZeros:
+			clear(run)
 		default:
 			r.fail("unknown kind of copy")
 		}

@@ -38,6 +38,25 @@ type Changes struct {
 	Pages map[uint32]*Page
 }
 
+// Absorb adds later changes. The pages that those replace or drop are used again by [Decode], so nobody else may hold them.
+func (c *Changes) Absorb(later Changes) {
+	if later.Count < c.Count {
+		for n, page := range c.Pages {
+			if n >= later.Count {
+				delete(c.Pages, n)
+				pagePool.Put(page)
+			}
+		}
+	}
+	for n, page := range later.Pages {
+		if old := c.Pages[n]; old != nil {
+			pagePool.Put(old)
+		}
+		c.Pages[n] = page
+	}
+	c.Count = later.Count
+}
+
 // Overlay is a Source with Changes on top.
 type Overlay struct {
 	Base    Source

@@ -60,12 +60,14 @@ func (r *Replica) Apply(entries []*raftpb.Entry) error {
 func (r *Replica) applyAll(entries []*raftpb.Entry) error {
 	r.touch()
 	defer r.advanced.Broadcast()
-	// One sync serves the whole run, which may hold hundreds of joins.
+	// One sync serves them all, and they may hold hundreds of joins.
 	secure := sync.OnceValue(func() error { return r.sync(entries[len(entries)-1].GetIndex()) })
-	for _, e := range entries {
-		if err := r.apply(e, secure); err != nil {
-			return fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+	for rest := entries; len(rest) > 0; {
+		applied, err := r.applyStep(rest, secure)
+		if err != nil {
+			return fmt.Errorf("apply entry %d: %w", rest[applied].GetIndex(), err)
 		}
+		rest = rest[applied:]
 	}
 	if r.checkpointDue() {
 		r.upkeep.Kick()
@@ -73,69 +75,112 @@ func (r *Replica) applyAll(entries []*raftpb.Entry) error {
 	return nil
 }
 
-func (r *Replica) apply(e *raftpb.Entry, secure func() error) error {
+// maxStepPages bounds what one step holds before readers and checkpoints can see it.
+const maxStepPages = 4096
+
+// step is a run of entries that becomes visible at once. The states between them are never built, and a page that
+// several of them change is allocated only twice.
+type step struct {
+	pages.Overlay
+	state  State
+	sums   []pages.Checksum // after each entry
+	tables []string
+	// borrowed says that the pages are the sequencer's too, so that they can't be used again.
+	borrowed bool
+}
+
+// applyStep applies as many of the first entries as go together, and returns how many. It keeps those before a failure.
+func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (applied int, err error) {
 	prev, head := r.State(), r.pages.Head()
 	defer head.Release()
-	if e.GetIndex() != prev.Index+1 {
-		return fmt.Errorf("it doesn't follow entry %d", prev.Index)
-	}
-	next := *prev
-	next.Index, next.Term = e.GetIndex(), e.GetTerm()
-	changes := pages.Changes{Count: head.Count()}
-	var tables []string
-	var err error
-	switch {
-	case e.GetType() == raftpb.EntryConfChange:
-		err = changeSeats(&next, e.GetData())
-	case len(e.GetData()) > 0:
-		changes, tables, err = r.applyBatch(&next, head, e.GetData())
-	}
-	if err != nil {
-		return err
-	}
-	reshaped := next.Roster != prev.Roster || next.Config != prev.Config
-	if reshaped {
-		// A restart must not forget a removal that this device has acted on.
-		if err := secure(); err != nil {
-			return err
+	s := step{Overlay: pages.Overlay{Base: head, Changes: pages.Changes{Count: head.Count()}}, state: *prev}
+	reshaped := false
+	for ; applied < len(entries) && !reshaped && !s.borrowed && len(s.Changes.Pages) < maxStepPages; applied++ {
+		var next effect
+		if next, err = r.effectOf(&s, entries[applied]); err != nil {
+			break
 		}
+		// A restart must not forget a removal that this device has acted on.
+		if next.state.Roster != prev.Roster || next.state.Config != prev.Config {
+			if err = secure(); err != nil {
+				break
+			}
+			reshaped = true
+		}
+		s.add(next)
 	}
-	if changes.Count > head.Count() {
-		r.Quota.Grew(r.Strand, int64(changes.Count)*pages.Size)
+	if applied == 0 {
+		return 0, err
 	}
-	r.announceDivergence(r.publish(&next, changes, tables))
+	if s.Count() > head.Count() {
+		r.Quota.Grew(r.Strand, int64(s.Count())*pages.Size)
+	}
+	r.announceDivergence(r.publish(&s))
 	if reshaped {
 		r.Changed()
 	}
-	return nil
+	return applied, err
 }
 
-func (r *Replica) applyBatch(next *State, head pages.Source, data []byte) (changes pages.Changes, tables []string, err error) {
-	batch, err := wire.BatchOf(data)
-	if err != nil {
-		return changes, nil, err
-	}
-	if batch.GetBefore() != uint64(next.Checksum) {
-		return pages.Changes{Count: head.Count()}, nil, nil
-	}
-	changes, ok := r.takePrepared(batch)
-	if !ok {
-		if changes, err = decodeBatch(head, batch); err != nil {
-			return changes, nil, err
+// effect is what one entry does.
+type effect struct {
+	state    State
+	changes  pages.Changes
+	tables   []string
+	borrowed bool
+}
+
+func (s *step) add(e effect) {
+	s.state, s.sums, s.borrowed = e.state, append(s.sums, e.state.Checksum), e.borrowed
+	for _, table := range e.tables {
+		if !slices.Contains(s.tables, table) {
+			s.tables = append(s.tables, table)
 		}
 	}
-	next.Checksum = pages.Checksum(batch.GetAfter())
-	next.Position += batch.GetCommits()
+	if len(s.Changes.Pages) == 0 {
+		s.Changes = e.changes
+	} else {
+		s.Changes.Absorb(e.changes)
+	}
+}
+
+func (r *Replica) effectOf(s *step, e *raftpb.Entry) (next effect, err error) {
+	if e.GetIndex() != s.state.Index+1 {
+		return next, fmt.Errorf("it doesn't follow entry %d", s.state.Index)
+	}
+	next = effect{state: s.state, changes: pages.Changes{Count: s.Count()}}
+	next.state.Index, next.state.Term = e.GetIndex(), e.GetTerm()
+	switch {
+	case e.GetType() == raftpb.EntryConfChange:
+		err = changeSeats(&next.state, e.GetData())
+	case len(e.GetData()) > 0:
+		err = r.applyBatch(&next, &s.Overlay, e.GetData())
+	}
+	return next, err
+}
+
+func (r *Replica) applyBatch(next *effect, before pages.Source, data []byte) error {
+	batch, err := wire.BatchOf(data)
+	if err != nil || batch.GetBefore() != uint64(next.state.Checksum) {
+		return err // every replica skips a batch that was built on other pages
+	}
+	if next.changes, next.borrowed = r.takePrepared(batch); !next.borrowed {
+		if next.changes, err = decodeBatch(before, batch); err != nil {
+			return err
+		}
+	}
+	next.state.Checksum = pages.Checksum(batch.GetAfter())
+	next.state.Position += batch.GetCommits()
 	if len(batch.GetTables()) > 0 {
 		r.tables = batch.GetTables()
 	}
 	if batch.GetCommits() > 0 {
-		tables = r.tables
+		next.tables = r.tables
 	}
 	if batch.GetRosterChanged() {
-		err = r.loadRoster(next, pages.Overlay{Base: head, Changes: changes}, batch.GetRosterIds())
+		return r.loadRoster(&next.state, pages.Overlay{Base: before, Changes: next.changes}, batch.GetRosterIds())
 	}
-	return changes, tables, err
+	return nil
 }
 
 // decodeBatch returns what a batch does to the pages that it was built on.
@@ -172,21 +217,24 @@ func changeSeats(next *State, data []byte) error {
 	return nil
 }
 
-// publish makes next the state, and advances the pages. It returns an error if that shows the replica to have diverged.
-func (r *Replica) publish(next *State, changes pages.Changes, tables []string) (divergence error) {
+// publish makes a step's state the replica's. It returns an error if that shows the replica to have diverged.
+func (r *Replica) publish(s *step) (divergence error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// Either may have been found while the entry was being applied.
-	next.Damaged, next.Diverged = r.State().Damaged, r.State().Diverged
-	if err := r.record(next); err != nil && !next.Diverged {
-		divergence, next.Diverged = err, true
-		next.lineage.abandoned.Store(true)
+	next, prev := new(s.state), r.State()
+	// Either may have been found while the entries were being applied.
+	next.Damaged, next.Diverged = prev.Damaged, prev.Diverged
+	for i, sum := range s.sums {
+		if err := r.record(point{prev.Index + 1 + uint64(i), sum}); err != nil && !next.Diverged {
+			divergence, next.Diverged = err, true
+			next.lineage.abandoned.Store(true)
+		}
 	}
-	r.pages.Advance(next.Mark, changes)
+	r.pages.Advance(next.Mark, s.Changes)
 	r.state.Store(next)
-	if len(tables) > 0 {
+	if len(s.tables) > 0 {
 		for w := range r.watchers {
-			w.note(tables)
+			w.note(s.tables)
 		}
 	}
 	return divergence

@@ -111,14 +111,14 @@ func (r *Replica) ExpectAtLeast(before *State, index uint64) {
 
 // record notes a state that is being published, and returns an error if that shows the replica to have diverged.
 // The caller holds r.mu.
-func (r *Replica) record(next *State) error {
+func (r *Replica) record(next point) error {
 	if len(r.recent) >= 2*maxRecent {
 		r.recent = append(r.recent[:0], r.recent[maxRecent:]...)
 	}
-	r.recent = append(r.recent, next.Checksum)
-	for len(r.expected) > 0 && r.expected[0].index <= next.Index {
+	r.recent = append(r.recent, next.checksum)
+	for len(r.expected) > 0 && r.expected[0].index <= next.index {
 		p := r.expected[0]
-		if p.index == next.Index && p.checksum != next.Checksum {
+		if p.index == next.index && p.checksum != next.checksum {
 			return errOtherChecksum(p.index)
 		}
 		r.expected = r.expected[1:]
