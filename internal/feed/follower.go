@@ -67,7 +67,9 @@ type Follower struct {
 	wantedAt time.Time // since when the replica has been behind it without progress
 	delays   int       // how often in a row the source has said that entries are on their way
 	heard    time.Time
-	asked    time.Time // zero unless an answer is awaited
+	// fed and fedEarlier are when the last two runs of entries came.
+	fed, fedEarlier time.Time
+	asked           time.Time // zero unless an answer is awaited
 	// restarting says that the source has been told to start again, and has yet to.
 	restarting bool
 	interest
@@ -111,7 +113,8 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || now.Before(f.dozing)
 	note(now)
 	f.wanted, f.dozing = max(f.wanted, index), time.Time{}
-	f.hurry = f.hurry || index > applied && f.told == idlePace
+	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
+	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wroteEarlier) >= livelyFor
 	if fallsBehind {
 		f.wantedAt = now
 	}
@@ -129,6 +132,13 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 // wantsSooner reports whether the source must be told that the pace it has is too slow.
 func (f *Follower) wantsSooner(now time.Time, watched bool) bool {
 	return f.hurry || f.pace(now, watched) < f.told
+}
+
+// wantsLater reports whether a slower pace would do, and would have merged the last two messages. In a quiet strand it
+// wouldn't, and changing the pace to and fro would cost more than it saved.
+func (f *Follower) wantsLater(now time.Time, watched bool) bool {
+	pace := f.pace(now, watched)
+	return pace > f.told && now.Sub(f.fedEarlier) < pace
 }
 
 // readUnchecked reports whether the strand has been read since its source's silence grew long enough to doubt.
@@ -320,6 +330,9 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 	case r.sending:
 		f.wantedAt, f.delays = now, f.delays+1
 	}
+	if r.advanced {
+		f.fed, f.fedEarlier = now, f.fed
+	}
 	f.wanted = max(f.wanted, r.sourceApplied)
 	f.restarting = f.restarting && !r.advanced && !f.asked.IsZero()
 }
@@ -358,7 +371,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		next = restart
 	case f.asked.IsZero() && !now.Before(due):
 		next = ask
-	case f.wantsSooner(now, watched) || r.advanced && f.pace(now, watched) > f.told:
+	case f.wantsSooner(now, watched) || r.advanced && f.wantsLater(now, watched):
 		next = tell
 	}
 	if next == moveOn || next == restart || next >= ask && f.asked.IsZero() {

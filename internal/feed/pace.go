@@ -8,8 +8,10 @@ const (
 	// promptPace is for a device whose transactions have suffered from old snapshots.
 	promptPace = 2 * time.Millisecond
 	// readerPace is for a strand that is being read or watched.
-	readerPace = 10 * time.Millisecond
-	// writerPace is for one that is only written to, again and again. It keeps the news that spares each write a probe.
+	// A read counts for readerFor. The next one asks for this pace again along with its read index, so it waits no longer.
+	readerPace, readerFor = 10 * time.Millisecond, 2 * time.Second
+	// writerPace is for one that was read a while ago, or is written to again and again.
+	// It keeps the news that spares each write a probe.
 	writerPace = newsFor
 	idlePace   = 2 * time.Second
 )
@@ -28,9 +30,9 @@ func (i interest) pace(now time.Time, watched bool) time.Duration {
 	switch {
 	case now.Sub(i.pressed) < livelyFor:
 		return promptPace
-	case watched || now.Sub(i.read) < livelyFor:
+	case watched || now.Sub(i.read) < readerFor:
 		return readerPace
-	case now.Sub(i.wroteEarlier) < livelyFor:
+	case now.Sub(i.read) < livelyFor || now.Sub(i.wroteEarlier) < livelyFor:
 		return writerPace
 	default:
 		return idlePace

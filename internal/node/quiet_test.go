@@ -169,6 +169,18 @@ func TestTheFeedGoesAtThePaceOfItsUse(t *testing.T) {
 		if idle > 7 || writing < 30 || writing > 55 || reading < 190 {
 			c.Fatalf("idle it got %d messages, writing %d, and reading %d", idle, writing, reading)
 		}
+		if afterwards := fed(func() {}); afterwards > 55 {
+			c.Fatalf("a few seconds after its last read it got %d messages", afterwards)
+		}
+		for range 2 { // the slower pace costs a fresh read nothing
+			fed(func() {})
+			leader.mustExec(increment)
+			leader.mustExec(increment)
+			began := time.Now()
+			if _, err := phone.count(strand.Fresh); err != nil || time.Since(began) > 2*oneWay+oneWay/2 {
+				c.Fatal("a fresh read took", time.Since(began), err)
+			}
+		}
 	})
 }
 
