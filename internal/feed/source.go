@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -65,7 +66,9 @@ type Source struct {
 	// due is when the first subscriber may be sent the next commit. slot kicks the pump at armed, unless that is zero.
 	due, armed time.Time
 	subscribed bool
-	slot       *time.Timer
+	// roster is the one that the last turn saw.
+	roster *roster.Roster
+	slot   *time.Timer
 
 	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
 	pushing     sync.Mutex
@@ -139,10 +142,11 @@ func (s *Source) Applied() {
 	now, current := time.Now(), s.Current()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.horizon.observe(s.Replica.State().Index, now)
+	state := s.Replica.State()
+	s.horizon.observe(state.Index, now)
 	switch {
 	case !s.subscribed:
-	case current:
+	case current && state.Roster == s.roster:
 		s.wakeAt(s.due, now)
 	default:
 		s.pump.Kick()
@@ -190,7 +194,8 @@ func (s *Source) push() {
 	s.mu.Lock()
 	requests, t := s.requests, turn{State: s.Replica.State(), now: time.Now()}
 	s.horizon.observe(t.Index, t.now)
-	s.requests, t.horizon = nil, s.horizon
+	rosterChanged := t.Roster != s.roster
+	s.requests, s.roster, t.horizon = nil, t.Roster, s.horizon
 	s.mu.Unlock()
 	for _, r := range requests {
 		s.take(r, t)
@@ -200,6 +205,10 @@ func (s *Source) push() {
 	due, unfinished := never, never
 	serving := t.Usable() && s.Current()
 	for device, sub := range s.subscribers {
+		// A change of members waits for no slot. Whose recovery a device would believe depends on it.
+		if rosterChanged {
+			sub.wanted = max(sub.wanted, t.Index)
+		}
 		if !serving || !t.Admits(device) {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
@@ -216,7 +225,7 @@ func (s *Source) push() {
 	s.due, s.subscribed = due, len(s.subscribers) > 0
 	switch {
 	case !s.subscribed:
-	case !s.Current():
+	case !s.Current() || s.Replica.State().Roster != t.Roster:
 		s.pump.Kick()
 	case s.Replica.State().Index > t.Index: // Applied went by the last turn's time
 		s.wakeAt(due, time.Now())

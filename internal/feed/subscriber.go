@@ -29,14 +29,14 @@ type subscriber struct {
 // follow takes a Follow that doesn't end the subscription.
 func (sub *subscriber) follow(m *wire.Follow) {
 	if m.GetRestart() {
-		sub.sent = 0
+		sub.sent, sub.wanted = 0, 0
 	}
 	pace := min(time.Duration(m.GetPaceMs())*time.Millisecond, idlePace)
 	if pace < sub.pace {
 		sub.notBefore = time.Time{}
 	}
 	// It may have got further than this source has brought it.
-	sub.number, sub.sent, sub.pace, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), pace, m.GetWanted()
+	sub.number, sub.sent, sub.pace, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), pace, max(sub.wanted, m.GetWanted())
 	sub.owed = sub.owed || m.GetAsk()
 }
 
