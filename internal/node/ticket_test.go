@@ -107,6 +107,7 @@ func TestANewLinkBringsBackAnEmptiedPhoneAfterARecovery(t *testing.T) {
 				c.must(err)
 				admin.mustExec(increment)
 				c.converge(1, phone)
+				time.Sleep(time.Second) // for it to subscribe: only a feed finds a phone that has been emptied
 
 				phone.empty()
 				phone.start()
