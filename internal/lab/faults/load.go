@@ -50,11 +50,23 @@ var (
 	)
 )
 
+// A device with no replica runs everything on a voter, and has no stale reads.
+var noCopyActions = repertoire{
+	offline: []action{(*user).queue, (*user).queueAndCancel, (*user).queueBriefly},
+	online: []action{
+		(*user).oneShot, (*user).keyed, (*user).receipted, (*user).guarded, (*user).raw, (*user).counted, (*user).hopeful,
+		(*user).freshRead, (*user).splitRead, (*user).peek, (*user).peekCarelessly, (*user).keyedStepwise,
+	},
+	contending: []action{(*user).raw, (*user).guarded, (*user).peekCarelessly},
+}
+
 // repertoire is what a node's users choose from.
 type repertoire struct{ offline, online, contending []action }
 
 func (n *node) repertoire() repertoire {
 	switch {
+	case n.noCopy:
+		return noCopyActions
 	case n.rights == mayPay:
 		return tellerActions
 	case n.rights == mayRead:

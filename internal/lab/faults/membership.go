@@ -42,7 +42,7 @@ func (f *fault) join(m *machine, i strandline.Invitation) (admitted bool) {
 }
 
 func (f *fault) joinWith(m *machine, i strandline.Invitation, o strandline.JoinOptions) (admitted bool) {
-	if o.NoWait = true; o.RecoveryKey == "" {
+	if o.NoWait, o.NoCopy = true, m.noCopy; o.RecoveryKey == "" {
 		o.As = m.name
 	}
 	return f.insist(m.node, check.Op{Kind: check.Join, Subject: i.ID}, func(ctx context.Context, _ *check.Op) error {
@@ -65,13 +65,14 @@ func (f *fault) hostGuest() (err error) {
 		return nil
 	}
 	var racers []*machine
+	noCopy := f.random.IntN(2) == 0
 	defer func() { err = errors.Join(err, each(racers, f.retire)) }()
 	for range 3 {
 		m, err := f.add(f.ctx, devnet.Device, "")
 		if err != nil {
 			return err
 		}
-		racers = append(racers, m)
+		m.noCopy, racers = noCopy, append(racers, m)
 	}
 	crashed := make(chan error)
 	go func() {
@@ -89,7 +90,7 @@ func (f *fault) hostGuest() (err error) {
 		return err // with no winner, the checker has something to say
 	}
 	guest := <-winners
-	f.note("%s joined", guest.name)
+	f.note("%s joined, with no copy: %v", guest.name, noCopy)
 	if !f.settleIn(guest) {
 		return nil
 	}

@@ -51,6 +51,8 @@ type node struct {
 	// embedded is the same strand through the Go API, if the node runs in this process.
 	embedded *strandline.Strand
 	rights   rights
+	// noCopy says that it keeps no replica.
+	noCopy bool
 	// stopLoad ends the node's load, and returns once its last request has.
 	stopLoad func()
 }
