@@ -1,0 +1,44 @@
+# The promises, and what checks each under faults
+
+The list was drawn from the README and the manual by a reader who wrote none of the product. "Under faults" means that every request and reply is recorded while nodes, disks and links fail under load,
+and that the record is judged afterwards. Names in the last column are checks, or faults of `strandlab faults`. Those marked * were added by this reading.
+
+| Promise | Under faults |
+|---|---|
+| An acknowledged commit is durable, in one order that respects real time; no credit is spent twice | `durable`, `real_time`, `serializable`, `no_overspend` |
+| Every error but `unknown_outcome` is final, `overloaded` and missed deadlines included | `refusal_final`; `surge`* |
+| A key commits once, in one request or several* | `at_most_once` |
+| A script is all or nothing, and leaves no temporary table* | The ledger's balances; `answered` |
+| A rebuild with foreign keys off keeps child rows* | `migration`, and a count at the audit |
+| A large value is whole or absent* | `large-write` |
+| A write's `strand_position()` is its commit's* | `stamp` |
+| Reads see one snapshot, which never goes back; fresh ones have every acknowledged commit | `snapshot`, `monotonic`, `fresh_read`, `own_writes`, `live_query` |
+| The default URL and `database/sql` show nothing stale or uncommitted, whatever the client ignores* | `fresh_read`, `snapshot` |
+| So does a transaction that runs on a voter, and a device that keeps no copy* | The same; `guest` |
+| A queued write commits once or is rejected with a reason, in order | `settled`, `outbox_order` |
+| A read with queued writes counts each once* | `forecast` |
+| A removed device commits and gets nothing; an invitation works once, and expires | `removed_writes`, `removed_reads`, `single_use` |
+| A recovery key admits one device, and ends the one that made it* | `lost-device` |
+| Without a majority, commits are refused in 5 s and stale reads work | `no_quorum`, `stale_works` |
+| A rolled-back voter doesn't vote, with its witnesses down* | `unwitnessed-rollback` |
+| A passing error, or a `chown`, costs no seat* | `voters-lack-descriptors`, `touched-files`; the simulation's failing reads |
+| A replica on an abandoned history stops answering, copies afresh, and lists what was lost* | `recover-again` |
+| Overload ends when its cause does | `sim --pulses`, `overload` |
+
+**Only tests of their own cover these,** with no random faults beside them: going back from a former admin's recovery; `recover` with a recovery key; `restore`; hosts' quotas and eviction;
+relay hints and successors; imports; the stated limits; and a device that lies. Each either breaks the one ledger that the checker relies on, or needs a cast that the rig doesn't have.
+
+## What it found
+
+Each was fixed in the product unless the row says otherwise.
+
+| Found by | Breach | Cause |
+|---|---|---|
+| `recover-again` | `stale_works` | A fresh read that waited through a new copy didn't mark it as verified |
+| Seeds 31001, 31002, 31005 | `own_writes` | A retry on a device that was behind kept the index of its first conflict, and lost its label |
+| Seed 31001 | `no_quorum` after 10 s | Transactions waited in line behind a chain that waited for its caller's deadline |
+| Seeds 31002, 31005 | `no_quorum` after 8 s | A declining `Update` searched for the leader twice |
+| Seed 31006 | `answered` | An export called a shortage of descriptors `invalid` |
+| Seed 31007 | `stamp` | None: the check was wrong. It asked a query for the commit's position, where the manual promises it to a statement that writes |
+
+[Aimed faults](aimed-faults.md) and [pulses](seeing-overload.md#pulses) have the simulation's findings.
