@@ -29,6 +29,14 @@ func (r route) isSet() bool    { return r.relay != nil || r.isDirect() }
 // isProven reports whether a packet has come from the peer this way.
 func (r route) isProven() bool { return r.conn != 0 || r.isDirect() }
 
+// lag is the least that a round trip by this route takes now, as far as the relay's answers to pings show.
+func (r route) lag(now time.Time) time.Duration {
+	if r.relay == nil {
+		return 0
+	}
+	return r.relay.Lag(now)
+}
+
 // circuit is a session, and the route that its packets take now.
 type circuit struct {
 	*session.Session
@@ -159,7 +167,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if judge {
 		c.judgeAt = time.Time{}
 	}
-	if (c.Expire(now) || judge && c.Stalled()) && !c.timedOut(now, judge) {
+	if (c.Expire(now, c.route.lag(now)) || judge && c.Stalled()) && !c.timedOut(now, judge) {
 		return time.Time{}
 	}
 	if c.transmit(now, queue) == turnPackets {

@@ -36,10 +36,11 @@ func TestQueuedAnswerIsNotTakenForADeadPath(t *testing.T) {
 		a := startDevice(t, "a", relayedOnly).join(addresses, false, "b")
 		a.reach(t, b.id, time.Second)
 		time.Sleep(time.Second)
+		routes := a.counted().routes
 		w.set(func(w *wire) { w.delay = 700 * time.Millisecond })
 		a.reach(t, b.id, 2*time.Second)
-		if dials, sessions := a.dials(), a.counted().handshakes; dials > 1 || sessions > 1 {
-			t.Errorf("%d dials and %d sessions", dials, sessions)
+		if dials, c := a.dials(), a.counted(); dials > 1 || c.handshakes > 1 || c.routes > routes {
+			t.Errorf("%d dials, and %+v", dials, c)
 		}
 	})
 }
@@ -285,7 +286,7 @@ func TestRelayThatPausesKeepsItsCircuits(t *testing.T) {
 
 func TestHubsOvertakeACrowdOnASlowLeg(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		r := startRelay(t, relay.Config{Dir: t.TempDir(), Listen: ownHost + ":0", Bandwidth: 250_000 * 95 / 100})
+		r := startRelay(t, relay.Config{Dir: t.TempDir(), Listen: ownHost + ":0"})
 		addresses, names := []string{r.Address()}, numberedNames(64)
 		x, y := startHub(t, "x", addresses, append(names, "y")...), startHub(t, "y", addresses, append(names, "x")...)
 		var crowd []*device
@@ -319,8 +320,12 @@ func TestCallersThatGiveUpDoNotCloseTheDoor(t *testing.T) {
 		var quitting sync.WaitGroup
 		for i := range callers {
 			quitter := startDevice(t, fmt.Sprint("quitter", i), Options{Relays: addresses})
+			patience := roundTrip / 2
+			if i > callers/2 {
+				patience += roundTrip // for proving its address
+			}
 			quitting.Go(func() {
-				time.Sleep(roundTrip / 2)
+				time.Sleep(patience)
 				quitter.crash()
 			})
 			time.Sleep(2500 * time.Microsecond)

@@ -20,10 +20,10 @@ const (
 
 // health is whether a relay answers in time. Being down only makes it the last choice: it can still be used.
 type health struct {
-	// pings counts those that are unanswered, of which the latest left at pingAt.
-	pings              int
-	pingAt, answeredAt time.Time
-	trip               time.Duration
+	// pings counts those that are unanswered, of which the first left at checkAt and the latest at pingAt.
+	pings                       int
+	checkAt, pingAt, answeredAt time.Time
+	trip                        time.Duration
 
 	down, leaving bool
 	// failures counts every failure, so that a route can tell that one has happened since it was chosen.
@@ -51,6 +51,15 @@ func (c *Conn) Failures() int { return c.failures }
 
 // RoundTrip is the latest time that the relay took to answer, or zero.
 func (c *Conn) RoundTrip() time.Duration { return c.trip }
+
+// Lag is how long a packet should be given before it is sent again this way. While the relay itself is late, more
+// packets would only join the queue, so that is longer than anything sent since has been waiting.
+func (c *Conn) Lag(now time.Time) time.Duration {
+	if c.pings > 1 {
+		return max(3*c.trip/2, 2*now.Sub(c.checkAt))
+	}
+	return 3 * c.trip / 2
+}
 
 // State describes the connection, under one of its addresses.
 func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
@@ -112,7 +121,9 @@ func (c *Conn) retryAt(needed bool) time.Time {
 }
 
 func (c *Conn) ping(now time.Time) {
-	c.pings++
+	if c.pings++; c.pings == 1 {
+		c.checkAt = now
+	}
 	c.pingAt = now
 	c.considerStream()
 	c.write(now, new(hop.Ping{Reserve: c.wanted, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -31,6 +32,8 @@ type reach struct {
 
 	stream  *datagram.Stream
 	dialing bool
+	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
+	dials int
 }
 
 func (c *Conn) hasEndpoint() bool { return c.stream != nil || len(c.ips) > 0 }
@@ -166,16 +169,17 @@ func (c *Conn) considerStream() {
 		return
 	}
 	c.dialing = true
-	hostPort, began := c.Address().HostPort, time.Now()
+	c.dials++
+	hostPort, began, patience := c.Address().HostPort, time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
 	s.Go(func(ctx context.Context) func(time.Time) {
-		ctx, cancel := context.WithTimeout(ctx, timing.Dial)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		stream, err := datagram.Dial(ctx, hostPort)
 		return func(now time.Time) {
 			if c.dialing = false; err != nil {
 				return
 			}
-			if !c.active || c.heardAt.After(began) {
+			if c.dials = 0; !c.active || c.heardAt.After(began) {
 				stream.Close()
 				return
 			}

@@ -27,7 +27,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 			s.senders[Urgent].next++
 			return s.sealPacket(s.appendAcks(b, now)), Urgent
 		}
-		if s.wantsPacket(now, c, q) && s.sender(c).maySend(now) {
+		if s.wantsPacket(now, c, q) && s.sender(c).maySend(now, flags&s.Peer.Flags&Storage != 0) {
 			return s.sealPacket(s.fill(now, b, c, q, flags)), c
 		}
 	}

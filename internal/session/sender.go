@@ -60,12 +60,15 @@ type sender struct {
 	window  window
 	// ackedTo and sampledTo are one more than the highest number acknowledged, and the highest that was timed.
 	ackedTo, sampledTo uint32
+	// reroutedAt is the first number that was sent by the present path.
+	reroutedAt uint32
 
 	// timerFrom is the latest acknowledgement or timeout, and timeouts counts those since an acknowledgement.
 	timerFrom time.Time
 	timeouts  int
 	// probing lets one packet pass the window, after a timeout.
-	probing bool
+	probing  bool
+	probedAt time.Time
 	// unasked is how many bytes have left since an immediate acknowledgement was asked for.
 	unasked    int
 	pacedUntil time.Time
@@ -75,10 +78,14 @@ func newSender(c Channel, guess roundTrip) *sender {
 	return &sender{channel: c, trip: guess, window: newWindow(c)}
 }
 
-// maySend reports whether the window and the pace allow a packet now.
-func (s *sender) maySend(now time.Time) bool {
+// maySend reports whether the window and the pace allow a packet now. A flow between storage devices keeps a
+// larger window through any loss. There are few of those, and on a flooded link every commit waits on them.
+func (s *sender) maySend(now time.Time, quorum bool) bool {
 	if s.probing {
 		return true
+	}
+	if quorum && s.channel != Bulk {
+		s.window.resize(max(s.window.size, quorumWindow))
 	}
 	if s.bytes >= s.window.size {
 		return false
@@ -159,8 +166,10 @@ func (s *sender) findLosses(now time.Time) {
 	for at, overtaken := s.lossTime(); overtaken && !now.Before(at); at, overtaken = s.lossTime() {
 		s.flying[0].lose()
 		s.bytes -= int(s.flying[0].size)
+		if s.flying[0].number >= s.reroutedAt {
+			s.window.lost++
+		}
 		s.flying = dropFront(s.flying, 1)
-		s.window.lost++
 	}
 }
 
@@ -182,20 +191,20 @@ func (s *sender) expire(now time.Time) (timedOut bool) {
 	if at := s.deadline(); at.IsZero() || now.Before(at) {
 		return false
 	}
-	s.timerFrom, s.probing = now, true
-	if s.timeouts++; s.timeouts == 3 {
+	s.timerFrom = now
+	if s.timeouts++; s.timeouts == 2 {
 		s.window.collapse()
 	}
 	return true
 }
 
-// restart takes everything in flight for lost, through no fault of the new path.
+// restart forgets the path. If packets were in flight on it, the fault may lie in a link that the new one shares.
 func (s *sender) restart(now time.Time) {
-	for i := range s.flying {
-		s.flying[i].lose()
+	fresh := newWindow(s.channel)
+	if len(s.flying) > 0 {
+		fresh.size = min(fresh.size, max(s.window.size, channelLimits[s.channel].minWindow))
 	}
-	s.probing = len(s.flying) > 0
-	s.flying, s.bytes, s.timerFrom, s.timeouts, s.window = nil, 0, now, 0, newWindow(s.channel)
+	s.window, s.timerFrom, s.timeouts, s.sampledTo, s.reroutedAt = fresh, now, 0, s.next, s.next
 }
 
 func (s *sender) abandon() {

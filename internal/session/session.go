@@ -163,37 +163,46 @@ func (s *Session) Deadline() (at time.Time) {
 }
 
 // Expire finds the packets that are overdue. It reports whether a channel has timed out, having had no
-// acknowledgement at all for too long.
-func (s *Session) Expire(now time.Time) (timedOut bool) {
+// acknowledgement at all for too long. Such a channel resends one packet, but not within lag of its last: that is how
+// slow the path is known to be from other traffic, which a session can't learn until it has an answer.
+func (s *Session) Expire(now time.Time, lag time.Duration) (timedOut bool) {
+	flying := false
 	for _, c := range s.senders {
-		if c == nil || !c.expire(now) {
-			continue
+		if c != nil && c.expire(now) {
+			if timedOut = true; now.Sub(c.flying[0].at) >= lag && now.Sub(c.probedAt) >= lag {
+				s.probe(now, c)
+			}
 		}
-		timedOut = true
-		// A callee repeats its flight too, without which the caller can read nothing.
-		if s.flight.packet != nil {
-			s.flight.due, s.flight.repeated = true, true
-		}
-		for _, lane := range channelLanes[c.channel] {
-			s.out[lane].resendOldest()
-		}
+		flying = flying || c != nil && len(c.flying) > 0
+	}
+	if !flying {
+		s.waiting = time.Time{}
 	}
 	return timedOut
 }
 
-// Rerouted says that packets take another way from now on, so that what is in flight is sent again. If it was this
-// side that chose the way, the peer is asked to follow.
+// probe resends the oldest packet's worth. If that is acknowledged and the rest are not, they are known to be lost.
+func (s *Session) probe(now time.Time, c *sender) {
+	c.probing, c.probedAt = true, now
+	// A callee repeats its flight too, without which the caller can read nothing.
+	if s.flight.packet != nil && !s.flight.due {
+		s.flight.due, s.flight.repeated = true, true
+	}
+	for _, lane := range channelLanes[c.channel] {
+		s.out[lane].resendOldest()
+	}
+}
+
+// Rerouted says that packets take another way from now on. If it was this side that chose it, the peer is asked to
+// follow. Only one packet is resent at first, or sessions that moved because of a flood would deepen it.
 func (s *Session) Rerouted(now time.Time, chosen bool) {
 	s.moved = chosen
-	if !s.Established() {
-		if s.flight.packet != nil && !s.flight.due {
-			s.flight.due, s.flight.repeated = true, true
-		}
-		return
-	}
 	for _, c := range s.senders {
-		if c != nil {
-			c.restart(now)
+		if c == nil {
+			continue
+		}
+		if c.restart(now); len(c.flying) > 0 {
+			s.probe(now, c)
 		}
 	}
 }

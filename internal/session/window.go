@@ -8,16 +8,18 @@ import (
 )
 
 const (
-	firstWindow = 32 * MaxPacket
-	maxWindow   = LaneWindow / 2 * MaxPacket
-	// A round that loses more than one packet in lossTolerance, and more than a few, has overflowed a queue.
+	maxWindow = LaneWindow / 2 * MaxPacket
+	// A round that loses more than one packet in lossTolerance, and more than one in all, has overflowed a queue.
 	lossTolerance = 20
-	fewLosses     = 2
+	// Loss may shrink the window to one packet, or a crowd of small flows could together flood any link.
+	leastWindow  = MaxPacket
+	quorumWindow = 16 * MaxPacket
 )
 
 var channelLimits = [channels]struct {
 	// queue is the queueing delay at which the window stops growing.
-	queue     time.Duration
+	queue time.Duration
+	// minWindow is as far as delay alone shrinks the window, which starts at twice that.
 	minWindow int
 	// burst is how much may leave back to back. A fast flow may send what two timer ticks earn.
 	burst int
@@ -54,10 +56,16 @@ type window struct {
 	creditAt time.Time
 }
 
-func newWindow(c Channel) window { return window{channel: c, size: firstWindow, slowStart: true} }
+func newWindow(c Channel) window {
+	return window{channel: c, size: 2 * channelLimits[c].minWindow, slowStart: true}
+}
 
-func (w *window) resize(size int) {
-	w.size = min(max(size, channelLimits[w.channel].minWindow), maxWindow)
+func (w *window) resize(size int) { w.size = min(max(size, leastWindow), maxWindow) }
+
+// yield shrinks the window because of a queue.
+func (w *window) yield(to float64) {
+	w.slowStart = false
+	w.resize(max(int(float64(w.size)*to), min(w.size, channelLimits[w.channel].minWindow)))
 }
 
 // collapse starts again from the least, after several timeouts in a row.
@@ -89,8 +97,7 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 	w.samples++
 	if w.slowStart && slices.Min(w.recent[:])-w.base > channelLimits[w.channel].queue {
 		// The samples are a round trip old, and the window has doubled since.
-		w.slowStart = false
-		w.resize(w.size / 2)
+		w.yield(0.5)
 	}
 	if !sentAt.Before(w.roundStart) {
 		w.endRound(now)
@@ -101,14 +108,13 @@ func (w *window) endRound(now time.Time) {
 	limits, queue := channelLimits[w.channel], w.roundMin-w.base
 	calm := 0
 	switch {
-	case w.lost > fewLosses && w.lost*lossTolerance > w.acked+w.lost:
+	case w.lost > 1 && w.lost*lossTolerance > w.acked+w.lost:
 		w.slowStart = false
-		w.resize(w.size / 10 * 7)
+		w.resize(int(float64(w.size) * min(0.7, float64(w.acked)/float64(w.acked+w.lost))))
 	case queue > limits.queue:
 		// This leaves about half of the allowed queue.
-		w.slowStart = false
-		w.resize(int(float64(w.size) * max(0.5, float64(w.base+limits.queue/2)/float64(w.roundMin))))
-	case w.slowStart || !w.used:
+		w.yield(max(0.5, float64(w.base+limits.queue/2)/float64(w.roundMin)))
+	case w.slowStart || !w.used && w.size >= limits.minWindow:
 	case queue < limits.queue/2:
 		calm = min(w.calm+1, 8)
 		w.resize(w.size + MaxPacket + w.size/64*calm)

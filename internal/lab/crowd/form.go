@@ -23,6 +23,8 @@ const (
 	seatsPerRound = 40000
 	// roundsAtOnce keeps the devices joining while another round waits for its slowest part, or for invitations.
 	roundsAtOnce = 3
+	// joinsAtOnce is for each process. Many more would only queue at the servers.
+	joinsAtOnce = 12
 	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
 	stepTime  = time.Minute
 	stepTries = 3
@@ -109,7 +111,7 @@ func (p *Part) form(ctx context.Context) (err error) {
 	if p.run.Number > 0 {
 		err = p.findSeats(ctx)
 	} else {
-		joining := semaphore.NewWeighted(atOnce)
+		joining := semaphore.NewWeighted(joinsAtOnce)
 		err = p.Plan.eachRound(ctx, func(ctx context.Context, round int, strands []int) error {
 			return p.formRound(ctx, round, strands, joining)
 		})

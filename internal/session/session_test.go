@@ -1,0 +1,291 @@
+package session
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/noisekey"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+var (
+	callerKey = noisekey.New(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32)))
+	calleeKey = noisekey.New(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, 32)))
+	unlimited = Limits{Message: link.MaxMessage, Window: LaneWindow}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// end is one side of a session, with what it has been given.
+type end struct {
+	*Session
+	queue   Queue
+	limits  Limits
+	got     []link.Message
+	packets int
+	free    time.Time // when its link has sent all that it holds
+}
+
+type flying struct {
+	due    time.Time
+	to     *end
+	packet []byte
+}
+
+// path joins two ends on a clock of its own.
+type path struct {
+	now    time.Time
+	a, b   *end
+	random *rand.Rand
+	flying []flying
+
+	delay, jitter   time.Duration
+	loss, duplicate float64
+	rate            int // bytes a second, behind a queue of 100 ms
+	longestQueue    time.Duration
+}
+
+func connect(seed uint64) *path {
+	p := &path{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(seed, 0)), delay: 20 * time.Millisecond}
+	p.a, p.b = &end{Session: New(1, 0), limits: unlimited}, &end{Session: New(2, 0), limits: unlimited}
+	call := must(NewCall(callerKey, calleeKey.Device, Greeting{Index: 1, Stamp: 1}, nil))
+	p.a.Dial(p.now, call)
+	h := must(Answer(calleeKey, callerKey.Device, call.packet, Greeting{Index: 2}, 0))
+	p.b.Accept(h, new(Arrival))
+	p.b.flight = flight{}
+	p.now = p.now.Add(2 * p.delay)
+	p.a.Connect(p.now, must(call.Finish(h.answer)))
+	return p
+}
+
+func (p *path) send(from *end, m link.Message) { from.queue.Push(p.now, m, 1<<30) }
+
+func (p *path) carry(from, to *end, packet []byte) {
+	from.packets++
+	wait := max(from.free.Sub(p.now), 0)
+	if wait > 100*time.Millisecond {
+		return
+	}
+	if p.rate > 0 {
+		p.longestQueue = max(p.longestQueue, wait)
+		wait += time.Duration(len(packet)) * time.Second / time.Duration(p.rate)
+		from.free = p.now.Add(wait)
+	}
+	for again := p.random.Float64() >= p.loss; again; again = p.random.Float64() < p.duplicate {
+		f := flying{p.now.Add(wait + p.delay + time.Duration(p.random.Float64()*float64(p.jitter))), to, slices.Clone(packet)}
+		i, _ := slices.BinarySearchFunc(p.flying, f.due.Add(1), func(f flying, at time.Time) int { return f.due.Compare(at) })
+		p.flying = slices.Insert(p.flying, i, f)
+	}
+}
+
+// run plays for so long, or until nothing is left to happen.
+func (p *path) run(length time.Duration) {
+	for stop := p.now.Add(length); ; {
+		var next time.Time
+		for _, ends := range [][2]*end{{p.a, p.b}, {p.b, p.a}} {
+			e := ends[0]
+			e.Expire(p.now, 0)
+			for {
+				packet, _ := e.Next(p.now, make([]byte, 0, MaxPacket), &e.queue, 0)
+				if packet == nil {
+					break
+				} else if len(packet) > MaxPacket {
+					panic("a packet is too large")
+				}
+				p.carry(e, ends[1], packet)
+			}
+			next = timing.Earlier(next, e.Deadline())
+		}
+		if len(p.flying) > 0 {
+			next = timing.Earlier(next, p.flying[0].due)
+		}
+		if next.IsZero() || next.After(stop) {
+			p.now = stop
+			return
+		}
+		for p.now = next; len(p.flying) > 0 && !p.flying[0].due.After(p.now); p.flying = p.flying[1:] {
+			f := p.flying[0]
+			a := Arrival{Limits: f.to.limits}
+			f.to.Open(p.now, f.packet, &a)
+			f.to.got = append(f.to.got, a.Messages...)
+		}
+	}
+}
+
+func numbered(n, size int) []byte {
+	data := binary.BigEndian.AppendUint32(nil, uint32(n))
+	for len(data) < size {
+		data = append(data, byte(n+len(data)))
+	}
+	return data
+}
+
+func TestEachMessageArrivesWholeAndAtMostOnceWhateverThePathDoes(t *testing.T) {
+	for seed := range uint64(150) {
+		p := connect(seed)
+		r := p.random
+		p.loss, p.duplicate, p.jitter = r.Float64()*0.3, r.Float64()*0.3, time.Duration(r.IntN(80))*time.Millisecond
+		var sent []link.Message
+		mayBeLost := 0 // those before this one were abandoned
+		for n := range 150 {
+			m := link.Message{Lane: link.Lane(r.IntN(int(lanes))), Data: numbered(n, r.IntN([]int{50, 1500, 20_000}[r.IntN(3)]))}
+			if r.IntN(4) == 0 {
+				m.Deadline = p.now.Add(time.Duration(r.IntN(200)) * time.Millisecond)
+			}
+			sent = append(sent, m)
+			p.send(p.a, m)
+			p.send(p.b, link.Message{Lane: m.Lane, Data: []byte("back")})
+			switch r.IntN(100) {
+			case 0:
+				p.a.Abandon()
+				mayBeLost = n
+			case 1, 2:
+				p.a.Rerouted(p.now, true)
+			}
+			p.run(time.Duration(r.IntN(30)) * time.Millisecond)
+		}
+		p.run(time.Hour)
+		seen, last := map[int]bool{}, map[link.Lane]int{}
+		for _, m := range p.b.got {
+			n := int(binary.BigEndian.Uint32(m.Data))
+			if seen[n] || m.Lane != sent[n].Lane || !bytes.Equal(m.Data, sent[n].Data) || m.Lane >= link.Steady && n < last[m.Lane] {
+				t.Fatalf("seed %d: message %d was repeated, altered or out of order", seed, n)
+			}
+			seen[n], last[m.Lane] = true, n
+		}
+		for n, m := range sent {
+			if !seen[n] && m.Deadline.IsZero() && n >= mayBeLost {
+				t.Fatalf("seed %d: message %d was lost", seed, n)
+			}
+		}
+		if len(p.a.got) != len(sent) || p.a.Busy() || p.b.Busy() || !p.a.Deadline().IsZero() || !p.b.Deadline().IsZero() {
+			t.Fatalf("seed %d: %d of %d came back, or the session never fell quiet", seed, len(p.a.got), len(sent))
+		}
+	}
+}
+
+func TestAKeyReplacesAndADeadlineDropsWhatHasNotLeft(t *testing.T) {
+	p := connect(1)
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("old"), Key: 7})
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("late"), Deadline: p.now})
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("new"), Key: 7})
+	p.run(time.Second)
+	p.loss = 1
+	p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, 1<<20), Deadline: p.now.Add(time.Second)})
+	p.run(2 * time.Second)
+	p.loss = 0
+	p.send(p.a, link.Message{Lane: link.Steady, Data: []byte("after")})
+	before := p.a.packets
+	p.run(time.Minute)
+	if len(p.b.got) != 2 || string(p.b.got[0].Data) != "new" || string(p.b.got[1].Data) != "after" || p.a.packets > before+10 {
+		t.Errorf("%d messages came, in %d packets after the outage", len(p.b.got), p.a.packets-before)
+	}
+}
+
+func TestASmallUrgentMessageOvertakesALostOne(t *testing.T) {
+	p := connect(1)
+	p.loss = 1
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("lost")})
+	p.run(time.Millisecond)
+	p.loss = 0
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: []byte("next")})
+	if p.run(p.delay); len(p.b.got) != 1 {
+		t.Fatal("it waited")
+	}
+	if p.run(4 * p.delay); len(p.b.got) != 2 {
+		t.Error("the gap did not bring the lost one within a round trip")
+	}
+}
+
+func TestSpeedOnLossyAndCappedLinks(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay, queue time.Duration
+		loss         float64
+		rate, least  int
+	}{
+		"mobile":       {55 * time.Millisecond, 100 * time.Millisecond, 0.01, 6e6, 3e6},
+		"capped":       {30 * time.Millisecond, 25 * time.Millisecond, 0, 12e6, 10e6},
+		"narrow":       {30 * time.Millisecond, 50 * time.Millisecond, 0, 125e3, 100e3},
+		"far and fast": {100 * time.Millisecond, 50 * time.Millisecond, 0, 12e6, 9e6},
+	} {
+		const seconds, piece = 20, 32 << 10
+		p := connect(1)
+		p.delay, p.loss, p.rate = c.delay, c.loss, c.rate
+		data := make([]byte, piece)
+		for range 2 * seconds * c.rate / piece {
+			p.send(p.a, link.Message{Lane: link.Bulk, Data: data})
+		}
+		p.run(5 * time.Second)
+		p.b.got, p.longestQueue = nil, 0
+		p.run(seconds * time.Second)
+		speed := len(p.b.got) * piece / seconds
+		if t.Logf("%s: %d bytes a second, behind a queue of at most %v", name, speed, p.longestQueue); speed < c.least || p.longestQueue > c.queue {
+			t.Fail()
+		}
+	}
+}
+
+func TestAPeerCannotMakeASessionHoldMoreThanItsLimits(t *testing.T) {
+	p := connect(1)
+	p.b.limits = Limits{Message: 10_000, Window: 4}
+	p.loss = 0.2
+	p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, 10_001)})
+	p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, 10_000)})
+	for range 1000 {
+		if p.run(10 * time.Millisecond); len(p.b.in[link.Steady].ahead) >= 4 {
+			t.Fatal("it kept too many chunks")
+		}
+	}
+	if len(p.b.got) != 1 || len(p.b.got[0].Data) != 10_000 {
+		t.Errorf("%d messages came", len(p.b.got))
+	}
+}
+
+func TestNobodyCanLieAboutEitherEndOfAHandshake(t *testing.T) {
+	other := noisekey.New(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{3}, 32)))
+	call := must(NewCall(callerKey, calleeKey.Device, Greeting{Index: 1, Stamp: 5}, nil))
+	if _, err := Answer(calleeKey, other.Device, call.packet, Greeting{}, 0); err == nil {
+		t.Error("a call was taken for another device's")
+	}
+	if _, err := Answer(other, callerKey.Device, call.packet, Greeting{}, 0); err == nil {
+		t.Error("another device read the call")
+	}
+	answer := must(Answer(calleeKey, callerKey.Device, call.packet, Greeting{}, 0)).answer
+	for i := answerHeader; i < len(answer); i++ {
+		altered := slices.Clone(answer)
+		altered[i] ^= 1
+		if _, err := call.Finish(altered); err == nil {
+			t.Fatalf("byte %d of the answer was altered unnoticed", i)
+		}
+	}
+	if _, err := call.Finish(answer); err != nil {
+		t.Error("a forged answer spoiled the real one")
+	}
+}
+
+func TestAReplayedCallDeliversNothingButEarlyMessagesAndThoseOnlyIfFresh(t *testing.T) {
+	var q Queue
+	now := time.Now()
+	q.Push(now, link.Message{Lane: link.Early, Data: []byte("early")}, 1000)
+	q.Push(now, link.Message{Lane: link.Urgent, Data: []byte("urgent")}, 1000)
+	frames := New(1, 0).FirstFrames(now, &q)
+	smuggled := chunk{message: &link.Message{Lane: link.Urgent, Data: []byte{1}}, data: []byte{1}, first: true}
+	call := must(NewCall(callerKey, calleeKey.Device, Greeting{Stamp: 5}, smuggled.append(frames)))
+	for newest, want := range map[uint64]int{4: 1, 5: 0} {
+		a := Arrival{Limits: unlimited}
+		if New(2, 0).Accept(must(Answer(calleeKey, callerKey.Device, call.packet, Greeting{}, newest)), &a); len(a.Messages) != want {
+			t.Errorf("after stamp %d, a call with stamp 5 delivered %d messages", newest, len(a.Messages))
+		}
+	}
+}
