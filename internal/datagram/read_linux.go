@@ -32,15 +32,19 @@ func readings(count, size int) *sync.Pool {
 	}}
 }
 
-// A socket starts with small buffers, and takes trains once it has seen a use for them.
+// A socket starts with small buffers, and takes trains once it has seen a use for them. A server that has fallen
+// behind reads many packets at once, so that more of those that it sends on can share one.
 var (
-	smallReadings  = readings(64, MaxSize)
-	deviceReadings = readings(16, 1<<16)
-	serverReadings = readings(64, 1<<16)
+	deviceReadings = [2]*sync.Pool{readings(64, MaxSize), readings(16, 1<<16)}
+	serverReadings = [2]*sync.Pool{readings(512, MaxSize), readings(128, 1<<16)}
 )
 
 func (s *batchSocket) Serve(handle func([]Packet)) {
-	pool := smallReadings
+	pools := deviceReadings
+	if s.server {
+		pools = serverReadings
+	}
+	pool := pools[0]
 	var r *reading
 	var errno unix.Errno
 	receive := func(fd uintptr) (done bool) {
@@ -57,14 +61,11 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 			return errno
 		}
 		packets := r.unpack()
-		full, bulky := r.used == len(r.headers), pool == smallReadings && isBulky(packets)
+		full, bulky := r.used == len(r.headers), pool == pools[0] && isBulky(packets)
 		handle(packets)
 		pool.Put(r)
 		if bulky && setOption(s.raw, unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
-			pool = deviceReadings
-			if s.server {
-				pool = serverReadings
-			}
+			pool = pools[1]
 		}
 		if full {
 			runtime.Gosched() // nothing else would interrupt a reader that always finds more

@@ -168,9 +168,9 @@ func (c *chunk) lose() {
 	}
 }
 
-// resendOldest queues one packet's worth of chunks, to go in the packet that follows a timeout.
-func (l *outLane) resendOldest() {
-	room := maxFrames
+// resendOldest queues some packets' worth of chunks, to follow a timeout.
+func (l *outLane) resendOldest(packets int) {
+	room := packets * maxFrames
 	for _, c := range l.open {
 		if c.settled() {
 			continue

@@ -27,7 +27,12 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 			s.senders[Urgent].next++
 			return s.sealPacket(s.appendAcks(b, now)), Urgent
 		}
-		if s.wantsPacket(now, c, q) && s.sender(c).maySend(now, flags&s.Peer.Flags&Storage != 0) {
+		if !s.wantsPacket(now, c, q) {
+			continue
+		}
+		out := s.sender(c)
+		out.quorum = c != Bulk && flags&s.Peer.Flags&Storage != 0
+		if out.maySend(now) {
 			return s.sealPacket(s.fill(now, b, c, q, flags)), c
 		}
 	}

@@ -58,6 +58,9 @@ type sender struct {
 	bytes   int
 	trip    roundTrip
 	window  window
+	// quorum is set for live traffic between storage devices, which keeps a larger window and backs off more slowly.
+	// There are few such flows, and on a flooded link every commit waits on them.
+	quorum bool
 	// ackedTo and sampledTo are one more than the highest number acknowledged, and the highest that was timed.
 	ackedTo, sampledTo uint32
 	// reroutedAt is the first number that was sent by the present path.
@@ -69,6 +72,8 @@ type sender struct {
 	// probing lets one packet pass the window, after a timeout.
 	probing  bool
 	probedAt time.Time
+	// spare is how many more may pass it, at the usual pace.
+	spare int
 	// unasked is how many bytes have left since an immediate acknowledgement was asked for.
 	unasked    int
 	pacedUntil time.Time
@@ -78,16 +83,15 @@ func newSender(c Channel, guess roundTrip) *sender {
 	return &sender{channel: c, trip: guess, window: newWindow(c)}
 }
 
-// maySend reports whether the window and the pace allow a packet now. A flow between storage devices keeps a
-// larger window through any loss. There are few of those, and on a flooded link every commit waits on them.
-func (s *sender) maySend(now time.Time, quorum bool) bool {
+// maySend reports whether the window and the pace allow a packet now.
+func (s *sender) maySend(now time.Time) bool {
 	if s.probing {
 		return true
 	}
-	if quorum && s.channel != Bulk {
+	if s.quorum {
 		s.window.resize(max(s.window.size, quorumWindow))
 	}
-	if s.bytes >= s.window.size {
+	if s.bytes >= s.window.size && s.spare == 0 {
 		return false
 	}
 	s.pacedUntil = s.window.paceUntil(now, s.trip.smoothed)
@@ -107,7 +111,7 @@ func (s *sender) sent(p sentPacket) {
 	s.flying = append(s.flying, p)
 	s.bytes += int(p.size)
 	s.unasked += int(p.size)
-	s.probing = false
+	s.probing, s.spare = false, max(s.spare-1, 0)
 	s.window.sent(int(p.size), s.bytes)
 }
 
@@ -140,17 +144,19 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		}
 	}
 	s.flying, s.bytes = dropFront(s.flying, keptFrom), s.bytes-acked
-	s.timerFrom, s.timeouts = now, 0
-	s.window.acknowledged(acked, keptFrom)
+	s.timerFrom, s.timeouts, s.spare = now, 0, 0
 	if !newestAt.IsZero() {
 		sample := now.Sub(newestAt)
 		if a.held < sample {
 			sample -= a.held
 		}
 		s.trip.add(max(sample, time.Microsecond))
-		s.window.measured(now, newestAt, s.trip.latest)
 	}
 	s.findLosses(now)
+	s.window.acknowledged(acked, keptFrom)
+	if !newestAt.IsZero() {
+		s.window.measured(now, newestAt, s.trip.latest)
+	}
 	return true
 }
 
@@ -183,7 +189,13 @@ func (s *sender) deadline() time.Time {
 	if s.timerFrom.After(from) {
 		from = s.timerFrom
 	}
-	return from.Add(max(wait, min(wait<<min(s.timeouts, 8), timing.MaxResendGap)))
+	// A window of less than a packet spaces out resends too.
+	wait = max(wait, min(s.trip.smoothed*time.Duration(MaxPacket)/time.Duration(s.window.size), timing.MaxResendGap))
+	doublings := s.timeouts
+	if s.quorum {
+		doublings /= 4
+	}
+	return from.Add(max(wait, min(wait<<min(doublings, 8), timing.MaxResendGap)))
 }
 
 func (s *sender) expire(now time.Time) (timedOut bool) {

@@ -169,7 +169,7 @@ func (s *Session) Expire(now time.Time, lag time.Duration) (timedOut bool) {
 	flying := false
 	for _, c := range s.senders {
 		if c != nil && c.expire(now) {
-			if timedOut = true; now.Sub(c.flying[0].at) >= lag && now.Sub(c.probedAt) >= lag {
+			if timedOut = true; c.quorum || now.Sub(c.flying[0].at) >= lag && now.Sub(c.probedAt) >= lag {
 				s.probe(now, c)
 			}
 		}
@@ -183,13 +183,16 @@ func (s *Session) Expire(now time.Time, lag time.Duration) (timedOut bool) {
 
 // probe resends the oldest packet's worth. If that is acknowledged and the rest are not, they are known to be lost.
 func (s *Session) probe(now time.Time, c *sender) {
-	c.probing, c.probedAt = true, now
+	c.probing, c.probedAt, c.spare = true, now, 1
+	if c.quorum && c.window.isLossy() {
+		c.spare = quorumWindow / MaxPacket / 2
+	}
 	// A callee repeats its flight too, without which the caller can read nothing.
 	if s.flight.packet != nil && !s.flight.due {
 		s.flight.due, s.flight.repeated = true, true
 	}
 	for _, lane := range channelLanes[c.channel] {
-		s.out[lane].resendOldest()
+		s.out[lane].resendOldest(c.spare)
 	}
 }
 

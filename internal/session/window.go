@@ -11,8 +11,9 @@ const (
 	maxWindow = LaneWindow / 2 * MaxPacket
 	// A round that loses more than one packet in lossTolerance, and more than one in all, has overflowed a queue.
 	lossTolerance = 20
-	// Loss may shrink the window to one packet, or a crowd of small flows could together flood any link.
-	leastWindow  = MaxPacket
+	// Loss may shrink the window below one packet, which then leaves only every few round trips. Otherwise a crowd of
+	// small flows could together flood any link.
+	leastWindow  = MaxPacket / 16
 	quorumWindow = 16 * MaxPacket
 )
 
@@ -45,6 +46,7 @@ type window struct {
 	roundStart  time.Time
 	roundMin    time.Duration
 	acked, lost int
+	hadLoss     bool // in the round before
 	// used says that the window was at least half full in this round, and wasUsed in the one before.
 	used, wasUsed bool
 	// calm counts the rounds in a row with no queue, and pinnedSince is since when the size has been at its least.
@@ -60,6 +62,8 @@ func newWindow(c Channel) window {
 	return window{channel: c, size: 2 * channelLimits[c].minWindow, slowStart: true}
 }
 
+func (w *window) isLossy() bool { return w.lost > 0 || w.hadLoss }
+
 func (w *window) resize(size int) { w.size = min(max(size, leastWindow), maxWindow) }
 
 // yield shrinks the window because of a queue.
@@ -68,9 +72,9 @@ func (w *window) yield(to float64) {
 	w.resize(max(int(float64(w.size)*to), min(w.size, channelLimits[w.channel].minWindow)))
 }
 
-// collapse starts again from the least, after several timeouts in a row.
+// collapse starts again from one packet or less, after several timeouts in a row.
 func (w *window) collapse() {
-	w.resize(0)
+	w.resize(min(w.size/2, MaxPacket))
 	w.slowStart = true
 }
 
@@ -81,8 +85,8 @@ func (w *window) sent(bytes, inFlight int) {
 
 func (w *window) acknowledged(bytes, packets int) {
 	w.acked += packets
-	if w.slowStart && (w.used || w.wasUsed) {
-		w.resize(w.size + bytes)
+	if w.slowStart && w.lost == 0 && (w.used || w.wasUsed) {
+		w.resize(w.size + min(bytes, w.size))
 	}
 }
 
@@ -111,6 +115,10 @@ func (w *window) endRound(now time.Time) {
 	case w.lost > 1 && w.lost*lossTolerance > w.acked+w.lost:
 		w.slowStart = false
 		w.resize(int(float64(w.size) * min(0.7, float64(w.acked)/float64(w.acked+w.lost))))
+	case w.lost > 0 && queue > limits.queue/2 && w.size < 2*limits.minWindow:
+		// A small window has too few packets to tell a rate of loss, but with a queue one loss is enough.
+		w.slowStart = false
+		w.resize(w.size / 2)
 	case queue > limits.queue:
 		// This leaves about half of the allowed queue.
 		w.yield(max(0.5, float64(w.base+limits.queue/2)/float64(w.roundMin)))
@@ -119,7 +127,7 @@ func (w *window) endRound(now time.Time) {
 		calm = min(w.calm+1, 8)
 		w.resize(w.size + MaxPacket + w.size/64*calm)
 	default:
-		w.resize(w.size + MaxPacket)
+		w.resize(w.size + min(MaxPacket, w.size/8))
 	}
 	switch {
 	case w.size > limits.minWindow:
@@ -130,6 +138,7 @@ func (w *window) endRound(now time.Time) {
 		// The path has got longer, or others keep its queue full. Either way, yielding doesn't help.
 		w.base, w.pinnedSince = w.roundMin, time.Time{}
 	}
+	w.hadLoss = w.lost > 0
 	w.roundStart, w.roundMin, w.acked, w.lost, w.calm = now, 0, 0, 0, calm
 	w.used, w.wasUsed = false, w.used
 }
@@ -143,10 +152,14 @@ func (w *window) paceUntil(now time.Time, trip time.Duration) time.Time {
 	if w.slowStart {
 		rate *= 2
 	}
-	burst := max(float64(channelLimits[w.channel].burst), rate*(2*timing.Granularity).Seconds())
+	burst := float64(min(channelLimits[w.channel].burst, w.size))
+	if w.isLossy() {
+		burst = 1 // a full queue takes only the first packet of a burst
+	}
+	burst = max(burst, rate*(2*timing.Granularity).Seconds())
 	w.credit, w.creditAt = min(burst, w.credit+rate*now.Sub(w.creditAt).Seconds()), now
 	if w.credit > 0 {
 		return time.Time{}
 	}
-	return now.Add(max(timing.Granularity, time.Duration((float64(MaxPacket)-w.credit)/rate*float64(time.Second))))
+	return now.Add(max(timing.Granularity, time.Duration((1-w.credit)/rate*float64(time.Second))))
 }
