@@ -68,7 +68,7 @@ func (s *Session) readFrames(now time.Time, frames []byte, a *Arrival) (kept boo
 				return false
 			}
 			if out := s.senders[lane]; out != nil && out.acknowledge(now, &report) {
-				s.moved = false
+				s.leading = false
 				s.Reached(now)
 			}
 		case kind == frameFloor && lane < lanes:

@@ -17,7 +17,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 	if !s.Established() || s.Spent() {
 		return nil, 0
 	}
-	if s.moved {
+	if s.leading {
 		flags |= Follow
 	}
 	// An acknowledgement that is due goes before a backlog, and never in bulk, which relays drop first.
@@ -77,9 +77,6 @@ func (s *Session) appendAcks(b []byte, now time.Time) []byte {
 // fill builds a packet that wants an acknowledgement.
 func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags) []byte {
 	out := s.senders[c]
-	if out.probing {
-		flags |= Follow // the peer may be answering by a way that has failed
-	}
 	p := sentPacket{number: out.next, at: now}
 	out.next++
 	b = s.appendHeader(b, c, p.number, flags|out.ackFlags())

@@ -79,8 +79,9 @@ type Session struct {
 	signalled uint32
 	// waiting is since when something has been in flight with no sign that the peer hears anything.
 	waiting time.Time
-	// moved is set from a change of route until the peer is known to hear this side by the new one.
-	moved bool
+	// leading asks the peer to follow this side's route, until the next acknowledgement. Following never sets it, or two
+	// sides that moved at once would swap routes for ever.
+	leading bool
 }
 
 // New returns a session that has no keys yet. A caller goes on with [Session.FirstFrames], and a callee with
@@ -124,6 +125,9 @@ func (s *Session) Silence(now time.Time) time.Duration {
 	}
 	return now.Sub(s.waiting)
 }
+
+// Leading reports whether the peer is being asked to follow.
+func (s *Session) Leading() bool { return s.leading }
 
 // Stalled reports whether a channel has timed out, and had no acknowledgement since.
 func (s *Session) Stalled() bool {
@@ -169,6 +173,7 @@ func (s *Session) Expire(now time.Time, lag time.Duration) (timedOut bool) {
 	flying := false
 	for _, c := range s.senders {
 		if c != nil && c.expire(now) {
+			s.leading = true // the peer may be answering by a way that has failed
 			if timedOut = true; c.quorum || now.Sub(c.flying[0].at) >= lag && now.Sub(c.probedAt) >= lag {
 				s.probe(now, c)
 			}
@@ -199,7 +204,7 @@ func (s *Session) probe(now time.Time, c *sender) {
 // Rerouted says that packets take another way from now on. If it was this side that chose it, the peer is asked to
 // follow. Only one packet is resent at first, or sessions that moved because of a flood would deepen it.
 func (s *Session) Rerouted(now time.Time, chosen bool) {
-	s.moved = chosen
+	s.leading = chosen
 	for _, c := range s.senders {
 		if c == nil {
 			continue
