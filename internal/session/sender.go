@@ -98,9 +98,13 @@ func (s *sender) maySend(now time.Time) bool {
 	return s.pacedUntil.IsZero()
 }
 
+// isPressing reports whether a quorum's flow has lately lost packets. It then has every packet acknowledged at once,
+// so that it need wait little more than a round trip for each.
+func (s *sender) isPressing() bool { return s.quorum && s.window.isLossy() && s.trip.measured }
+
 // ackFlags asks for an acknowledgement at once if waiting for it could leave the window full.
 func (s *sender) ackFlags() Flags {
-	if s.probing || 2*s.bytes >= s.window.size && 4*s.unasked >= s.window.size {
+	if s.probing || s.isPressing() || 2*s.bytes >= s.window.size && 4*s.unasked >= s.window.size {
 		s.unasked = 0
 		return wantsAck | wantsAckNow
 	}
@@ -194,6 +198,9 @@ func (s *sender) deadline() time.Time {
 	doublings := s.timeouts
 	if s.quorum {
 		doublings /= 4
+	}
+	if s.isPressing() {
+		wait = s.trip.smoothed*9/8 + 5*timing.Granularity
 	}
 	return from.Add(max(wait, min(wait<<min(doublings, 8), timing.MaxResendGap)))
 }

@@ -11,7 +11,9 @@ const (
 	maxWindow = LaneWindow / 2 * MaxPacket
 	// A round that loses more than one packet in lossTolerance, and more than one in all, has overflowed a queue.
 	lossTolerance = 20
-	// Loss may shrink the window below one packet, which then leaves only every few round trips. Otherwise a crowd of
+	// lossMemory is for how many rounds a path counts as lossy.
+	lossMemory = 4
+	// Loss with a queue may shrink the window below one packet, which then leaves only every few round trips. Otherwise a crowd of
 	// small flows could together flood any link.
 	leastWindow  = MaxPacket / 16
 	quorumWindow = 16 * MaxPacket
@@ -20,7 +22,7 @@ const (
 var channelLimits = [channels]struct {
 	// queue is the queueing delay at which the window stops growing.
 	queue time.Duration
-	// minWindow is as far as delay alone shrinks the window, which starts at twice that.
+	// minWindow is as far as delay or loss alone shrinks the window, which starts at twice that.
 	minWindow int
 	// burst is how much may leave back to back. A fast flow may send what two timer ticks earn.
 	burst int
@@ -46,7 +48,8 @@ type window struct {
 	roundStart  time.Time
 	roundMin    time.Duration
 	acked, lost int
-	hadLoss     bool // in the round before
+	// lossyRounds counts down from the latest round with a loss.
+	lossyRounds int
 	// used says that the window was at least half full in this round, and wasUsed in the one before.
 	used, wasUsed bool
 	// calm counts the rounds in a row with no queue, and pinnedSince is since when the size has been at its least.
@@ -62,11 +65,11 @@ func newWindow(c Channel) window {
 	return window{channel: c, size: 2 * channelLimits[c].minWindow, slowStart: true}
 }
 
-func (w *window) isLossy() bool { return w.lost > 0 || w.hadLoss }
+func (w *window) isLossy() bool { return w.lost > 0 || w.lossyRounds > 0 }
 
 func (w *window) resize(size int) { w.size = min(max(size, leastWindow), maxWindow) }
 
-// yield shrinks the window because of a queue.
+// yield shrinks the window, but not below the least that a queue alone or loss alone calls for.
 func (w *window) yield(to float64) {
 	w.slowStart = false
 	w.resize(max(int(float64(w.size)*to), min(w.size, channelLimits[w.channel].minWindow)))
@@ -74,7 +77,7 @@ func (w *window) yield(to float64) {
 
 // collapse starts again from one packet or less, after several timeouts in a row.
 func (w *window) collapse() {
-	w.resize(min(w.size/2, MaxPacket))
+	w.resize(min(w.size, MaxPacket))
 	w.slowStart = true
 }
 
@@ -110,15 +113,14 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 
 func (w *window) endRound(now time.Time) {
 	limits, queue := channelLimits[w.channel], w.roundMin-w.base
-	calm := 0
+	calm, arrived := 0, float64(w.acked)/float64(w.acked+w.lost)
 	switch {
-	case w.lost > 1 && w.lost*lossTolerance > w.acked+w.lost:
-		w.slowStart = false
-		w.resize(int(float64(w.size) * min(0.7, float64(w.acked)/float64(w.acked+w.lost))))
 	case w.lost > 0 && queue > limits.queue/2 && w.size < 2*limits.minWindow:
 		// A small window has too few packets to tell a rate of loss, but with a queue one loss is enough.
 		w.slowStart = false
-		w.resize(w.size / 2)
+		w.resize(int(float64(w.size) * min(0.5, arrived)))
+	case w.lost > 1 && w.lost*lossTolerance > w.acked+w.lost:
+		w.yield(min(0.7, arrived))
 	case queue > limits.queue:
 		// This leaves about half of the allowed queue.
 		w.yield(max(0.5, float64(w.base+limits.queue/2)/float64(w.roundMin)))
@@ -138,7 +140,9 @@ func (w *window) endRound(now time.Time) {
 		// The path has got longer, or others keep its queue full. Either way, yielding doesn't help.
 		w.base, w.pinnedSince = w.roundMin, time.Time{}
 	}
-	w.hadLoss = w.lost > 0
+	if w.lossyRounds = max(w.lossyRounds-1, 0); w.lost > 0 {
+		w.lossyRounds = lossMemory
+	}
 	w.roundStart, w.roundMin, w.acked, w.lost, w.calm = now, 0, 0, 0, calm
 	w.used, w.wasUsed = false, w.used
 }
