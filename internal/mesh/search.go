@@ -170,8 +170,9 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	if c.probedAt.Before(now.Add(-silence)) {
 		c.probes = 0
 	}
-	routeInDoubt := at == nil || at.Suspect() || silence > timing.TryElsewhere+2*delay
-	if c == p.current && routeInDoubt && now.Sub(c.probedAt) >= timing.PingGap/2 {
+	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
+	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence > timing.TryElsewhere+2*delay
+	if c == p.current && routeInDoubt && now.Sub(c.probedAt) >= min(timing.PingGap/2<<min(c.probes, 8), 2*timing.MaxResendGap) {
 		c.probeElsewhere(now)
 	}
 	return true
