@@ -36,6 +36,9 @@ type Message struct {
 	Deadline time.Time
 	// Key, unless zero, makes the message replace one with the same key, peer and lane that has yet to leave.
 	Key uint64
+	// Unhurried says that nobody is waiting for the message. It leaves at once, but its acknowledgement may wait
+	// some seconds to share a packet, and so may its resending.
+	Unhurried bool
 }
 
 // Circle is the part of the network that one strand uses.

@@ -168,6 +168,7 @@ func (c *Conn) close(now time.Time) {
 	}
 	c.seal()
 	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
+	c.silentSince = time.Time{}
 	c.dropStream()
 }
 
@@ -177,7 +178,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	if !ok || !c.active {
 		return
 	}
-	c.heardAt, c.confirmed = now, true
+	c.heardAt, c.silentSince, c.confirmed = now, time.Time{}, true
 	if run != c.run {
 		c.run, c.set.Restarted = run, append(c.set.Restarted, c)
 	}

@@ -125,7 +125,7 @@ func (c *Conn) ping(now time.Time) {
 		c.checkAt = now
 	}
 	c.pingAt = now
-	c.considerStream()
+	c.considerStream(now)
 	c.write(now, new(hop.Ping{Reserve: c.wanted, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
 	c.set.wakeAt(now.Add(c.pingGap()))
 }

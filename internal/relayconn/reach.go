@@ -32,6 +32,8 @@ type reach struct {
 
 	stream  *datagram.Stream
 	dialing bool
+	// silentSince is the first ping since anything came from the relay.
+	silentSince time.Time
 	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
 	dials int
 }
@@ -161,10 +163,14 @@ func (c *Conn) silence() string {
 	}
 }
 
-// considerStream tries TCP when UDP has never worked on this network, or has already failed with this relay.
-func (c *Conn) considerStream() {
+// considerStream tries TCP soon if UDP has never worked on this network. Otherwise it waits for a long and total
+// silence, since a crowd that took congestion for a firewall would add its handshakes to the congestion.
+func (c *Conn) considerStream(now time.Time) {
 	s := c.set
-	udpFails := c.pings > 1 && (!s.udpWorks || c.down && c.heardAt.Before(c.failedAt))
+	if c.silentSince.IsZero() {
+		c.silentSince = now
+	}
+	udpFails := c.pings > 1 && (!s.udpWorks || now.Sub(c.silentSince) > timing.MinRelayRest)
 	if s.Serve == nil || c.stream != nil || c.dialing || !udpFails && !s.udpBlocked {
 		return
 	}

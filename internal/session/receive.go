@@ -51,6 +51,9 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 		a.Signal = plain[1:]
 	} else if s.readFrames(now, plain[1:], a) {
 		r.schedule(now, a.Flags, r.add(number))
+		if out := s.senders[Steady]; out != nil && c != Bulk {
+			out.hurry(now)
+		}
 	}
 	return true
 }

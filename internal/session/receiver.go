@@ -78,7 +78,11 @@ func (r *receiver) schedule(now time.Time, flags Flags, outOfTurn bool) {
 	if flags&wantsAck != 0 {
 		r.unacked++
 		r.newestAt = now
-		r.ackDue = timing.Earlier(r.ackDue, now.Add(timing.AckDelay))
+		delay := timing.AckDelay
+		if flags&unhurried != 0 {
+			delay = timing.UnhurriedAckDelay
+		}
+		r.ackDue = timing.Earlier(r.ackDue, now.Add(delay))
 	}
 	if outOfTurn || flags&wantsAckNow != 0 || r.unacked >= ackEvery {
 		r.ackDue = now
@@ -92,7 +96,7 @@ func (r *receiver) appendAck(b []byte, c Channel, now time.Time) []byte {
 			count = i + 1
 		}
 	}
-	held := min(now.Sub(r.newestAt), time.Second)
+	held := min(now.Sub(r.newestAt), timing.GiveUp)
 	b = binary.AppendUvarint(append(b, frameAck|byte(c)), uint64(held.Microseconds()))
 	b = append(b, byte(count))
 	for i := range r.spans[:count] {

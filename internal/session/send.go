@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/link"
@@ -93,6 +94,10 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 			b, p.chunks = next.append(b), append(p.chunks, next)
 		}
 	}
+	hurried := func(c *chunk) bool { return !c.message.Unhurried }
+	if p.unhurried = Flags(b[headerSize])&wantsAckNow == 0 && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
+		b[headerSize] |= byte(unhurried)
+	}
 	p.size = int32(len(b) + tagSize)
 	s.track(out, p)
 	return b
@@ -100,7 +105,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 
 func (s *Session) track(out *sender, p sentPacket) {
 	out.sent(p)
-	if s.waiting.IsZero() {
+	if s.waiting.IsZero() && !p.unhurried {
 		s.waiting = p.at
 	}
 }

@@ -10,8 +10,10 @@ import (
 type sentPacket struct {
 	number uint32
 	size   int32
-	at     time.Time
-	chunks []*chunk
+	// unhurried says that its acknowledgement may be seconds late.
+	unhurried bool
+	at        time.Time
+	chunks    []*chunk
 	// floors are the lanes whose floors it carried.
 	floors []*outLane
 }
@@ -99,7 +101,7 @@ func (s *sender) maySend(now time.Time) bool {
 }
 
 // isPressing reports whether a quorum's flow has lately lost packets. It then has every packet acknowledged at once,
-// so that it need wait little more than a round trip for each.
+// and sends one again after half a round trip without waiting to learn if that too was lost.
 func (s *sender) isPressing() bool { return s.quorum && s.window.isLossy() && s.trip.measured }
 
 // ackFlags asks for an acknowledgement at once if waiting for it could leave the window full.
@@ -183,13 +185,32 @@ func (s *sender) findLosses(now time.Time) {
 	}
 }
 
+func (s *sender) oldestHurried() *sentPacket {
+	for i := range s.flying {
+		if !s.flying[i].unhurried {
+			return &s.flying[i]
+		}
+	}
+	return nil
+}
+
+// hurry is called when a packet has come that would have carried any acknowledgement that the peer owed.
+func (s *sender) hurry(now time.Time) {
+	if len(s.flying) > 0 && now.Sub(s.flying[0].at) > s.trip.timeout() {
+		s.flying[0].unhurried = false
+	}
+}
+
 // deadline is the next loss or timeout. A timeout runs from the oldest packet, not the newest as in the RFC, or a
 // trickle of small messages into a dead path would put it off for ever.
 func (s *sender) deadline() time.Time {
 	if at, overtaken := s.lossTime(); overtaken || len(s.flying) == 0 {
 		return at
 	}
-	from, wait := s.flying[0].at, s.trip.timeout()
+	from, wait := s.flying[0].at.Add(timing.UnhurriedAckDelay), s.trip.timeout()
+	if p := s.oldestHurried(); p != nil {
+		from = timing.Earlier(from, p.at)
+	}
 	if s.timerFrom.After(from) {
 		from = s.timerFrom
 	}
@@ -200,7 +221,7 @@ func (s *sender) deadline() time.Time {
 		doublings /= 4
 	}
 	if s.isPressing() {
-		wait = s.trip.smoothed*9/8 + 5*timing.Granularity
+		wait = s.trip.smoothed/2 + 5*timing.Granularity
 	}
 	return from.Add(max(wait, min(wait<<min(doublings, 8), timing.MaxResendGap)))
 }

@@ -58,6 +58,8 @@ const (
 	Follow
 	wantsAck
 	wantsAckNow
+	// unhurried, with wantsAck, allows a longer delay.
+	unhurried
 )
 
 // Session is one side of a conversation under one pair of keys.
@@ -178,7 +180,7 @@ func (s *Session) Expire(now time.Time, lag time.Duration) (timedOut bool) {
 				s.probe(now, c)
 			}
 		}
-		flying = flying || c != nil && len(c.flying) > 0
+		flying = flying || c != nil && c.oldestHurried() != nil
 	}
 	if !flying {
 		s.waiting = time.Time{}
@@ -219,7 +221,7 @@ func (s *Session) Rerouted(now time.Time, chosen bool) {
 func (s *Session) Reached(now time.Time) {
 	s.waiting = time.Time{}
 	for _, c := range s.senders {
-		if c != nil && len(c.flying) > 0 {
+		if c != nil && c.oldestHurried() != nil {
 			s.waiting = now
 		}
 	}

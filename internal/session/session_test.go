@@ -140,6 +140,7 @@ func TestEachMessageArrivesWholeAndAtMostOnceWhateverThePathDoes(t *testing.T) {
 		mayBeLost := 0 // those before this one were abandoned
 		for n := range 150 {
 			m := link.Message{Lane: link.Lane(r.IntN(int(lanes))), Data: numbered(n, r.IntN([]int{50, 1500, 20_000}[r.IntN(3)]))}
+			m.Unhurried = r.IntN(3) == 0
 			if r.IntN(4) == 0 {
 				m.Deadline = p.now.Add(time.Duration(r.IntN(200)) * time.Millisecond)
 			}
@@ -208,6 +209,26 @@ func TestASmallUrgentMessageOvertakesALostOne(t *testing.T) {
 	}
 }
 
+func TestUnhurriedMessagesAreSeldomAcknowledgedAndALostOneComesOnceThePeerSpeaks(t *testing.T) {
+	const messages = 60
+	p := connect(1)
+	for range messages {
+		p.send(p.a, link.Message{Lane: link.Steady, Data: []byte("entry"), Unhurried: true})
+		p.run(time.Second)
+	}
+	if p.run(time.Minute); len(p.b.got) != messages || p.a.packets > messages+1 || p.b.packets > messages/5 {
+		t.Errorf("%d messages took %d packets and %d acknowledgements", len(p.b.got), p.a.packets, p.b.packets)
+	}
+	p.loss = 1
+	p.send(p.a, link.Message{Lane: link.Steady, Unhurried: true})
+	p.run(time.Second)
+	p.loss = 0
+	p.send(p.b, link.Message{Lane: link.Early})
+	if p.run(2 * p.delay); len(p.b.got) != messages+1 {
+		t.Error("the lost message did not come within a round trip")
+	}
+}
+
 func TestSpeedOnLossyAndCappedLinks(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay, queue time.Duration
@@ -219,11 +240,11 @@ func TestSpeedOnLossyAndCappedLinks(t *testing.T) {
 		"narrow":       {30 * time.Millisecond, 50 * time.Millisecond, 0, 125e3, 100e3},
 		"far and fast": {100 * time.Millisecond, 50 * time.Millisecond, 0, 12e6, 9e6},
 	} {
-		const seconds, piece = 20, 32 << 10
+		const seconds, piece = 5, 32 << 10
 		p := connect(1)
 		p.delay, p.loss, p.rate = c.delay, c.loss, c.rate
 		data := make([]byte, piece)
-		for range 2 * seconds * c.rate / piece {
+		for range 3 * seconds * c.rate / piece {
 			p.send(p.a, link.Message{Lane: link.Bulk, Data: data})
 		}
 		p.run(5 * time.Second)

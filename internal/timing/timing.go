@@ -7,6 +7,8 @@ import "time"
 const (
 	// AckDelay is how long an acknowledgement may wait for a packet that is leaving anyway.
 	AckDelay = 25 * time.Millisecond
+	// UnhurriedAckDelay replaces it for messages that nobody is waiting for.
+	UnhurriedAckDelay = 5 * time.Second
 	// Granularity is the shortest wait that is worth a timer.
 	Granularity = time.Millisecond
 	// FirstResend is how long a packet may go unanswered before any round trip has been measured.

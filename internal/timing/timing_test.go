@@ -10,6 +10,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 	for why, pair := range map[string][2]time.Duration{
 		"a delayed acknowledgement causes no resend":            {2 * AckDelay, FirstResend},
 		"other relays are tried several times before giving up": {TryElsewhere + 3*MaxResendGap, GiveUp},
+		"a route outlasts the slowest acknowledgement":          {2 * UnhurriedAckDelay, RouteIdle},
 		"bulk yields to feeds":                                  {BulkQueue, SteadyQueue},
 		"feeds yield to payments":                               {SteadyQueue, UrgentQueue},
 		"bulk slows down before a relay drops it":               {BulkQueue, ShedStep},
