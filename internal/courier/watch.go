@@ -51,7 +51,7 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 		end = m.searchEnds(latest(d.began, m.progressAt))
 	}
 	if d.list == &m.flying {
-		end = end.Add(3 * m.delay) // it is in doubt already, so a slow path is worth waiting for
+		end = latest(end, m.progressAt.Add(GiveUpAfter+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
 	}
 	switch {
 	case m.due(now, end):
@@ -70,14 +70,14 @@ func (m *machine) watchLeader(now time.Time) {
 	}
 	patience := m.verdictPatience()
 	if m.doubt > m.confirmed || m.route.leader.IsZero() {
-		m.due(now, now.Add(patience))
+		m.due(now, now.Add(min(patience, freshFor)))
 		return
 	}
 	since := latest(deliveryAt(oldest).sentAt, m.progressAt)
 	silent := !m.suspected && m.due(now, latest(since, m.paths.Heard(m.route.leader)).Add(patience)) && m.budget.spend(now)
-	if silent || m.due(now, since.Add(max(freshFor, patience))) {
+	if silent || m.due(now, since.Add(min(max(freshFor, patience), GiveUpAfter/2))) {
 		m.doubt, m.insist, m.suspected = m.issued+1, silent, true
-		m.due(now, now.Add(patience))
+		m.due(now, now.Add(min(patience, freshFor)))
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -58,6 +59,7 @@ type device struct {
 	node  *node.Node
 	id    ids.Device
 	quota *node.HostQuota
+	cores *sequencer.Cores
 	// size, if set, is what the disk says that it holds.
 	size uint64
 	// tempDir, if set, is a real folder.
@@ -182,7 +184,7 @@ func (d *device) start() {
 		fs = sizedDisk{fs, d.size}
 	}
 	config := node.Config{
-		Dir: "/data", CopiesDir: d.copies, TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota,
+		Dir: "/data", CopiesDir: d.copies, TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota, Cores: d.cores,
 		Now: func() time.Time { return time.Now().Add(time.Duration(d.clockError.Load())) },
 	}
 	if d.adapt != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
@@ -59,6 +60,8 @@ type Config struct {
 	Host *HostQuota
 	// Now is the wall clock. Timers don't use it.
 	Now func() time.Time
+	// Cores is nil except in a simulation, which gives the node some, and makes SQL take time on them.
+	Cores *sequencer.Cores
 }
 
 // Node is safe for concurrent use.
@@ -103,7 +106,8 @@ func Open(c Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.device = &strand.Device{
-		Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
+		Cores: cmp.Or(c.Cores, new(sequencer.Cores)),
+		Key:   disk.Key(), Self: ids.DeviceOf(disk.Key()), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
 		Relays: c.Relays,
 		Now:    c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
 	}

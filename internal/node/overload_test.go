@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -132,6 +133,34 @@ func overloadALink(t *testing.T, count, times int) {
 		}
 		if n, err := leader.count(strand.Fresh); err != nil || n < int64(committed) || n > int64(committed+unknown) {
 			t.Errorf("%d were acknowledged and %d unknown, and the count is %d (%v)", committed, unknown, n, err)
+		}
+	})
+}
+
+func TestASlowLeaderServesAModestMemberBesideAFlood(t *testing.T) {
+	const capacity, pulse = 200, 5 * time.Second
+	run(t, 1, 5, func(c *cluster) {
+		leader, modest, greedy := c.devices[0], c.devices[1:2], c.devices[2:]
+		leader.stop()
+		leader.cores = &sequencer.Cores{Count: 1, Work: func() { time.Sleep(time.Second / capacity) }}
+		leader.start()
+		var running, offering sync.WaitGroup
+		var small *tally
+		c.offer(c.devices[1:], capacity/2, 2*time.Second, &running)
+		offering.Go(func() { small = c.offer(modest, capacity/20, pulse, &running) })
+		flood := c.offer(greedy, 10*capacity, pulse, &running)
+		offering.Wait()
+		c.offer(greedy, capacity/2, 3*time.Second, &running)
+		after := c.offer(greedy, capacity/2, 2*time.Second, &running)
+		running.Wait()
+		if small.good != small.offered || after.good != after.offered {
+			t.Errorf("the modest member had %d of %d, and the others afterwards %d of %d", small.good, small.offered, after.good, after.offered)
+		}
+		if flood.good < capacity*int(pulse.Seconds())*3/4 || flood.shed < (flood.offered-flood.good)*95/100 || flood.unknown > 0 {
+			t.Errorf("of %d payments, %d were good, %d refused promptly and %d unknown", flood.offered, flood.good, flood.shed, flood.unknown)
+		}
+		if rows := leader.permanentRows(); rows != 0 {
+			t.Errorf("the overload left %d rows", rows)
 		}
 	})
 }

@@ -15,6 +15,8 @@ const (
 	standingWait = 200 * time.Millisecond
 	// A transaction that has waited maxWait is refused, in favour of newer ones.
 	maxWait = 2 * standingWait
+	// A member's newest few are never refused for their wait: it can't be their doing, and there is nothing newer to serve.
+	spared = 4
 	// sweepEvery is how often lines are searched for those, and for transactions whose deadlines are near.
 	sweepEvery = standingWait / 8
 )
@@ -39,11 +41,16 @@ func (s *Sequencer) waitingClock(now time.Time) time.Duration {
 	return now.Sub(s.born) - s.paused
 }
 
-// endJob follows each job. The caller holds the lock.
-func (s *Sequencer) endJob(j *job) (took time.Duration) {
+func (s *Sequencer) beginWork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.working = time.Now()
+}
+
+// endWork follows a job, or the opening of the database. The caller holds the lock.
+func (s *Sequencer) endWork() (took time.Duration) {
 	took = time.Since(s.working)
 	s.working, s.paused = time.Time{}, s.paused+max(took-firstBudget, 0)
-	s.queue.charge(j, took)
 	return took
 }
 
@@ -73,7 +80,7 @@ func (s *Sequencer) admit(member string, j *job) error {
 		return errExpired
 	}
 	j.arrived = s.waitingClock(time.Now())
-	if l := s.queue.lines[member]; l != nil && len(l.jobs) > 0 && j.sheddable() && s.queue.queued[j.id()] == nil &&
+	if l := s.queue.lines[member]; l != nil && len(l.jobs) >= spared && j.sheddable() && s.queue.queued[j.id()] == nil &&
 		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= standingWait {
 		return errOverloaded
 	}
@@ -92,9 +99,11 @@ func (s *Sequencer) admit(member string, j *job) error {
 func (s *Sequencer) sweep() {
 	s.mu.Lock()
 	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
-	late := s.queue.remove(func(l *line, j *job) bool { return j.sheddable() && l.waited(j, clock) >= maxWait })
-	expired := s.queue.remove(func(l *line, j *job) bool {
-		onTrial := l.paused && j == l.jobs[0]
+	late := s.queue.remove(func(l *line, j *job, newer int) bool {
+		return newer >= spared && l.waited(j, clock) >= maxWait && j.sheddable()
+	})
+	expired := s.queue.remove(func(l *line, j *job, newer int) bool {
+		onTrial := l.paused && newer == len(l.jobs)-1
 		return j.swept && !onTrial && j.chain == nil && j.expired(soonMs)
 	})
 	for _, j := range s.queue.queued {
@@ -108,11 +117,12 @@ func (s *Sequencer) sweep() {
 	s.refuse(errExpired, expired...)
 }
 
-// remove takes out the jobs that match.
-func (q *queue) remove(matches func(*line, *job) bool) (removed []*job) {
+// remove takes out the jobs that match. Each is shown with the number that were behind it in its line.
+func (q *queue) remove(matches func(l *line, j *job, newer int) bool) (removed []*job) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(l *line) bool {
+		newer := len(l.jobs)
 		l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool {
-			if !matches(l, j) {
+			if newer--; !matches(l, j, newer) {
 				return false
 			}
 			q.leave(j)

@@ -55,17 +55,21 @@ func (c *counter) wantRefused(t *testing.T, after time.Duration, want ...uint64)
 func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, direct := newCounter(t), new(wire.Submit)
-		first := c.offer("ada", 1, direct)
+		for sequence := range uint64(spared) {
+			if err := c.offer("ada", 10+sequence, direct); err != nil {
+				t.Fatal(err)
+			}
+		}
 		time.Sleep(standingWait + time.Millisecond)
-		if err := c.offer("ada", 2, direct); first != nil || failure.From(err).RetryAfter == 0 {
-			t.Errorf("the first gave %v, and the second %v", first, err)
+		if err := c.offer("ada", 2, direct); err == nil || failure.From(err).RetryAfter == 0 {
+			t.Errorf("a standing line gave %v", err)
 		}
 		if other, queued := c.offer("bob", 3, direct), c.offer("ada", 4, &wire.Submit{Ordered: true}); other != nil || queued != nil {
 			t.Errorf("another member got %v, and a queued write %v", other, queued)
 		}
-		c.wantRefused(t, maxWait-standingWait+sweepEvery, 1)
-		c.wantRefused(t, time.Minute, 1, 3)
-		if missing := c.Missing(ids.Device{}, &wire.Check{Transactions: []*wire.TransactionId{{Sequence: 3}, {Sequence: 4}}}); len(missing) != 1 {
+		c.wantRefused(t, maxWait-standingWait+sweepEvery, 10)
+		c.wantRefused(t, time.Minute, 10) // however long the leader takes, a member's last few wait for it
+		if missing := c.Missing(ids.Device{}, &wire.Check{Transactions: []*wire.TransactionId{{Sequence: 10}, {Sequence: 4}}}); len(missing) != 1 {
 			t.Errorf("missing: %v", missing)
 		}
 	})

@@ -143,7 +143,12 @@ func (h *head) cut() error {
 		return err
 	}
 	*h.pages = layers{base: committed, above: above, count: b.changes.Count}
-	h.cuts <- b
+	select {
+	case h.cuts <- b:
+	default:
+		h.turn.release()
+		h.cuts <- b
+	}
 	return nil
 }
 

@@ -45,6 +45,7 @@ type head struct {
 	memory   *memory
 	seeds    *mathrand.ChaCha8
 
+	turn    *turn
 	round   round
 	open    *batch
 	backlog int // jobs that were waiting when the last began
@@ -63,7 +64,7 @@ func openHead(s *Sequencer) (*head, error) {
 	h := &head{
 		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
 		roster: committed.Roster, position: committed.Position, seeds: mathrand.NewChaCha8(seed),
-		cuts: make(chan *batch, 2), piped: make(chan struct{}),
+		cuts: make(chan *batch, 2), piped: make(chan struct{}), turn: s.Cores.newTurn(),
 	}
 	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
 		committed.Release()
@@ -79,6 +80,7 @@ func openHead(s *Sequencer) (*head, error) {
 }
 
 func (h *head) close() {
+	h.turn.release()
 	close(h.cuts)
 	<-h.piped
 	h.writer.Close()
@@ -89,6 +91,9 @@ func (h *head) close() {
 func (h *head) runNext() (bool, error) {
 	if h.open != nil && h.open.full(h.writer) {
 		return false, nil
+	}
+	if h.turn.take(h.ctx); h.ctx.Err() != nil {
+		return false, h.ctx.Err()
 	}
 	h.mu.Lock()
 	j, began := h.queue.next(), time.Now()
@@ -104,6 +109,12 @@ func (h *head) runNext() (bool, error) {
 		h.refuse(errExpired, j)
 		return true, nil
 	}
+	if j.tried != nil {
+		h.turn.release() // it may take minutes, and only its own strand need wait for that
+	}
+	if h.Cores.Work != nil {
+		h.Cores.Work()
+	}
 	if h.open == nil {
 		earliest, latest := h.Now()
 		now := h.clock.read(earliest, latest)
@@ -118,7 +129,7 @@ func (h *head) runNext() (bool, error) {
 	}
 	err := h.judge(j)
 	h.mu.Lock()
-	h.endJob(j)
+	h.queue.charge(j, h.endWork())
 	h.mu.Unlock()
 	return true, err
 }

@@ -89,8 +89,9 @@ func (h *head) judgeInRound(j *job) (err error) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c.took += h.endJob(j)
-	if slow {
+	took := h.endWork()
+	h.queue.charge(j, took)
+	if c.took += took; slow {
 		h.leaveRound(j)
 		h.queue.push(j.line, j)
 	}

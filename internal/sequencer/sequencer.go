@@ -40,6 +40,7 @@ type Options struct {
 	Term    uint64
 	Replica *replica.Replica
 	Pool    *engine.Pool
+	Cores   *Cores
 	// Propose appends to the log. After it has failed once it always fails.
 	Propose func(data []byte) (index uint64, err error)
 	// Abandon is called if the sequencer can't go on.
@@ -196,7 +197,11 @@ func (s *Sequencer) serve() {
 }
 
 func (s *Sequencer) runHead() error {
+	s.beginWork()
 	h, err := openHead(s)
+	s.mu.Lock()
+	s.endWork()
+	s.mu.Unlock()
 	if err != nil {
 		return err
 	}
@@ -218,6 +223,7 @@ func (s *Sequencer) runHead() error {
 		if ran || due && wait <= 0 {
 			continue
 		}
+		h.turn.release()
 		timer.Reset(min(wait, untilRound))
 		select {
 		case <-s.wake:

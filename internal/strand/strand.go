@@ -45,6 +45,7 @@ type Device struct {
 	CopiesDir string
 	Disk      *store.Store
 	Pool      *engine.Pool
+	Cores     *sequencer.Cores
 	Witness   *witness.Witness
 	Donor     *catchup.Donor
 	Quota     *quota.Quota

@@ -193,7 +193,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 // Lead implements [consensus.Host].
 func (v *voter) Lead(t consensus.Tenure) {
 	v.sequencer.Store(sequencer.New(sequencer.Options{
-		Strand: v.id, Term: t.Term, Replica: v.replica, Pool: v.device.Pool,
+		Strand: v.id, Term: t.Term, Replica: v.replica, Pool: v.device.Pool, Cores: v.device.Cores,
 		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:   func() { v.group.Abandon(t) },
 		Short:     v.short,

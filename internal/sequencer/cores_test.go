@@ -1,0 +1,46 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
+)
+
+func TestStrandsGetEqualTimeWhateverTheirTransactionsCost(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const length = 6 * time.Second
+		cores, costs := &Cores{Count: 1}, []time.Duration{100 * time.Microsecond, time.Millisecond, firstBudget}
+		ctx, cancel := context.WithTimeout(t.Context(), length)
+		defer cancel()
+		had := make([]time.Duration, len(costs))
+		var strands sync.WaitGroup
+		for i, cost := range costs {
+			strands.Go(func() {
+				turn := cores.newTurn()
+				defer turn.release()
+				for turn.take(ctx); ctx.Err() == nil; turn.take(ctx) {
+					time.Sleep(cost)
+					had[i] += cost
+				}
+			})
+		}
+		time.Sleep(length / 2)
+		quiet, began := cores.newTurn(), time.Now()
+		if quiet.take(ctx); time.Since(began) > firstBudget+3*slice {
+			t.Errorf("a quiet strand waited %v", time.Since(began))
+		}
+		quiet.release()
+		strands.Wait()
+		for i, share := range had {
+			if (share - length/3).Abs() > 2*firstBudget {
+				t.Errorf("the strand whose transactions take %v had %v", costs[i], share)
+			}
+		}
+		if cores.running != 0 || len(cores.waiting) != 0 {
+			t.Errorf("%d still run, and %d wait", cores.running, len(cores.waiting))
+		}
+	})
+}
