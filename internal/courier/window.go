@@ -7,9 +7,8 @@ import (
 
 const (
 	firstWindow, minWindow = 16, 1.0 / 16
-	// queueTarget is how long verdicts may spend in queues, wherever those are. A path that is slower even when empty
-	// may add half its time.
-	queueTarget = 150 * time.Millisecond
+	// queueTarget is how long the verdicts of a device with many in flight may spend in queues, wherever those are.
+	queueTarget = 100 * time.Millisecond
 	// If holding nearly everything back for rebaseAfter doesn't shorten the wait, the wait is the path's own.
 	rebaseAfter = 3 * time.Second
 
@@ -53,15 +52,18 @@ type window struct {
 
 // room returns how many transactions may be sent now, and if none, when one may be at the latest.
 func (w *window) room(now time.Time) (n int, next time.Time) {
-	next = w.freeAt
-	if w.size < 1 && w.used == 0 {
-		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest)/w.size)))
-	}
+	goal := w.goal()
 	// Once no answer has come for longer than the goal, more could only lengthen a queue that the window knows nothing of yet.
-	if w.used > 0 && now.Sub(w.movedAt) > w.goal() {
+	if w.used > 0 && now.Sub(w.movedAt) > goal {
 		w.size = min(w.size, float64(w.used))
 	}
-	n = max(int(w.size)-w.used, 0)
+	size := w.size
+	if w.newest > goal {
+		size *= float64(goal) / float64(w.newest) // behind a long queue, the end of the period would be too late
+	}
+	if n, next = max(int(size)-w.used, 0), w.freeAt; size < 1 && w.used == 0 {
+		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest)/size)))
+	}
 	if !now.Before(next) {
 		n = max(n, 1)
 	}
@@ -78,8 +80,13 @@ func (w *window) take(now time.Time) {
 
 func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }
 
-// goal is the wait for a verdict below which the window grows, and above which it shrinks.
-func (w *window) goal() time.Duration { return w.base + max(queueTarget, w.base/2) }
+// goal is the wait for a verdict below which the window grows, and above which it shrinks. A device with one transaction
+// in flight puts up with three times the queue that one with very many does. All who share a queue see the same wait,
+// so the busiest hold back first, and their shares even out.
+func (w *window) goal() time.Duration {
+	inUse := max(min(w.size, float64(w.mostUsed)), 1)
+	return w.base + time.Duration(float64(max(queueTarget, w.base/2))*(1+2/math.Sqrt(inUse)))
+}
 
 // answered takes the wait for a verdict.
 func (w *window) answered(now, sent time.Time) {
@@ -124,14 +131,12 @@ func (w *window) rebase(now time.Time) {
 
 // nextSize shrinks by the period's shortest wait, so that a lost packet or a passing stall counts for nothing.
 // It grows by the newest, which is the first to show a queue, and by no more than the path has just carried.
-// Shrinking takes a tenth more than it must, and growing adds more to small windows, which evens out the devices' shares.
+// Shrinking takes a tenth more than it must, so that the queue really drains.
 func (w *window) nextSize() float64 {
 	inUse, goal := min(w.size, float64(w.mostUsed)), float64(w.goal())
 	switch {
 	case w.refused:
 		return inUse / 2
-	case w.shortest > w.goal() && w.congestedSince.IsZero():
-		return inUse * max(0.9*goal/float64(w.shortest), 0.5) // it may have been a stall
 	case w.shortest > w.goal():
 		return inUse * 0.9 * goal / float64(w.shortest)
 	case w.size > float64(max(firstWindow, 2*w.mostUsed)):
