@@ -178,6 +178,7 @@ func (m *machine) dispatch(now time.Time) {
 	for m.line.Len() > 0 && m.proven(now, deliveryAt(m.line.Front()).began) {
 		m.expireOrphans(now)
 		d := deliveryAt(m.line.Front())
+		m.window.drain(now, m.clocks.ticks.msAt(now))
 		room, next := m.window.room(now)
 		if now.Before(m.heldUntil) {
 			room, next = 0, m.heldUntil
@@ -199,11 +200,11 @@ func (m *machine) dispatch(now time.Time) {
 // A line begins to stand only while the path is congested:
 // a window that is still opening, or a leader that has paused, is no overload.
 func (m *machine) shed(now time.Time, d *delivery) bool {
-	at := d.began.Add(standingWait)
-	if !now.Before(m.standingUntil) {
-		if m.window.congestedSince.IsZero() {
-			return false
-		}
+	at, standing := d.began.Add(standingWait), now.Before(m.standingUntil)
+	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) {
+		return false
+	}
+	if !standing {
 		// After a passing stall, a prompt verdict ends the congestion before the goal has passed.
 		at = latest(d.began.Add(burstWait), m.window.congestedSince.Add(m.window.goal()))
 	}

@@ -185,6 +185,7 @@ func (m *machine) forget() {
 	clear(m.answers)
 	m.confirmed, m.provenAt, m.clocks = 0, time.Time{}, clocks{}
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
+	m.window.base = 0
 	m.restartSearch()
 }
 

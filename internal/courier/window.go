@@ -1,16 +1,17 @@
 package courier
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
 const (
-	firstWindow, minWindow = 16, 1.0 / 16
+	firstWindow, minWindow = 16, 1.0 / 8
 	// queueTarget is how long the verdicts of a device with many in flight may spend in queues, wherever those are.
 	queueTarget = 100 * time.Millisecond
-	// If holding nearly everything back for rebaseAfter doesn't shorten the wait, the wait is the path's own.
-	rebaseAfter = 3 * time.Second
+	// drainEvery is how often congested devices let the queue empty.
+	drainEvery = 5 * time.Second
 
 	// Whatever the window, a device may send one transaction each freeEvery, and save up freeBurst of those.
 	// So someone who pays by hand on a bad link is never held back.
@@ -28,8 +29,17 @@ const (
 type window struct {
 	size float64
 	used int
-	// base is the shortest wait seen on the present route, and newest the latest.
+	// base is the wait when there is no queue, or 0 if unknown, and newest is the latest wait.
 	base, newest time.Duration
+	// span counts the leader's clock in units of drainEvery. The window is shut until drainedAt at the start of one,
+	// and spanShortest is the shortest wait since.
+	span         int64
+	drainedAt    time.Time
+	spanShortest time.Duration
+	// measured is that of the span before, if it began with a drain.
+	measured time.Duration
+	// measuring holds the window at one after a drain, until the empty queue has been measured.
+	measuring bool
 	// sentAt is when a transaction was last sent, and freeAt when one may be whatever the window.
 	sentAt, freeAt time.Time
 	// movedAt is when a place was last freed, or the first taken.
@@ -44,14 +54,13 @@ type window struct {
 
 	// congestedSince is zero unless the latest period had a queue.
 	congestedSince time.Time
-	// futileSince is zero unless the window is below one, and the waits are still above the goal.
-	// futileWait is the wait at that time.
-	futileSince time.Time
-	futileWait  time.Duration
 }
 
 // room returns how many transactions may be sent now, and if none, when one may be at the latest.
 func (w *window) room(now time.Time) (n int, next time.Time) {
+	if now.Before(w.drainedAt) {
+		return 0, w.drainedAt
+	}
 	goal := w.goal()
 	// Once no answer has come for longer than the goal, more could only lengthen a queue that the window knows nothing of yet.
 	if w.used > 0 && now.Sub(w.movedAt) > goal {
@@ -61,6 +70,9 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 	if w.newest > goal {
 		size *= float64(goal) / float64(w.newest) // behind a long queue, the end of the period would be too late
 	}
+	if w.measuring {
+		size = min(size, 1)
+	}
 	if n, next = max(int(size)-w.used, 0), w.freeAt; size < 1 && w.used == 0 {
 		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest)/size)))
 	}
@@ -68,6 +80,33 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 		n = max(n, 1)
 	}
 	return n, next
+}
+
+// drain tells a queue from a path that has grown longer. The base becomes the shortest wait of each span in turn, but a
+// queue that stood for a whole span would raise it, and so the goal, step by step. So all congested devices pause together,
+// by the leader's clock, and the queue empties once in every span.
+func (w *window) drain(now time.Time, leaderMs int64) {
+	span, into := leaderMs/drainEvery.Milliseconds(), time.Duration(leaderMs)*time.Millisecond%drainEvery
+	if span == w.span {
+		return
+	}
+	measured := time.Duration(0)
+	if span == w.span+1 && !w.drainedAt.IsZero() {
+		measured = w.spanShortest
+	}
+	// One measurement may have been made behind the other devices' own, so it takes two to raise the base.
+	least := min(measured, w.measured)
+	if least > w.goal() {
+		w.size = max(w.size, freeBurst) // it has been held down for nothing
+	}
+	w.base = max(w.base, least)
+	w.measured = measured
+	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
+	if !w.congestedSince.IsZero() && now.Sub(w.sentAt) <= freeEvery { // after a longer rest, it knows of no queue
+		w.measuring = true
+		pause := min(w.newest, freshFor)
+		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)
+	}
 }
 
 func (w *window) take(now time.Time) {
@@ -85,15 +124,14 @@ func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }
 // so the busiest hold back first, and their shares even out.
 func (w *window) goal() time.Duration {
 	inUse := max(min(w.size, float64(w.mostUsed)), 1)
-	return w.base + time.Duration(float64(max(queueTarget, w.base/2))*(1+2/math.Sqrt(inUse)))
+	return w.base + max(time.Duration(float64(queueTarget)*(1+2/math.Sqrt(inUse))), w.base/2)
 }
 
 // answered takes the wait for a verdict.
 func (w *window) answered(now, sent time.Time) {
 	w.newest = max(now.Sub(sent), 1)
-	if w.base == 0 || w.newest < w.base {
-		w.base = w.newest
-	}
+	w.base, w.spanShortest = min(cmp.Or(w.base, w.newest), w.newest), min(cmp.Or(w.spanShortest, w.newest), w.newest)
+	w.measuring = w.measuring && sent.Before(w.drainedAt)
 	if w.answers++; w.answers == 1 || w.newest < w.shortest {
 		w.shortest = w.newest
 	}
@@ -112,21 +150,7 @@ func (w *window) endPeriod(now, sent time.Time) {
 	}
 	w.size = max(w.nextSize(), minWindow)
 	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > (w.base+w.goal())/2)
-	w.rebase(now)
 	w.periodBegan, w.answers, w.mostUsed, w.refused = now, 0, w.used, false
-}
-
-// rebase raises the base a step once holding back has proved futile, as it does when the path has become a longer one.
-// A wait that is falling is a queue that drains, however slowly.
-func (w *window) rebase(now time.Time) {
-	w.futileSince = since(w.futileSince, now, !w.refused && w.size < 1 && w.shortest > w.goal())
-	switch {
-	case w.futileSince.IsZero():
-	case w.futileSince.Equal(now) || w.shortest < w.futileWait*9/10:
-		w.futileSince, w.futileWait = now, w.shortest
-	case now.Sub(w.futileSince) > rebaseAfter:
-		w.base, w.futileSince = w.goal(), time.Time{}
-	}
 }
 
 // nextSize shrinks by the period's shortest wait, so that a lost packet or a passing stall counts for nothing.

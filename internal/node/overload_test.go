@@ -137,6 +137,25 @@ func overloadALink(t *testing.T, count, times int) {
 	})
 }
 
+func TestABusyDeviceSoonTakesALongerPathAsItIs(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		var running sync.WaitGroup
+		c.offer(c.devices[3:], 50, 2*time.Second, &running)
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			if from == phone.id || to == phone.id {
+				return 300 * time.Millisecond, false
+			}
+			return oneWay, false
+		})
+		c.offer(c.devices[3:], 50, 20*time.Second, &running)
+		after := c.offer(c.devices[3:], 50, 10*time.Second, &running)
+		if running.Wait(); after.good != after.offered {
+			t.Errorf("%d of %d payments were good", after.good, after.offered)
+		}
+	})
+}
+
 func TestASlowLeaderServesAModestMemberBesideAFlood(t *testing.T) {
 	const capacity, pulse = 200, 5 * time.Second
 	run(t, 1, 5, func(c *cluster) {
