@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // The network has one reader, which must never wait. So each strand has an inbox, with a goroutine while it holds
@@ -57,6 +58,7 @@ func (n *Node) enqueue(box *inbox, a arrival, fromStorage bool) bool {
 }
 
 func (n *Node) drain(box *inbox) {
+	task.GrowStack()
 	for a, ok := box.next(); ok; a, ok = box.next() {
 		n.handle(a)
 		n.backlog.Add(-a.weight())

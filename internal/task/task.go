@@ -1,27 +1,20 @@
 // Package task has the concurrency tools that let thousands of idle strands cost no goroutine and no timer.
 package task
 
-import (
-	"sync"
-	"time"
-)
-
-// linger is about how long a Worker keeps its goroutine, and the stack that it has grown, after the last kick.
-const linger = time.Second
+import "sync"
 
 // Worker runs a function after each Kick, never concurrently. Kicks that arrive while it runs share the next run.
+// It has a goroutine only while it runs.
 type Worker struct {
 	run  func()
-	wake chan struct{}
 	done sync.WaitGroup
 
-	mu      sync.Mutex
-	running bool
-	closed  bool
+	mu                      sync.Mutex
+	kicked, running, closed bool
 }
 
-// NewWorker returns a Worker that has no goroutine until it is kicked.
-func NewWorker(run func()) *Worker { return &Worker{run: run, wake: make(chan struct{}, 1)} }
+// NewWorker returns a Worker that has not been kicked.
+func NewWorker(run func()) *Worker { return &Worker{run: run} }
 
 // Kick asks for a run. It doesn't block.
 func (w *Worker) Kick() {
@@ -30,51 +23,45 @@ func (w *Worker) Kick() {
 	if w.closed {
 		return
 	}
-	Notify(w.wake)
-	if !w.running {
+	if w.kicked = true; !w.running {
 		w.running = true
 		w.done.Go(w.loop)
 	}
 }
 
-// Close waits for the run in progress. There are no more after it returns.
+// Close waits for the run in progress, and for one that has been asked for. There are no more after it returns.
 func (w *Worker) Close() {
 	w.mu.Lock()
-	if !w.closed {
-		w.closed = true
-		close(w.wake)
-	}
+	w.closed = true
 	w.mu.Unlock()
 	w.done.Wait()
 }
 
 func (w *Worker) loop() {
-	idle := time.NewTimer(OnGrid(linger/2, linger))
-	defer idle.Stop()
-	for ran := false; ; {
-		select {
-		case _, open := <-w.wake:
-			if !open {
-				return
-			}
-			w.run()
-			ran = true
-		case <-idle.C:
-			if !ran && w.retire() {
-				return
-			}
-			ran = false
-			idle.Reset(OnGrid(linger/2, linger))
-		}
+	GrowStack()
+	for w.takeKick() {
+		w.run()
 	}
 }
 
-func (w *Worker) retire() bool {
+func (w *Worker) takeKick() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.running = len(w.wake) > 0
-	return !w.running
+	w.running, w.kicked = w.kicked, false
+	return w.running
 }
+
+// GrowStack gives a new goroutine a stack of 16 KiB in one step, while there is next to nothing on it to move.
+// Left alone it would double several times, deep in a call, which for a short job costs more than the job.
+//
+//go:noinline
+func GrowStack() {
+	var room [10 << 10]byte
+	use(room[:])
+}
+
+//go:noinline
+func use([]byte) {}
 
 // Notify puts a token in a channel of capacity one, unless it already holds one.
 func Notify(c chan<- struct{}) {
