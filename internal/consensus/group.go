@@ -121,7 +121,6 @@ type Group struct {
 
 	toAppend, toApply []*raftpb.Message
 	appendDeadline    time.Time // zero unless a write is under way
-	unsavedCommit     uint64    // belongs to the appender
 
 	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
 	acknowledged Position
@@ -350,6 +349,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 	case g.isLeader():
 		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == g.last {
 			g.Liveness.answered(from, g.proposed)
+			g.restIfDone()
 		}
 	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:
 		g.heardLeader(m)
@@ -361,8 +361,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 func (g *Group) route(m *raftpb.Message) {
 	switch to := m.GetTo(); to {
 	case raft.LocalAppendThread:
-		g.toAppend = append(g.toAppend, m)
-		g.appender.Kick()
+		g.store(m)
 	case raft.LocalApplyThread:
 		g.toApply = append(g.toApply, m)
 		g.applier.Kick()

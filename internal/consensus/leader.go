@@ -63,6 +63,18 @@ func (g *Group) stir() {
 	g.lookAt(g.active.Add(beat))
 }
 
+// restIfDone spares a leader its look back, if that would find nothing to do.
+func (g *Group) restIfDone() {
+	done := g.leading && g.Applied == g.last && g.abandoned == 0
+	if done {
+		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { done = done && p.Match == g.last })
+	}
+	if done && !g.unsettled() && !g.Host.DiskFull() {
+		g.laggards, g.committing, g.applying = nil, stall{}, stall{}
+		g.stopClock()
+	}
+}
+
 // prepare readies a leader for work. It looks at once at any trouble that it had put off.
 func (g *Group) prepare(writing bool) {
 	if g.active = time.Now(); !g.leading || g.laggards != nil || g.Host.DiskFull() {

@@ -60,11 +60,25 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	}}, nil
 }
 
+// store gives the appender what Raft wants written. A commit index alone can wait for the next entries.
+func (g *Group) store(m *raftpb.Message) {
+	if len(m.GetEntries()) == 0 && len(g.toAppend) == 0 && g.appendDeadline.IsZero() {
+		if saved := g.Log.State(); m.Term == nil || m.GetTerm() == saved.GetTerm() && m.GetVote() == saved.GetVote() {
+			g.deliver([]*raftpb.Message{m})
+			return
+		}
+	}
+	g.toAppend = append(g.toAppend, m)
+	g.appender.Kick()
+}
+
 // appendQueued writes everything that is waiting with one sync, and only then releases votes and acknowledgements.
 func (g *Group) appendQueued() {
 	var queued []*raftpb.Message
+	var commit uint64
 	g.do(func() {
-		queued, g.toAppend = g.toAppend, nil
+		// Every entry up to the commit index is in the log already, or among these.
+		queued, commit, g.toAppend = g.toAppend, g.commit, nil
 		var size int64
 		for _, m := range queued {
 			for _, e := range m.GetEntries() {
@@ -73,7 +87,7 @@ func (g *Group) appendQueued() {
 		}
 		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
-	err := guarded(func() error { return g.write(queued) })
+	err := guarded(func() error { return g.write(queued, commit) })
 	g.do(func() {
 		g.appendDeadline = time.Time{}
 		if err != nil {
@@ -84,13 +98,13 @@ func (g *Group) appendQueued() {
 	})
 }
 
-func (g *Group) write(queued []*raftpb.Message) error {
+func (g *Group) write(queued []*raftpb.Message, commit uint64) error {
 	saved := g.Log.State()
 	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote())}
 	var entries []*raftpb.Entry
 	for _, m := range queued {
 		if m.Term != nil {
-			hard = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+			hard = &raftpb.HardState{Term: m.Term, Vote: m.Vote}
 		}
 		if added := m.GetEntries(); len(added) > 0 {
 			for len(entries) > 0 && entries[len(entries)-1].GetIndex() >= added[0].GetIndex() {
@@ -99,13 +113,10 @@ func (g *Group) write(queued []*raftpb.Message) error {
 			entries = append(entries, added...)
 		}
 	}
-	if hard.Commit != nil {
-		g.unsavedCommit = hard.GetCommit()
-	}
 	if len(entries) == 0 && hard.GetTerm() == saved.GetTerm() && hard.GetVote() == saved.GetVote() {
-		return nil // a commit index alone can wait for the next entries
+		return nil
 	}
-	hard.Commit = new(g.unsavedCommit)
+	hard.Commit = &commit
 	if err := g.Log.Append(entries, hard); err != nil {
 		return err
 	}
@@ -147,6 +158,7 @@ func (g *Group) applyQueued() {
 		g.flush()
 		g.maybeBeginTenure()
 		g.arrangeSeats()
+		g.restIfDone()
 	})
 }
 

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"io"
+	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,10 +27,19 @@ type manifestPrefix struct {
 
 const beatFormat = "%d commits, %q %d %x"
 
-// encode gives every beat the same length, so that one can overwrite another.
+// encode gives every beat the same length, so that one can overwrite another. It follows beatFormat.
 func (b beat) encode() []byte {
-	text := fmt.Sprintf(beatFormat, b.commits, b.manifest.name, b.manifest.size, b.manifest.hash)
-	return fmt.Appendf(nil, "%-110s %016x\n", text, xxh3.HashString(text))
+	const textWidth = 110
+	text := append(strconv.AppendUint(make([]byte, 0, textWidth+18), b.commits, 10), " commits, "...)
+	text = append(strconv.AppendQuote(text, b.manifest.name), ' ')
+	text = append(strconv.AppendInt(text, b.manifest.size, 10), ' ')
+	text = strconv.AppendUint(text, b.manifest.hash, 16)
+	var sum [8]byte
+	binary.BigEndian.PutUint64(sum[:], xxh3.Hash(text))
+	for len(text) < textWidth {
+		text = append(text, ' ')
+	}
+	return append(hex.AppendEncode(append(text, ' '), sum[:]), '\n')
 }
 
 // readPulse returns the zero beat if the file is missing or torn.

@@ -1,6 +1,8 @@
 package strand
 
 import (
+	"reflect"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +19,9 @@ type Metrics struct {
 	wait                     prometheus.Histogram
 	entries, tenures, copies prometheus.Counter
 	messages                 *prometheus.CounterVec // nil unless someone collects it
+
+	mu       sync.Mutex
+	counters map[messageClass]prometheus.Counter
 }
 
 // NewMetrics registers the metrics, unless r is nil.
@@ -41,6 +46,7 @@ func NewMetrics(r prometheus.Registerer) *Metrics {
 		}),
 	}
 	if r != nil {
+		m.counters = map[messageClass]prometheus.Counter{}
 		m.messages = f.NewCounterVec(prometheus.CounterOpts{
 			Name: "strandline_messages_total", Help: "Messages to and from other nodes, by kind.",
 		}, []string{"direction", "kind"})
@@ -68,8 +74,31 @@ func (m *Metrics) Sent(e *wire.Envelope) { m.count("sent", e) }
 
 func (m *Metrics) count(direction string, e *wire.Envelope) {
 	if m.messages != nil {
-		m.messages.WithLabelValues(direction, kindOf(e)).Inc()
+		m.counterFor(direction, e).Inc()
 	}
+}
+
+// messageClass is what decides a message's labels, and is quick to find.
+type messageClass struct {
+	direction string
+	body      reflect.Type
+	peerKind  string
+}
+
+// counterFor remembers each counter, since looking one up by its labels costs more than a small message does.
+func (m *Metrics) counterFor(direction string, e *wire.Envelope) prometheus.Counter {
+	class := messageClass{direction: direction, body: reflect.TypeOf(e.GetBody())}
+	if peer := e.GetPeer(); peer != nil {
+		class.peerKind = consensus.Kind(peer)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	counter := m.counters[class]
+	if counter == nil {
+		counter = m.messages.WithLabelValues(direction, kindOf(e))
+		m.counters[class] = counter
+	}
+	return counter
 }
 
 var envelopeBody = new(wire.Envelope).ProtoReflect().Descriptor().Oneofs().ByName("body")
