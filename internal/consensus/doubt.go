@@ -22,7 +22,7 @@ func Abstain(log Log, term uint64) error {
 	if err := log.Append(nil, &raftpb.HardState{Term: &term, Vote: new(abstained)}); err != nil {
 		return err
 	}
-	return log.Sync()
+	return log.SyncWithin(0)
 }
 
 // Settle returns the member's term, once its log has been given everything that it had accepted at the call.

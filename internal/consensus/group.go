@@ -35,7 +35,8 @@ type Log interface {
 	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 	Term(index uint64) (uint64, error)
 	Append(entries []*raftpb.Entry, hard *raftpb.HardState) error
-	Sync() error
+	// SyncWithin makes every write so far durable. It may first wait as long as it is given, to share a sync.
+	SyncWithin(time.Duration) error
 }
 
 // Host is the node around a Group.

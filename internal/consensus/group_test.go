@@ -114,7 +114,7 @@ func (m *memoryLog) Append(entries []*raftpb.Entry, hard *raftpb.HardState) erro
 	return nil
 }
 
-func (m *memoryLog) Sync() error {
+func (m *memoryLog) SyncWithin(time.Duration) error {
 	for time.Sleep(m.syncTime); m.hung.Load(); {
 		time.Sleep(grid)
 	}

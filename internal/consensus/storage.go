@@ -76,9 +76,11 @@ func (g *Group) store(m *raftpb.Message) {
 func (g *Group) appendQueued() {
 	var queued []*raftpb.Message
 	var commit uint64
+	var slack time.Duration
 	g.do(func() {
 		// Every entry up to the commit index is in the log already, or among these.
 		queued, commit, g.toAppend = g.toAppend, g.commit, nil
+		slack = g.syncSlack()
 		var size int64
 		for _, m := range queued {
 			for _, e := range m.GetEntries() {
@@ -87,7 +89,7 @@ func (g *Group) appendQueued() {
 		}
 		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
-	err := guarded(func() error { return g.write(queued, commit) })
+	err := guarded(func() error { return g.write(queued, commit, slack) })
 	g.do(func() {
 		g.appendDeadline = time.Time{}
 		if err != nil {
@@ -98,7 +100,26 @@ func (g *Group) appendQueued() {
 	})
 }
 
-func (g *Group) write(queued []*raftpb.Message, commit uint64) error {
+// syncSlack is how long a write may wait to share a sync. A leader's own copy is not needed before a follower's answer
+// has come, and on a server some other strand is about to sync anyway. A write can wait twice: for the one before it too.
+func (g *Group) syncSlack() time.Duration {
+	const least, most = 2 * time.Millisecond, 20 * time.Millisecond
+	if !g.leading || g.voters() == 1 {
+		return 0
+	}
+	slack := most
+	for _, seat := range g.Config.GetSeats() {
+		if seat.GetVoting() && seat.GetId() != g.Seat {
+			slack = min(slack, g.Liveness.paths.Delay(g.devices[seat.GetId()])/4)
+		}
+	}
+	if slack < least {
+		return 0
+	}
+	return slack
+}
+
+func (g *Group) write(queued []*raftpb.Message, commit uint64, slack time.Duration) error {
 	saved := g.Log.State()
 	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote())}
 	var entries []*raftpb.Entry
@@ -120,7 +141,7 @@ func (g *Group) write(queued []*raftpb.Message, commit uint64) error {
 	if err := g.Log.Append(entries, hard); err != nil {
 		return err
 	}
-	return g.Log.Sync()
+	return g.Log.SyncWithin(slack)
 }
 
 func (g *Group) deliver(done []*raftpb.Message) {

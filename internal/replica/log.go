@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -134,6 +135,9 @@ func sameEntry(stored, fed *raftpb.Entry) bool {
 
 // Sync makes every write so far durable.
 func (l *Log) Sync() error { return l.disk.Sync() }
+
+// SyncWithin is Sync for a caller that can wait a while to share another's.
+func (l *Log) SyncWithin(d time.Duration) error { return l.disk.SyncWithin(d) }
 
 // restartAt makes the log continue from a state of the pages. It keeps later entries if they follow from that state,
 // since a voter may have acknowledged them.

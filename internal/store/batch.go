@@ -7,8 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/strandline/strandline/internal/task"
 )
 
 // ownPrefix starts the store's own keys, and no caller's.
@@ -131,14 +134,45 @@ func (kv *keyValues) Sync() error {
 	})
 }
 
+// SyncWithin is Sync for a caller that can wait a while, in the hope that someone else's sync will do.
+// On a slow disk it waits less, since the sync itself takes part of that time.
+func (kv *keyValues) SyncWithin(d time.Duration) error {
+	if d -= time.Duration(kv.syncs.took.Load()); d > 0 && kv.syncs.join(d) {
+		return nil
+	}
+	return kv.Sync()
+}
+
 // syncGroup lets one caller at a time sync on behalf of all who are waiting.
 type syncGroup struct {
 	committed atomic.Uint64
+	took      atomic.Int64 // how long the last sync did
 
 	mu       sync.Mutex
 	finished sync.Cond
 	durable  uint64
 	syncing  bool
+	advanced task.Signal // of durable
+}
+
+// join reports whether every commit counted so far has become durable within d. It starts no sync.
+func (g *syncGroup) join(d time.Duration) bool {
+	target, patience := g.committed.Load(), time.NewTimer(d)
+	defer patience.Stop()
+	for {
+		advanced := g.advanced.Next()
+		g.mu.Lock()
+		durable := g.durable
+		g.mu.Unlock()
+		if durable >= target {
+			return true
+		}
+		select {
+		case <-advanced:
+		case <-patience.C:
+			return false
+		}
+	}
 }
 
 // await returns once a call of sync has covered every commit counted so far.
@@ -154,11 +188,13 @@ func (g *syncGroup) await(sync func(commits uint64) error) error {
 	}
 	g.syncing = true
 	g.mu.Unlock()
-	commits := g.committed.Load()
+	commits, began := g.committed.Load(), time.Now()
 	err := sync(commits)
+	g.took.Store(int64(time.Since(began)))
 	g.mu.Lock()
 	if g.syncing = false; err == nil {
 		g.durable = commits
+		g.advanced.Broadcast()
 	}
 	g.finished.Broadcast()
 	return err

@@ -108,9 +108,9 @@ type witnessedLog struct {
 	witness *witness.Witness
 }
 
-func (l witnessedLog) Sync() error {
+func (l witnessedLog) SyncWithin(d time.Duration) error {
 	defer l.witness.Worked()
-	return l.Log.Sync()
+	return l.Log.SyncWithin(d)
 }
 
 // recoverFrom deals with the reason for which a voter has stopped. Only proven loss costs the seat.

@@ -22,7 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// countEvery is the least time between two raises of the counter, each of which costs a sync.
+// countEvery is the least time between two raises of the counter, each of which needs a sync.
 const countEvery = 100 * time.Millisecond
 
 // freshFor is how long a reading of a peer's clock counts towards the median.
@@ -92,7 +92,7 @@ func Open(o Options) (*Witness, error) {
 	w.lineage.Store(lineage)
 	w.marks = newMarks(w)
 	w.counter = task.NewWorker(func() {
-		w.save()
+		w.save(countEvery / 4)
 		time.Sleep(countEvery)
 	})
 	return w, nil
@@ -102,7 +102,7 @@ func Open(o Options) (*Witness, error) {
 func (w *Witness) Close() {
 	w.counter.Close()
 	if !w.disk.Full() {
-		w.save() // what happened since the counter's last turn
+		w.save(0) // what happened since the counter's last turn
 	}
 	w.marks.close()
 }
@@ -116,14 +116,14 @@ func (w *Witness) load(key []byte, record proto.Message) error {
 	return err
 }
 
-func (w *Witness) save() {
-	if err := w.raise(); err != nil {
+func (w *Witness) save(slack time.Duration) {
+	if err := w.raise(slack); err != nil {
 		w.log.Warn("the disk's counter was not saved", "error", err)
 	}
 }
 
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
-func (w *Witness) raise() error {
+func (w *Witness) raise(slack time.Duration) error {
 	batch := w.disk.NewBatch()
 	w.mu.Lock()
 	next := max(w.count.Load(), w.floor) + 1
@@ -134,7 +134,10 @@ func (w *Witness) raise() error {
 	w.mu.Unlock()
 	batch.Set(ownKey, wire.Marshal(&wire.Stamp{Disk: w.salt.Load(), Counter: next}))
 	batch.Set(lineageKey, wire.Marshal(w.lineage.Load()))
-	if err := batch.Commit(true); err != nil {
+	if err := batch.Commit(false); err != nil {
+		return err
+	}
+	if err := w.disk.SyncWithin(slack); err != nil {
 		return err
 	}
 	w.count.Store(next)

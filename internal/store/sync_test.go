@@ -1,0 +1,43 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
+)
+
+func TestAPatientSyncSharesAnothersOrMakesItsOwn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var syncs atomic.Int32
+		disk := vfs.NewCrashableMem()
+		s := open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+				syncs.Add(1)
+			}
+			return nil
+		}))})
+		for key, shared := range map[string]bool{"shared": true, "alone": false} {
+			syncs.Store(0)
+			batch := s.NewBatch()
+			batch.Set([]byte(key), []byte("kept"))
+			ok(t, batch.Commit(false))
+			var other sync.WaitGroup
+			began, want := time.Now(), time.Second
+			if shared {
+				want = time.Millisecond
+				other.Go(func() { time.Sleep(want); ok(t, put(s, "other", "x")) })
+			}
+			ok(t, s.SyncWithin(time.Second))
+			if other.Wait(); time.Since(began) != want || syncs.Load() != 1 {
+				t.Errorf("%s: %d syncs in %v", key, syncs.Load(), time.Since(began))
+			}
+			expect(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), key, "kept")
+		}
+	})
+}
