@@ -232,6 +232,14 @@ func (v *voter) Distance() time.Duration {
 				nearest = relay.RoundTrip
 			}
 		}
+		// A relay is seldom timed, so its figure may date from an overload. No path through it can be shorter.
+		var longest time.Duration
+		for _, other := range v.otherVoters() {
+			longest = max(longest, v.device.Network.Delay(other))
+		}
+		if longest > 0 {
+			nearest = min(nearest, longest)
+		}
 		if v.device.Metered.Load() {
 			nearest += meteredHandicap
 		}
