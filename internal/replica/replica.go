@@ -123,6 +123,7 @@ type Replica struct {
 	restTimer    *time.Timer
 	awake, used  atomic.Bool
 	checkpointed atomic.Uint64
+	habits
 }
 
 // Open loads a replica and replays its log. The replica of a strand that was never stored is empty.
@@ -327,7 +328,7 @@ func (r *Replica) Close() error {
 	r.setSafe(Snapshot{})
 	r.restTimer.Stop()
 	r.Pool.Rest(r.Strand)
-	if err := r.checkpoint(); !errors.Is(err, store.ErrFull) {
+	if err := r.checkpoint(); !errors.Is(err, store.ErrFull) && !store.MayPass(err) {
 		return err
 	}
 	return nil // the log keeps the commits

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/pages"
 )
 
 const (
@@ -12,15 +14,26 @@ const (
 	checkpointEntries = 20_000
 	// restAfter is how long an unused replica keeps its memory, files and SQLite connections.
 	restAfter = 15 * time.Second
+	// A checkpoint costs more than a commit. So a replica that was needed again within recurEvery of resting puts off
+	// the next one for as long, if it has no more than fewPages to write and fewEntries to replay.
+	recurEvery           = 6 * restAfter
+	fewPages, fewEntries = 32, 64
 	// A voter keeps as much log as half its database, within these bounds. A longer gap is cheaper to fill with pages.
 	minLogBytes = 1 << 20
 	maxLogBytes = 256 << 20
 )
 
+// habits is when a replica last woke, was last seen to be in use, and last rested. All but woke belong to tidy.
+type habits struct {
+	woke             atomic.Int64 // in Unix nanoseconds
+	lastUsed, rested time.Time
+}
+
 // touch keeps the replica awake for another while.
 func (r *Replica) touch() {
 	r.used.Store(true)
 	if r.awake.CompareAndSwap(false, true) {
+		r.woke.Store(time.Now().UnixNano())
 		r.restTimer.Reset(restAfter)
 	}
 }
@@ -31,6 +44,11 @@ func (r *Replica) checkpointDue() bool {
 
 func (r *Replica) tidy() {
 	resting := !r.checkpointDue() && !r.used.Swap(false)
+	if resting && r.putOffCheckpoint() {
+		r.rest()
+		r.restTimer.Reset(time.Until(r.lastUsed.Add(recurEvery)))
+		return
+	}
 	if resting || r.checkpointDue() {
 		if err := r.checkpoint(); err != nil {
 			r.Logger.Warn("checkpoint failed; the log keeps the commits", "error", err)
@@ -38,6 +56,7 @@ func (r *Replica) tidy() {
 		}
 	}
 	if !resting {
+		r.lastUsed = time.Now()
 		r.restTimer.Reset(restAfter)
 		return
 	}
@@ -46,10 +65,19 @@ func (r *Replica) tidy() {
 		r.restTimer.Reset(restAfter) // to trim the log once the transfer that holds it is over
 		return
 	}
+	r.rested = time.Now()
 	r.awake.Store(false)
 	if r.used.Load() {
 		r.touch()
 	}
+}
+
+// putOffCheckpoint reports whether an unused replica is likely to be written again soon.
+func (r *Replica) putOffCheckpoint() bool {
+	unsaved := r.State().Index - r.checkpointed.Load()
+	woke := time.Unix(0, r.woke.Load())
+	return woke.Sub(r.rested) < recurEvery && time.Since(r.lastUsed) < recurEvery &&
+		unsaved > 0 && unsaved <= fewEntries && r.pages.Dirty() <= fewPages*pages.Size
 }
 
 // rest gives up the replica's SQLite connections, file and caches.
