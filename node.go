@@ -53,8 +53,12 @@ type Config struct {
 type HostQuota struct {
 	// Strands is 10,000 if zero.
 	Strands int `json:"strands"`
-	// Bytes bounds the strands' sizes together, at half the disk if zero. One that outgrows it carries on without this host.
+	// Bytes bounds the strands' sizes together, at half the disk if zero.
 	Bytes int64 `json:"bytes"`
+	// StrandsEach bounds the strands that one device may bring. If zero, one that has over a tenth of Strands gets none of the last tenth.
+	StrandsEach int `json:"strands_each,omitempty"`
+	// BytesEach bounds the sizes of one device's strands together, unless it is zero.
+	BytesEach int64 `json:"bytes_each,omitempty"`
 }
 
 // Node is one device: a key pair, a data folder, and a replica of each strand that it has joined.
@@ -112,7 +116,7 @@ func (c Config) open() (*node.Node, error) {
 		},
 	}
 	if c.Host {
-		config.Host = &node.HostQuota{MaxStrands: c.HostQuota.Strands, MaxBytes: c.HostQuota.Bytes}
+		config.Host = new(node.HostQuota(c.HostQuota))
 	}
 	return node.Open(config)
 }

@@ -25,7 +25,7 @@ func TestAHostThatReturnsAfterARecoveryCanBeAddedAgain(t *testing.T) {
 			t.Cleanup(func() { n.Close() })
 			return strandline.Wrap(n)
 		}
-		ctx, disk, quota := t.Context(), vfs.NewMem(), &node.HostQuota{MaxBytes: 1 << 30}
+		ctx, disk, quota := t.Context(), vfs.NewMem(), &node.HostQuota{Bytes: 1 << 30}
 		club, host := must(open(vfs.NewMem(), nil).Create(ctx, "club", strandline.CreateOptions{})), open(disk, quota)
 		add := func() {
 			t.Helper()

@@ -19,6 +19,11 @@ func (s *Server) routeJSON() {
 		"POST /v1/strands": with(s.create),
 		"POST /v1/join":    with(s.join),
 
+		"GET /v1/host/guests":           s.guests,
+		"DELETE /v1/host/guests/{what}": s.evict,
+		"DELETE /v1/host/barred/{id}":   s.unbar,
+		"POST /v1/host/address":         s.renewHostAddress,
+
 		"GET" + strand:               strandStatus,
 		"DELETE" + strand:            s.forget,
 		"GET" + strand + "/doctor":   strandDoctor,

@@ -18,6 +18,7 @@ const requestGrace = 5 * time.Second
 type nodeOptions struct {
 	config      strandline.Config
 	listen, api hostPort
+	metrics     hostPort
 	clockFile   string
 	log         logOptions
 }
@@ -47,6 +48,9 @@ Strands created here start with the relays given. Joining needs none: an invitat
 	flags.BoolVar(&o.config.Host, "host", false, "store strands for whoever has the address that this prints")
 	flags.IntVar(&o.config.HostQuota.Strands, "host-strands", 0, "as a host, accept at most `N` strands")
 	flags.Var((*byteCount)(&o.config.HostQuota.Bytes), "host-bytes", "as a host, store at most this much of strands (default half the disk)")
+	flags.IntVar(&o.config.HostQuota.StrandsEach, "host-strands-each", 0, "as a host, accept at most `N` strands from one device")
+	flags.Var((*byteCount)(&o.config.HostQuota.BytesEach), "host-bytes-each", "as a host, store at most this much of one device's strands")
+	flags.Var(&o.metrics, "metrics", "also serve /metrics here, with no token")
 	flags.StringVar(&o.clockFile, "clock-offset-file", "", "for tests: shift the wall clock by the duration in `FILE`")
 	must(flags.MarkHidden("clock-offset-file"))
 	o.log.register(cmd)
@@ -54,10 +58,10 @@ Strands created here start with the relays given. Joining needs none: an invitat
 }
 
 func (a *app) runNode(ctx context.Context, o nodeOptions) (err error) {
-	if quota := o.config.HostQuota; quota.Strands < 0 {
-		return usagef("--host-strands can't be negative")
+	if quota := o.config.HostQuota; min(quota.Strands, quota.StrandsEach) < 0 {
+		return usagef("--host-strands and --host-strands-each can't be negative")
 	} else if quota != (strandline.HostQuota{}) && !o.config.Host {
-		return usagef("--host-strands and --host-bytes need --host")
+		return usagef("--host-strands, --host-bytes and their limits for each device need --host")
 	}
 	if o.config.Dir, err = a.dataDir(); err != nil {
 		return err
@@ -78,6 +82,13 @@ func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 		return explainListen(err)
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
+	if o.metrics != "" {
+		server, err := serveMetrics(string(o.metrics), metrics)
+		if err != nil {
+			return explainListen(err)
+		}
+		defer server.Close()
+	}
 	server, err := api.Serve(node, api.Config{Dir: o.config.Dir, Listen: string(o.api), Metrics: metrics, Logger: log})
 	if err != nil {
 		return explainListen(err)

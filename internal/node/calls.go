@@ -122,7 +122,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		ctx, cancel := context.WithTimeout(n.ctx, serveTimeout)
 		defer cancel()
 		if enlist := call.GetEnlist(); enlist != nil {
-			respond(new(wire.Reply), n.beEnlisted(ctx, enlist))
+			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
 		} else {
 			respond(s.Serve(ctx, from, call, promise))
 		}

@@ -23,25 +23,23 @@ const (
 	enlistTimeout  = 6 * time.Second
 )
 
-// HostQuota bounds what a host takes on.
-type HostQuota struct {
-	// MaxStrands is 10,000 if zero.
-	MaxStrands int
-	// MaxBytes bounds the strands' sizes together. If zero it is half the disk, so that no guest can fill that.
-	MaxBytes int64
-}
+// HostQuota bounds what a host takes on. If zero, Strands is 10,000 and Bytes half the disk, so that no guest can fill that.
+type HostQuota = quota.Limits
 
-func (h *HostQuota) start(diskSize int64) *quota.Quota {
+func startQuota(h *HostQuota, diskSize int64) *quota.Quota {
 	if h == nil {
 		return nil
 	}
-	return quota.New(cmp.Or(h.MaxStrands, 10_000), cmp.Or(h.MaxBytes, diskSize/2))
+	limits := *h
+	limits.Strands, limits.Bytes = cmp.Or(h.Strands, 10_000), cmp.Or(h.Bytes, diskSize/2)
+	return quota.New(limits)
 }
 
-// hostToken is the secret part of the host address. It follows from the key, so the address never changes.
+// hostToken is the secret part of the host address. It follows from the key, so the address lasts until it is renewed.
 func (n *Node) hostToken() []byte {
 	mac := hmac.New(sha256.New, n.device.Key.Seed())
 	mac.Write([]byte("strandline host token 1"))
+	mac.Write(*n.addressSalt.Load())
 	return mac.Sum(nil)[:16]
 }
 
@@ -103,7 +101,7 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	return err
 }
 
-func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
+func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire.Enlist) error {
 	if n.config.Host == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
 		return failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
 	}
@@ -111,19 +109,30 @@ func (n *Node) beEnlisted(ctx context.Context, request *wire.Enlist) error {
 	if err != nil {
 		return err
 	}
-	if err := n.makeRoom(l.Strand, max(request.GetBytes(), 0)); err != nil {
+	if err := n.checkBars(l.Strand, creator); err != nil {
 		return err
 	}
-	if _, err = n.Join(ctx, l, ""); err != nil && n.slotOf(l.Strand) == nil {
+	isNew := n.slotOf(l.Strand) == nil
+	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
+		return err
+	}
+	if isNew {
+		err = n.record(hostKey(creatorPrefix, l.Strand[:]), creator[:])
+	}
+	if err == nil {
+		_, err = n.Join(ctx, l, "")
+	}
+	if err != nil && n.slotOf(l.Strand) == nil {
 		n.device.Quota.Release(l.Strand)
+		return errors.Join(err, n.record(hostKey(creatorPrefix, l.Strand[:]), nil))
 	}
 	return err
 }
 
 // makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
-func (n *Node) makeRoom(id ids.Strand, bytes int64) error {
+func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
 	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
-	if !n.device.Disk.Full() && n.device.Quota.Reserve(id, bytes) == nil {
+	if !n.device.Disk.Full() && n.device.Quota.Admit(id, creator, bytes) == nil {
 		return nil
 	}
 	for _, s := range n.Strands() {
@@ -136,5 +145,5 @@ func (n *Node) makeRoom(id ids.Strand, bytes int64) error {
 	if n.device.Disk.Full() {
 		return quota.ErrFull
 	}
-	return n.device.Quota.Reserve(id, bytes)
+	return n.device.Quota.Admit(id, creator, bytes)
 }

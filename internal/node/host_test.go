@@ -45,7 +45,7 @@ func grow(bytes int) string { return fmt.Sprintf("INSERT INTO t VALUES (0, zerob
 
 func TestAHostTakesNoMoreStrandsThanAllowedEvenAllAtOnce(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
-		host := c.newHost(node.HostQuota{MaxStrands: 2})
+		host := c.newHost(node.HostQuota{Strands: 2})
 		founders := []*device{c.newFounder(), c.newFounder(), c.newFounder(), c.newFounder(), c.newFounder()}
 		var refused atomic.Int32
 		var all sync.WaitGroup
@@ -71,7 +71,7 @@ func TestAHostTakesNoMoreStrandsThanAllowedEvenAllAtOnce(t *testing.T) {
 
 func TestAHostCopiesNoStrandThatDoesNotFit(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
-		founder, host := c.devices[0], c.newHost(node.HostQuota{MaxBytes: 1 << 20})
+		founder, host := c.devices[0], c.newHost(node.HostQuota{Bytes: 1 << 20})
 		founder.mustExec(grow(2 << 20))
 		if err := founder.enlist(host, founder.strand().Status().Bytes); err == nil || err.Error() != quota.ErrFull.Error() {
 			c.Fatal("an honest size gave", err)
@@ -87,7 +87,7 @@ func TestAHostCopiesNoStrandThatDoesNotFit(t *testing.T) {
 func TestAStrandThatOutgrowsItsHostLosesItAndSparesTheOthers(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		const limit, step = 10 << 20, 300 << 10
-		greedy, modest, host := c.devices[0], c.newFounder(), c.newHost(node.HostQuota{MaxBytes: limit})
+		greedy, modest, host := c.devices[0], c.newFounder(), c.newHost(node.HostQuota{Bytes: limit})
 		c.must(greedy.enlist(host, 0))
 		c.awaitVoters(4, greedy, host)
 		c.must(modest.enlist(host, 0))
@@ -107,7 +107,7 @@ func TestAStrandThatOutgrowsItsHostLosesItAndSparesTheOthers(t *testing.T) {
 		}
 
 		host.stop()
-		host.quota.MaxBytes *= 3
+		host.quota.Bytes *= 3
 		host.start()
 		want := greedy.mustExec(increment).Position
 		c.eventually("the host catches up", func() bool { return host.strand().Status().Position == want })
@@ -158,7 +158,7 @@ func TestACallThatIsCutOffByAStopIsNoInternalError(t *testing.T) {
 func (c *cluster) hostedOnly(maxBytes int64) (hosts []*device) {
 	admin := c.devices[0]
 	for range 3 {
-		hosts = append(hosts, c.newHost(node.HostQuota{MaxBytes: maxBytes}))
+		hosts = append(hosts, c.newHost(node.HostQuota{Bytes: maxBytes}))
 		c.must(admin.enlist(hosts[len(hosts)-1], 0))
 	}
 	c.awaitVoters(4, hosts...)
@@ -217,7 +217,7 @@ func TestAWriteThatWaitsForRoomCommitsOnceThereIsSome(t *testing.T) {
 		for _, host := range hosts {
 			if host != leader {
 				host.stop()
-				host.quota.MaxBytes *= 10
+				host.quota.Bytes *= 10
 				host.start()
 			}
 		}
@@ -227,7 +227,7 @@ func TestAWriteThatWaitsForRoomCommitsOnceThereIsSome(t *testing.T) {
 
 func TestAnIdleStrandLearnsThatOthersHaveTakenItsRoom(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
-		idle, greedy, host := c.devices[0], c.newFounder(), c.newHost(node.HostQuota{MaxBytes: 20 << 20})
+		idle, greedy, host := c.devices[0], c.newFounder(), c.newHost(node.HostQuota{Bytes: 20 << 20})
 		for _, d := range []*device{idle, greedy} {
 			c.must(d.enlist(host, 0))
 			c.awaitVoters(2, d)
@@ -241,7 +241,7 @@ func TestAnIdleStrandLearnsThatOthersHaveTakenItsRoom(t *testing.T) {
 
 func TestAnOutgrownHostIsNoPartOfAMajority(t *testing.T) {
 	run(t, 2, 0, func(c *cluster) {
-		founder, host := c.devices[0], c.newHost(node.HostQuota{MaxBytes: 2 << 20})
+		founder, host := c.devices[0], c.newHost(node.HostQuota{Bytes: 2 << 20})
 		c.must(founder.enlist(host, 0))
 		c.awaitVoters(3, founder, host)
 		for range 10 {

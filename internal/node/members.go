@@ -178,10 +178,16 @@ func (n *Node) Forget(s *strand.Strand) error {
 	if waiting := s.Outbox().Waiting(); waiting > 0 {
 		return failure.New(failure.Invalid, "%d queued writes of %q have no outcome yet; try again once the outbox has settled", waiting, s.Name())
 	}
+	return n.erase(s)
+}
+
+// erase deletes all that the node holds of a strand. The caller holds n.changing.
+func (n *Node) erase(s *strand.Strand) error {
 	if err := n.drop(s); err != nil {
 		return err
 	}
-	return outbox.Erase(n.device.Disk, s.ID())
+	id := s.ID()
+	return errors.Join(outbox.Erase(n.device.Disk, id), n.record(hostKey(creatorPrefix, id[:]), nil))
 }
 
 func (n *Node) drop(s *strand.Strand) error {

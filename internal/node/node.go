@@ -78,6 +78,8 @@ type Node struct {
 	backlog atomic.Int64
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
+	// addressSalt is empty until the host address has been renewed.
+	addressSalt atomic.Pointer[[]byte]
 	// changing is held while a strand is added or dropped, which keeps names unique.
 	changing sync.Mutex
 
@@ -95,7 +97,7 @@ func Open(c Config) (*Node, error) {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, Salvage: func(key []byte) bool {
-		return key[0] == strand.MembershipPrefix || key[0] == outbox.KeyPrefix
+		return key[0] == strand.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
 	}})
 	if err != nil {
 		return nil, err
@@ -109,7 +111,7 @@ func Open(c Config) (*Node, error) {
 		Cores: cmp.Or(c.Cores, new(sequencer.Cores)),
 		Key:   disk.Key(), Self: ids.DeviceOf(disk.Key()), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
 		Relays: c.Relays,
-		Now:    c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: c.Host.start(disk.Size()),
+		Now:    c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: startQuota(c.Host, disk.Size()),
 	}
 	n.device.Storing = sync.OnceFunc(func() { n.spawn(n.mendRelays) })
 	n.device.Donor.OnDamage = n.damaged
@@ -126,6 +128,9 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	if err := n.loadMemberships(); err != nil {
+		return err
+	}
+	if err := n.loadGuests(); err != nil {
 		return err
 	}
 	if d.Network, err = n.config.Connect(d.Key, n); err != nil {
@@ -148,6 +153,7 @@ func (n *Node) start() (err error) {
 	}
 	d.Witness.Start(d.Network, d.Awake)
 	close(n.ready)
+	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})
 	return nil
 }

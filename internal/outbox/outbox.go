@@ -234,7 +234,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {
 			return idOf(earlier), err
 		}
 	}
-	if o.Disk.Full() {
+	if o.Disk.Exhausted() {
 		return ID{}, failure.New(failure.DiskFull, "this device's disk is full, so the write was not queued")
 	}
 	if len(o.waiting) >= MaxQueued {

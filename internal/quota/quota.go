@@ -12,21 +12,34 @@ import (
 // ErrFull refuses a strand for which the host has no room.
 var ErrFull = failure.New(failure.Overloaded, "the host is full: it stores as many strands or bytes as its owner allows")
 
+// Limits bound what a host takes on.
+type Limits struct {
+	// Strands bounds their number, and Bytes their sizes together, unless it is zero.
+	Strands int
+	Bytes   int64
+	// StrandsEach and BytesEach bound what one creator brings, unless they are zero.
+	StrandsEach int
+	BytesEach   int64
+}
+
 // Quota is safe for concurrent use. A nil one has no limits.
 //
 // The last tenth of the bytes is kept for strands that are smaller than average, so one that grows without end is
-// stopped before it can stop the others.
+// stopped before it can stop the others. Without StrandsEach, the last tenth of the places is kept from creators who
+// have more than a tenth.
 type Quota struct {
-	maxStrands int
-	maxBytes   int64
+	Limits
 
 	mu     sync.Mutex
 	shares map[ids.Strand]share
+	guests map[ids.Device]guest // by creator
 	total  int64
 }
 
 type share struct {
-	bytes int64
+	// creator is zero for a strand of the host's own member, or if it is not known.
+	creator ids.Device
+	bytes   int64
 	// ceiling is set when the strand has grown without room. It is the size past which even a curbed strand is stopped.
 	ceiling int64
 	// curbed says that the strand's leader is keeping it from growing past this host's room.
@@ -35,23 +48,33 @@ type share struct {
 
 // grace is how far a curbed strand may pass its room: by the writes that were under way when its leader learned of
 // the room, by an admin's deletions, and by the leader's own records.
-func (q *Quota) grace() int64 { return min(max(q.maxBytes/10, 2<<20), 128<<20) }
+func (q *Quota) grace() int64 { return min(max(q.Bytes/10, 2<<20), 128<<20) }
 
-// New returns a quota. Zero bytes means any number.
-func New(strands int, bytes int64) *Quota {
-	return &Quota{maxStrands: strands, maxBytes: bytes, shares: map[ids.Strand]share{}}
+// New returns a quota with nothing counted.
+func New(l Limits) *Quota {
+	return &Quota{Limits: l, shares: map[ids.Strand]share{}, guests: map[ids.Device]guest{}}
 }
 
 // room returns the largest size that a counted strand may have.
-func (q *Quota) room(id ids.Strand) int64 {
-	if q.maxBytes == 0 {
+func (q *Quota) room(id ids.Strand) int64 { return min(q.hostRoom(id), q.creatorRoom(id)) }
+
+func (q *Quota) creatorRoom(id ids.Strand) int64 {
+	held := q.shares[id]
+	if q.BytesEach == 0 || held.creator.IsZero() {
 		return math.MaxInt64
 	}
-	free, average := q.maxBytes-q.total+q.shares[id].bytes, int64(math.MaxInt64)
+	return q.BytesEach - q.guests[held.creator].bytes + held.bytes
+}
+
+func (q *Quota) hostRoom(id ids.Strand) int64 {
+	if q.Bytes == 0 {
+		return math.MaxInt64
+	}
+	free, average := q.Bytes-q.total+q.shares[id].bytes, int64(math.MaxInt64)
 	if others := int64(len(q.shares) - 1); others > 0 {
 		average = (q.total - q.shares[id].bytes) / others
 	}
-	return max(free-q.maxBytes/10, min(free, average))
+	return max(free-q.Bytes/10, min(free, average))
 }
 
 func (q *Quota) fits(id ids.Strand, bytes int64) bool { return bytes <= q.room(id) }
@@ -67,29 +90,41 @@ func (q *Quota) Room(id ids.Strand) int64 {
 }
 
 func (q *Quota) set(id ids.Strand, s share) {
-	q.total += s.bytes - q.shares[id].bytes
-	q.shares[id] = s
+	q.release(id)
+	q.shares[id], q.total = s, q.total+s.bytes
+	q.charge(s.creator, 1, s.bytes)
 }
 
-// Reserve makes room for a strand to reach a size, or returns [ErrFull].
+func (q *Quota) release(id ids.Strand) {
+	if held, known := q.shares[id]; known {
+		delete(q.shares, id)
+		q.total -= held.bytes
+		q.charge(held.creator, -1, -held.bytes)
+	}
+}
+
+// Reserve makes room for a counted strand to reach a size, or says why there is none.
 func (q *Quota) Reserve(id ids.Strand, bytes int64) error {
 	if q == nil {
 		return nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.reserve(id, bytes)
+}
+
+func (q *Quota) reserve(id ids.Strand, bytes int64) error {
 	held, known := q.shares[id]
-	if known && bytes <= held.bytes {
+	switch {
+	case !known || bytes <= held.bytes:
 		return nil
-	}
-	q.shares[id] = held
-	if !known && len(q.shares) > q.maxStrands || !q.fits(id, bytes) {
-		if !known {
-			delete(q.shares, id)
-		}
+	case bytes > q.hostRoom(id):
 		return ErrFull
+	case bytes > q.creatorRoom(id):
+		return ErrShare
 	}
-	q.set(id, share{bytes: bytes, curbed: held.curbed})
+	held.bytes, held.ceiling = bytes, 0
+	q.set(id, held)
 	return nil
 }
 
@@ -106,7 +141,7 @@ func (q *Quota) note(id ids.Strand, bytes int64, grew bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if held, known := q.shares[id]; !known || bytes > held.bytes {
-		q.shares[id] = held
+		q.set(id, held)
 		if !grew || q.fits(id, bytes) {
 			held.ceiling = 0
 		} else if held.ceiling == 0 {
@@ -152,6 +187,5 @@ func (q *Quota) Release(id ids.Strand) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.total -= q.shares[id].bytes
-	delete(q.shares, id)
+	q.release(id)
 }

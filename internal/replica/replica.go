@@ -267,7 +267,9 @@ func (r *Replica) Damage(cause error) error {
 func (r *Replica) State() *State { return r.state.Load() }
 
 // Full reports whether the replica must take no more entries for now, for want of disk or of a host's quota.
-func (r *Replica) Full() bool { return r.Disk.Full() || r.Quota.Over(r.Strand) }
+func (r *Replica) Full() bool {
+	return r.Disk.FullFor(int64(r.pages.Count())*pages.Size) || r.Quota.Over(r.Strand)
+}
 
 // Log returns the replica's log.
 func (r *Replica) Log() *Log { return r.log }

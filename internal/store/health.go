@@ -3,7 +3,6 @@ package store
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
@@ -11,16 +10,40 @@ import (
 )
 
 const (
-	// reserve is the space kept for finishing work that was already accepted. Small disks keep an eighth.
+	// Space is kept back in quarters of this, or of an eighth of a small disk.
 	reserve = 64 << 20
+	// SmallStrand is the size in bytes up to which a strand may use space that is kept from larger ones.
+	SmallStrand = 16 << 20
 	// writeCost is how many times a new byte is on the disk for a while: in Pebble's log, in a table, and in a page.
 	writeCost = 3
+	// unknownSpace stands for the free space of a file system that won't say.
+	unknownSpace = 1 << 60
 	// recheck is how often free space is measured while someone asks, and how often a failed write is tried again.
 	recheck = 100 * time.Millisecond
 	// Ample space is measured again only when a quick disk could have filled it, or after longestTrust.
 	quickDiskBytesPerS = 2 << 30
 	longestTrust       = 10 * time.Second
 )
+
+// quarters is an amount of space that is kept back. The least important work stops first, so one strand that fills
+// a phone leaves room for its small strands, and they leave room for the outboxes.
+type quarters int64
+
+const (
+	// lastReserve is kept even from the outboxes, for finishing work that was already accepted.
+	lastReserve quarters = 1
+	// smallReserve is kept from small strands, and largeReserve from the others.
+	smallReserve, largeReserve quarters = 4, 8
+	// growthMargin more is kept from growth, so that a strand which has stopped growing can still commit.
+	growthMargin quarters = 2
+)
+
+func reserveFor(strandBytes int64) quarters {
+	if strandBytes > SmallStrand {
+		return largeReserve
+	}
+	return smallReserve
+}
 
 // health knows whether the disk is taking writes. It runs no goroutine and no timer of its own.
 type health struct {
@@ -31,33 +54,43 @@ type health struct {
 	// stopped is closed once failing writes should give up.
 	stopped chan struct{}
 
-	mu        sync.Mutex
-	low       bool
-	spare     int64 // bytes that strands may grow by
-	measured  time.Time
-	trusted   time.Duration        // how long after that low surely holds
-	refused   time.Time            // when a write last failed for lack of space
-	waiting   map[uint64]time.Time // when each unfinished commit or sync began
-	nextWatch uint64
+	mu            sync.Mutex
+	free, quarter int64 // bytes
+	measured      time.Time
+	trusted       time.Duration        // how long after that the disk surely has room
+	refused       time.Time            // when a write last failed for lack of space
+	waiting       map[uint64]time.Time // when each unfinished commit or sync began
+	nextWatch     uint64
 }
 
 func newHealth(f folder, log *slog.Logger) *health {
-	h := &health{folder: f, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
+	h := &health{folder: f, free: unknownSpace, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
 	h.complaints.Interval = time.Minute
 	// Writes that are waiting get a last try, since space may just have come back.
 	h.stop = sync.OnceFunc(func() { time.AfterFunc(3*recheck, func() { close(h.stopped) }) })
 	return h
 }
 
-// Full reports that there is too little space, so that callers should refuse new work. It clears by itself.
-func (h *health) Full() bool {
+// Full reports that there is too little space for any strand to take commits. It clears by itself.
+func (h *health) Full() bool { return h.fullAt(smallReserve) }
+
+// FullFor is like Full, for a strand of a size in bytes.
+func (h *health) FullFor(strandBytes int64) bool { return h.fullAt(reserveFor(strandBytes)) }
+
+// Exhausted reports that there is too little space even to queue a write.
+func (h *health) Exhausted() bool { return h.fullAt(lastReserve) }
+
+func (h *health) fullAt(kept quarters) bool {
 	h.mu.Lock()
 	refused := time.Since(h.refused) < 5*recheck
 	h.mu.Unlock()
-	return refused || h.lowOnSpace()
+	return refused || h.lacks(kept)
 }
 
-func (h *health) lowOnSpace() bool {
+func (h *health) lacks(kept quarters) bool { return h.beyond(kept) < 0 }
+
+// beyond returns the free bytes beyond those that are kept back.
+func (h *health) beyond(kept quarters) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if time.Since(h.measured) >= max(h.trusted, recheck) {
@@ -65,21 +98,24 @@ func (h *health) lowOnSpace() bool {
 		h.mu.Unlock() // Stalled must answer even if the file system doesn't
 		usage, err := h.folder.fs.GetDiskUsage(h.folder.dir)
 		h.mu.Lock()
-		h.low = err == nil && usage.AvailBytes < min(reserve, usage.TotalBytes/8)
-		if h.spare = math.MaxInt64 / 2; err == nil {
-			h.spare = max(int64(usage.AvailBytes)-2*int64(min(reserve, usage.TotalBytes/8)), 0) / writeCost
+		if h.free, h.quarter = unknownSpace, 0; err == nil {
+			h.free, h.quarter = int64(min(usage.AvailBytes, unknownSpace)), int64(min(reserve, usage.TotalBytes/8)/4)
 		}
 		h.trusted = min(time.Duration(usage.AvailBytes/quickDiskBytesPerS)*time.Second, longestTrust)
 	}
-	return h.low
+	return h.free - int64(kept)*h.quarter
 }
 
-// Spare returns by how many bytes a strand may grow and still leave the disk well short of [health.Full].
-func (h *health) Spare() int64 {
-	h.lowOnSpace()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.spare
+// Spare returns by how many bytes commits may make a strand of a size grow.
+func (h *health) Spare(strandBytes int64) int64 {
+	small := max(h.beyond(smallReserve+growthMargin), 0) / writeCost
+	large := max(h.beyond(largeReserve+growthMargin), 0) / writeCost
+	return max(large, min(small, SmallStrand-strandBytes))
+}
+
+// SpareForCopy returns how many bytes of pages may be copied from another device.
+func (h *health) SpareForCopy() int64 {
+	return max(h.beyond(largeReserve), min(h.beyond(smallReserve), SmallStrand), 0)
 }
 
 // Size returns the size of the file system in bytes, or 0 if it won't say.

@@ -81,7 +81,7 @@ func (kv *keyValues) open() error {
 // checkRoom fails unless Pebble could flush its logs, which it does when opened for writing.
 // It writes that much to be sure, since a quota doesn't show in the free space.
 func (kv *keyValues) checkRoom() error {
-	if kv.lowOnSpace() {
+	if kv.lacks(lastReserve) {
 		return ErrFull
 	}
 	size := int64(64 << 10)

@@ -27,7 +27,7 @@ func (p *Pages) Stage() (*Staging, error) {
 // Write stages a copy of page n. It refuses with [ErrFull] to use the last of the disk.
 func (g *Staging) Write(n uint32, page *pages.Page) error {
 	p, digest := g.p, pages.DigestOf(page[:])
-	if p.store.lowOnSpace() {
+	if p.store.lacks(reserveFor(int64(n) * pages.Size)) {
 		return ErrFull
 	}
 	return p.writing("stage a page", func() error {
@@ -43,11 +43,14 @@ func (g *Staging) Write(n uint32, page *pages.Page) error {
 }
 
 // Extent returns a page number from which on neither the head nor the flushed pages hold anything.
-func (g *Staging) Extent() uint32 {
-	g.p.writer.Lock()
-	defer g.p.writer.Unlock()
-	return max(g.p.saved.head.count, g.p.saved.staged.count)
+func (p *Pages) Extent() uint32 {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	return max(p.saved.head.count, p.saved.staged.count)
 }
+
+// Extent is [Pages.Extent].
+func (g *Staging) Extent() uint32 { return g.p.Extent() }
 
 // Read copies page n of the staged state into dst.
 func (g *Staging) Read(n uint32, dst *pages.Page) error {

@@ -106,7 +106,7 @@ func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 			callOwn()
 		}
 	}
-	o.Reserve = func(bytes int64) error { return s.device.Quota.Reserve(s.id, bytes) }
+	o.Reserve = s.reserveCopy
 	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 		err := s.device.NetworkChanged.Until(ctx, func() bool {
 			return !s.device.Suspended.Load() && (!s.device.Metered.Load() || metered.Load() < meteredAllowance)

@@ -27,7 +27,7 @@ func (s *Strand) newJoiner() *join.Joiner {
 			return s.remember(change)
 		},
 		Submit: func(ctx context.Context, op []byte) (join.Verdict, error) {
-			receipt, err := s.submit(ctx, &wire.Transaction{Op: op}, false)
+			receipt, err := s.submit(ctx, s.redemption(op), false)
 			return join.Verdict{Judged: receipt.Index != 0, Position: receipt.Position, Results: receipt.Results}, err
 		},
 		Hopeless: func() bool {
@@ -79,7 +79,7 @@ func (s *Strand) Revisit(ctx context.Context, l invite.Link, memberName string) 
 	s.device.Network.SetCircle(errand, discovery.CircleOf(invited, s.device.Self))
 	defer s.device.Network.DropCircle(errand)
 	s.courier.Adopt(invited.GetCouncil())
-	_, err = s.deliver(ctx, &wire.Transaction{Op: roster.Redeem(l, s.device.Key, memberName)}, false)
+	_, err = s.deliver(ctx, s.redemption(roster.Redeem(l, s.device.Key, memberName)), false)
 	return false, err
 }
 

@@ -10,11 +10,13 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -26,12 +28,34 @@ const roomPatience = time.Second
 
 // room returns the size in pages to which this device's disk and quota let the strand grow, or 0 if that is no limit.
 func (s *Strand) room() uint32 {
-	onDisk := int64(s.replica.Pages().Count())*pages.Size + s.device.Disk.Spare()
-	room := min(onDisk, s.device.Quota.Room(s.id)) / pages.Size
+	size := int64(s.replica.Pages().Count()) * pages.Size
+	room := min(size+s.device.Disk.Spare(size), s.device.Quota.Room(s.id)) / pages.Size
 	if room >= sequencer.MaxStrandPages {
 		return 0
 	}
 	return uint32(max(room, 1))
+}
+
+// roomForCopy returns how many pages the disk has room for in a copy of the strand, beside those that it holds already.
+func (s *Strand) roomForCopy() uint32 {
+	return uint32(min(s.device.Disk.SpareForCopy()/pages.Size, sequencer.MaxStrandPages))
+}
+
+// redemption has the leader check that the strand fits on this device before the invitation is used up.
+func (s *Strand) redemption(op []byte) *wire.Transaction {
+	if s.KeepsNoCopy() {
+		return &wire.Transaction{Op: op}
+	}
+	return &wire.Transaction{Op: op, RoomPages: max(s.roomForCopy(), 1)}
+}
+
+// reserveCopy refuses a copy that could never be finished, and would only fill the disk.
+func (s *Strand) reserveCopy(bytes int64) error {
+	room := int64(s.replica.Pages().Extent())*pages.Size + s.device.Disk.SpareForCopy()
+	if bytes > room && bytes > store.SmallStrand {
+		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(bytes)/1e6, float64(room)/1e6)
+	}
+	return s.device.Quota.Reserve(s.id, bytes)
 }
 
 // tellRoom adds this voter's room to a message. A leader also says whether it is keeping to the receiver's.
@@ -40,6 +64,7 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer) {
 	v.rooms.Note(v.device.Self, cmp.Or(m.GetRoomPages(), quota.Unlimited))
 	if v.sequencer.Load() != nil {
 		limit := v.rooms.Limit(council.Devices(v.replica.State().Council()))
+		v.leaderless.Store(false)
 		stopped := v.replica.Pages().Count() >= limit
 		m.Curbed = new(stopped || v.rooms.Of(to) >= limit)
 		v.device.Quota.Curb(v.id, stopped || v.rooms.Of(v.device.Self) >= limit)
@@ -49,7 +74,8 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer) {
 // hearRoom takes in what [voter.tellRoom] has added.
 func (v *voter) hearRoom(from ids.Device, m *wire.Peer) {
 	v.rooms.Note(from, cmp.Or(m.GetRoomPages(), quota.Unlimited))
-	if m.Curbed != nil {
+	if m.Curbed != nil { // so it is from a leader
+		v.leaderless.Store(false)
 		v.device.Quota.Curb(v.id, m.GetCurbed())
 	}
 	if m.GetAskRoom() {

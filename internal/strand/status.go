@@ -74,8 +74,15 @@ func (s *Strand) Poll(ctx context.Context) error {
 		return err
 	}
 	defer done()
-	return s.courier.Poll(ctx)
+	err = s.courier.Poll(ctx)
+	if ctx.Err() == nil {
+		s.leaderless.Store(err != nil)
+	}
+	return err
 }
+
+// Leaderless reports whether this device votes, and has heard from no leader since it last failed to find one.
+func (s *Strand) Leaderless() bool { return s.leaderless.Load() && s.voter.Load() != nil }
 
 func (s *Strand) warnings(status Status) (warnings []string) {
 	warn := func(when bool, format string, args ...any) {
@@ -101,7 +108,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(s.device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
 		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
-	warn(s.device.Disk.Full(), "this device's disk is full. It resumes by itself once there is space")
+	warn(s.device.Disk.FullFor(status.Bytes), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
 	warn(s.device.Quota.Over(s.id), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
 		"Raise --host-bytes, or have the strand use another host")
 	for _, warning := range append(s.presence.Warnings(), s.historyWarnings()...) {

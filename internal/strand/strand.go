@@ -115,6 +115,8 @@ type Strand struct {
 	exclusive task.LongLock
 	// noting is held while the roster is passed on.
 	noting task.LongLock
+	// leaderless says that the last search for a leader failed.
+	leaderless atomic.Bool
 	// acknowledged is the log index of this device's latest commit.
 	acknowledged atomic.Uint64
 	// forgetful says that a crash may have erased the memory of later ones. The next read index covers them.

@@ -1036,7 +1036,9 @@ type Transaction struct {
 	// Reject the transaction unless it already has a verdict, and keep the answer for ever.
 	Cancel bool `protobuf:"varint,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// In a chain: it clashes with an earlier link, so its conflict doesn't mean that the chain lost its round.
-	Doomed        bool `protobuf:"varint,7,opt,name=doomed,proto3" json:"doomed,omitempty"`
+	Doomed bool `protobuf:"varint,7,opt,name=doomed,proto3" json:"doomed,omitempty"`
+	// With a redemption: the largest strand for which the joiner has room. 0 if it keeps no copy.
+	RoomPages     uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1120,13 @@ func (x *Transaction) GetDoomed() bool {
 		return x.Doomed
 	}
 	return false
+}
+
+func (x *Transaction) GetRoomPages() uint32 {
+	if x != nil {
+		return x.RoomPages
+	}
+	return 0
 }
 
 type Verdicts struct {
@@ -2928,7 +2937,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\"\xb4\x01\n" +
+	"deadlineMs\"\xd3\x01\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2937,7 +2946,9 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x16\n" +
 	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12\x16\n" +
-	"\x06doomed\x18\a \x01(\bR\x06doomed\"\xd8\x01\n" +
+	"\x06doomed\x18\a \x01(\bR\x06doomed\x12\x1d\n" +
+	"\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+)
+
+// A guest is a strand that this node stores as a host, and its creator is the device that asked for that.
+// These bytes start the keys of a host's records.
+const (
+	// creatorPrefix is followed by a guest's id, and holds its creator's.
+	creatorPrefix = 'c'
+	// barPrefix is followed by the id of a strand or a device that the operator has turned away.
+	barPrefix = 'b'
+	// addressKey holds what makes the present host address differ from earlier ones.
+	addressKey = 'a'
+)
+
+// farewellTime is how long an eviction tries to tell the strand.
+const farewellTime = 3 * time.Second
+
+var errBarred = failure.New(failure.Forbidden, "the host's operator has turned this strand or this device away")
+
+func hostKey(prefix byte, id []byte) []byte { return append([]byte{prefix}, id...) }
+
+func isHostKey(key []byte) bool {
+	return key[0] == creatorPrefix || key[0] == barPrefix || key[0] == addressKey
+}
+
+// record durably sets one of a host's records, or deletes it given nil.
+func (n *Node) record(key, value []byte) error {
+	batch := n.device.Disk.NewBatch()
+	if value == nil {
+		batch.Delete(key)
+	} else {
+		batch.Set(key, value)
+	}
+	return batch.Commit(true)
+}
+
+// loadGuests runs once the strands are known.
+func (n *Node) loadGuests() error {
+	salt, err := n.device.Disk.Get([]byte{addressKey})
+	n.addressSalt.Store(&salt)
+	return errors.Join(err, n.device.Disk.Scan([]byte{creatorPrefix}, []byte{creatorPrefix + 1}, func(key, value []byte) bool {
+		id, _ := ids.StrandFrom(key[1:])
+		if creator, ok := ids.DeviceFrom(value); ok && n.slotOf(id) != nil {
+			n.device.Quota.Credit(id, creator)
+		}
+		return true
+	}))
+}
+
+// Creator returns who brought a guest, or the zero device if that was not recorded.
+func (n *Node) Creator(s *strand.Strand) ids.Device {
+	id := s.ID()
+	value, _ := n.device.Disk.Get(hostKey(creatorPrefix, id[:])) // unreadable counts as not recorded
+	creator, _ := ids.DeviceFrom(value)
+	return creator
+}
+
+// IsGuest tells the strands that this node stores for others from those of its own member.
+func (n *Node) IsGuest(s *strand.Strand) bool {
+	if r, err := s.Roster(); err == nil && r.Devices[n.device.Self].Host {
+		return true
+	}
+	return !n.Creator(s).IsZero()
+}
+
+func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
+	for _, barred := range [][]byte{id[:], creator[:]} {
+		if value, err := n.device.Disk.Get(hostKey(barPrefix, barred)); err != nil {
+			return err
+		} else if value != nil {
+			return errBarred
+		}
+	}
+	return nil
+}
+
+// Bar turns a strand or a creator away from now on, given its id, or lets it come again.
+func (n *Node) Bar(id []byte, barred bool) error {
+	if !barred {
+		return n.record(hostKey(barPrefix, id), nil)
+	}
+	return n.record(hostKey(barPrefix, id), []byte{1})
+}
+
+// Barred lists the ids of what has been turned away.
+func (n *Node) Barred() (barred []string, err error) {
+	err = n.device.Disk.Scan([]byte{barPrefix}, []byte{barPrefix + 1}, func(key, _ []byte) bool {
+		barred = append(barred, ids.Encoding.EncodeToString(key[1:]))
+		return true
+	})
+	return barred, err
+}
+
+// Evict deletes a guest and bars it. It reports whether the strand has been told, and so counts on this host no more.
+func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err error) {
+	if !n.IsGuest(s) {
+		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
+	}
+	id := s.ID()
+	if err := n.Bar(id[:], true); err != nil {
+		return false, err
+	}
+	told = s.Removed() || farewell(ctx, s)
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	return told, n.erase(s)
+}
+
+// farewell has the host leave, if the strand has a majority and other storage.
+func farewell(ctx context.Context, s *strand.Strand) bool {
+	ctx, cancel := context.WithTimeout(ctx, farewellTime)
+	defer cancel()
+	_, err := s.Submit(ctx, strand.Request{Op: roster.Unseat(roster.Self), Harmless: true})
+	for left := false; err == nil || errors.Is(err, failure.Overloaded); { // as it is until the host's vote has gone
+		if left || !task.Sleep(ctx, farewellTime/30) {
+			return left
+		}
+		_, err = s.Submit(ctx, strand.Request{Op: roster.Remove(roster.Self), Harmless: true})
+		left = err == nil
+	}
+	return false
+}
+
+// RenewHostAddress makes the present host address useless for bringing more strands.
+func (n *Node) RenewHostAddress() error {
+	salt := ids.NewStrand()
+	if err := n.record([]byte{addressKey}, salt[:]); err != nil {
+		return err
+	}
+	n.addressSalt.Store(new(salt[:]))
+	return nil
+}
+
+// HostUsage returns a host's limits and how much of them is taken. Both are zero unless the node is a host.
+func (n *Node) HostUsage() (quota.Limits, quota.Usage) {
+	if n.device.Quota == nil {
+		return quota.Limits{}, quota.Usage{}
+	}
+	return n.device.Quota.Limits, n.device.Quota.Usage()
+}
+
+func (n *Node) registerGauges(r prometheus.Registerer) {
+	gauge := func(name, help string, value func() int64) {
+		promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{Name: "strandline_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("leaderless_strands", "Strands in which this device votes, and which had no leader when one was last looked for.", func() (count int64) {
+		for _, s := range n.Strands() {
+			if s.Leaderless() {
+				count++
+			}
+		}
+		return count
+	})
+	q := n.device.Quota
+	if q == nil {
+		return
+	}
+	gauge("host_strands", "Strands that this host stores.", func() int64 { return int64(q.Usage().Strands) })
+	gauge("host_strands_limit", "The most strands that this host accepts.", func() int64 { return int64(q.Strands) })
+	gauge("host_bytes", "The sizes of this host's strands together.", func() int64 { return q.Usage().Bytes })
+	gauge("host_bytes_limit", "The most bytes that this host stores, or 0 for any number.", func() int64 { return q.Bytes })
+	gauge("host_largest_creator_strands", "The most strands that one device has brought.", func() int64 { return int64(q.Usage().MostStrands) })
+	gauge("host_largest_creator_bytes", "The most bytes that one device has brought.", func() int64 { return q.Usage().MostBytes })
+	gauge("host_outgrown_strands", "Strands whose commits this host no longer takes, for want of room.", func() int64 { return int64(q.Usage().Outgrown) })
+}

@@ -1,0 +1,100 @@
+package quota
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+)
+
+// ErrShare refuses a strand whose creator has had its share of the host.
+var ErrShare = failure.New(failure.Overloaded, "the host stores as much for this device as its owner allows any one")
+
+// guest is what one creator's strands take together.
+type guest struct {
+	strands int
+	bytes   int64
+}
+
+func (q *Quota) charge(creator ids.Device, strands int, bytes int64) {
+	g := q.guests[creator]
+	g.strands, g.bytes = g.strands+strands, g.bytes+bytes
+	if q.guests[creator] = g; g.strands == 0 {
+		delete(q.guests, creator)
+	}
+}
+
+// hasPlace reports why a creator can't bring one more strand, if it can't.
+func (q *Quota) hasPlace(creator ids.Device) error {
+	held, tenth := q.guests[creator].strands, (q.Strands+5)/10
+	switch {
+	case len(q.shares) >= q.Strands:
+		return ErrFull
+	case q.StrandsEach > 0 && held >= q.StrandsEach:
+		return ErrShare
+	case q.StrandsEach == 0 && len(q.shares) >= q.Strands-tenth && held > tenth:
+		return ErrShare
+	}
+	return nil
+}
+
+// Admit makes room for a strand that a creator brings, or says why there is none.
+func (q *Quota) Admit(id ids.Strand, creator ids.Device, bytes int64) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if _, known := q.shares[id]; known {
+		return q.reserve(id, bytes)
+	}
+	if err := q.hasPlace(creator); err != nil {
+		return err
+	}
+	q.set(id, share{creator: creator})
+	err := q.reserve(id, bytes)
+	if err != nil {
+		q.release(id)
+	}
+	return err
+}
+
+// Credit notes who brought a strand that was there before.
+func (q *Quota) Credit(id ids.Strand, creator ids.Device) {
+	if q == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	held := q.shares[id]
+	held.creator = creator
+	q.set(id, held)
+}
+
+// Usage is how much of a quota is taken.
+type Usage struct {
+	Strands int
+	Bytes   int64
+	// MostStrands and MostBytes are those of the creators who have most.
+	MostStrands int
+	MostBytes   int64
+	// Outgrown counts the strands whose commits the host no longer takes.
+	Outgrown int
+}
+
+// Usage adds up what is stored.
+func (q *Quota) Usage() Usage {
+	q.mu.Lock()
+	u := Usage{Strands: len(q.shares), Bytes: q.total}
+	for creator, g := range q.guests {
+		if !creator.IsZero() {
+			u.MostStrands, u.MostBytes = max(u.MostStrands, g.strands), max(u.MostBytes, g.bytes)
+		}
+	}
+	strands := slices.Collect(maps.Keys(q.shares))
+	q.mu.Unlock()
+	for _, id := range strands {
+		if q.Over(id) {
+			u.Outgrown++
+		}
+	}
+	return u
+}
