@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func (d *device) abandoned() []string {
@@ -267,4 +268,58 @@ func TestTwoAdminsThatRecoverAtOnceEndOnOneHistory(t *testing.T) {
 		first.mustExec(increment)
 		second.wantCount(strand.Fresh, 3)
 	})
+}
+
+// The appeal against an old, true recovery is made only once an hour by now.
+func TestAnOldAppealDoesNotHoldUpANewOne(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, exAdmin, sleeper := c.join("admin"), c.join("admin"), c.join("write")
+		c.devices[0].crash()
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		admin.mustExec(increment)
+		c.converge(1, exAdmin, sleeper)
+		sleeper.clockError.Store(int64(31 * 24 * time.Hour))
+		time.Sleep(time.Minute)
+
+		c.isolate(exAdmin, sleeper)
+		admin.remove(exAdmin)
+		_, err = exAdmin.strand().Recover(c.Context())
+		c.must(err)
+		exAdmin.mustExec("UPDATE t SET n = 100")
+		sleeper.awaitFresh(100)
+		c.net.SetFate(healthy)
+		c.converge(1, sleeper)
+	})
+}
+
+func TestAnAdminRecoversFromARecoveryThatDiedBeforeItWasCopied(t *testing.T) {
+	for _, ahead := range []int64{0, 1} {
+		t.Run(fmt.Sprint("it holds ", ahead, " more"), func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				first, second := c.join("admin"), c.join("admin")
+				first.awaitFresh(0)
+				c.isolate(first)
+				for range ahead {
+					second.mustExec(increment)
+				}
+				second.awaitFresh(ahead)
+				c.devices[0].crash()
+				_, err := first.strand().Recover(c.Context())
+				c.must(err)
+				c.overhear(func(e *wire.Envelope) bool { return e.GetCall().GetPages() != nil }, func() {
+					c.eventually("the second believes it", func() bool { return second.warnsOf("not confirmed") })
+					time.Sleep(time.Minute)
+					first.crash()
+				})
+				_, err = second.strand().Recover(c.Context())
+				c.must(err)
+				second.mustExec(increment)
+				second.wantCount(strand.Fresh, ahead+1)
+				second.crash()
+				second.start()
+				second.awaitFresh(ahead + 1)
+			})
+		})
+	}
 }

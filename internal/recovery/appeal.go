@@ -12,7 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -56,12 +55,16 @@ func (a *Arbiter) appeal() {
 	}
 	a.Go(&a.appealing, func(ctx context.Context) {
 		for a.Awake(ctx) == nil {
+			moved := a.moved.Next()
 			open := a.Membership().GetOpenAppeals()
 			if len(open) == 0 {
 				return
 			}
 			a.appealAll(ctx, open)
-			if !task.Sleep(ctx, appealPause(a.Now().Sub(time.UnixMilli(open[len(open)-1].GetSinceMs())))) {
+			select {
+			case <-time.After(appealPause(a.Now().Sub(time.UnixMilli(open[len(open)-1].GetSinceMs())))):
+			case <-moved: // a new appeal must not wait out an old one's pause
+			case <-ctx.Done():
 				return
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -55,6 +56,7 @@ type Options struct {
 type Arbiter struct {
 	Options
 	inquiring, appealing, summoning atomic.Bool
+	moved                           task.Signal
 	// claim is the recovery that was last shown to the device, and that it might believe.
 	claim atomic.Pointer[claim]
 	// unproven is when a recovery was last shown that this device, having no roster, can't check.
@@ -69,6 +71,12 @@ func NewArbiter(o Options) *Arbiter { return &Arbiter{Options: o} }
 func (a *Arbiter) Start() {
 	a.summon()
 	a.appeal()
+}
+
+// Moved is Start, for a device that has just moved to another history.
+func (a *Arbiter) Moved() {
+	a.moved.Broadcast()
+	a.Start()
 }
 
 // MayRecover reports whether a roster lets a device or recovery key authorize a recovery.

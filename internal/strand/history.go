@@ -177,7 +177,7 @@ func (s *Strand) enterHistory(m recovery.Move, state *replica.State) error {
 	s.courier.Switch(m.To)
 	s.log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
 	s.courier.Probe(wire.Probe_EXPECTANT)
-	s.arbiter.Start()
+	s.arbiter.Moved()
 	return nil
 }
 

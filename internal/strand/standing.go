@@ -1,0 +1,57 @@
+package strand
+
+import (
+	"slices"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// learned records voters that the replica doesn't know of yet.
+func (s *Strand) learned(newest *wire.Council) {
+	s.spawn(func() {
+		_ = s.remember(func(m *wire.Membership) { // if this fails, they are learned again after a restart
+			if council.History(newest) == council.History(m.GetCouncil()) && council.Compare(newest, m.GetCouncil()) > 0 {
+				m.Council = newest
+			}
+		})
+	})
+	s.steward.Kick()
+}
+
+// heard acts on what a voter says of this device.
+func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
+	if m := s.membership.Load(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
+		for _, answer := range s.courier.Vouched() {
+			if answer.GetRemovedAt() > m.GetJoinedAt() {
+				s.spawn(s.NoteRemoval)
+				break
+			}
+		}
+	}
+	if f := s.follower.Load(); f != nil {
+		f.Poke()
+	}
+	if standing.GetLeading() {
+		if state := s.replica.State(); state.Usable() && standing.GetApplied() > 0 {
+			s.presence.Reached(standing.GetApplied(), state.Index)
+		}
+		s.outbox.Retry()
+		s.renewOutlineIfOld()
+	}
+	v := s.voter.Load()
+	switch {
+	case v == nil || standing.GetApplied() <= s.replica.State().Index:
+	case slices.Contains(standing.GetSeats(), v.seat):
+		v.group.Wake()
+	default:
+		// The group has let this seat go, and so has stopped sending it the entry that says so.
+		v.stop(halt{unseated: true})
+	}
+}
+
+// NoteRemoval records that the device's removal has committed.
+func (s *Strand) NoteRemoval() {
+	_ = s.remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
+}
