@@ -41,7 +41,7 @@ func readText(ctx context.Context, r io.Reader) (string, error) {
 	}
 	if len(data) > maxInput {
 		return "", withHint(failure.New(failure.TooLarge, "the input is longer than %d MiB", maxInput>>20),
-			"Run it in parts, or start a new strand from it with `strandline create NAME --from FILE`.")
+			"Run it in parts, or start a new strand from it with `strandline create NEW --from FILE`.")
 	}
 	return engine.AsTyped(string(data)), checkText(data)
 }

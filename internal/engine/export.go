@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -21,7 +22,7 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 	}
 	partial, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
-		return failure.New(failure.Invalid, "export to %s: %v", path, errors.Unwrap(err))
+		return failure.New(blameFor(err), "export to %s: %v", path, errors.Unwrap(err))
 	}
 	err = errors.Join(copyPages(ctx, src, partial), partial.Close())
 	if err == nil {
@@ -38,6 +39,19 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 		return fmt.Errorf("export to %s: %w", path, err)
 	}
 	return nil
+}
+
+// blameFor tells a path that is wrong from trouble with the machine, which may pass.
+func blameFor(err error) failure.Code {
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
+		return failure.DiskFull
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE), errors.Is(err, syscall.ENOMEM):
+		return failure.Overloaded
+	case errors.Is(err, syscall.EIO):
+		return failure.Internal
+	}
+	return failure.Invalid
 }
 
 // compact rewrites a file without its free pages. Plain VACUUM won't do, since it may change row ids.

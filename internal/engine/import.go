@@ -51,7 +51,7 @@ func describeImportError(ctx context.Context, path string, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	code := failure.Invalid
+	code := blameFor(err)
 	if f, ok := errors.AsType[*failure.Error](err); ok {
 		code = f.Code
 	}
