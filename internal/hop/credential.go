@@ -90,12 +90,13 @@ func NewChecker(self *noisekey.Key, pass Pass) *Checker {
 	return &Checker{self, pass, tickets}
 }
 
-// HasPass is the cheap check of a packet of [KindHello].
+// HasPass is the cheap check of a packet of [KindHello]. A hello passes it for one connection only.
 func (c *Checker) HasPass(up Up) bool {
-	return hmac.Equal(c.pass.mac(up.Credential[:handshakeSize]), up.Credential[handshakeSize:])
+	handshake := up.Credential[:handshakeSize]
+	return hmac.Equal(c.pass.mac(handshake), up.Credential[handshakeSize:]) && connOf(handshake) == up.Conn
 }
 
-// OpenHello does the relay's public-key work.
+// OpenHello does the relay's public-key work, for a packet that has the pass.
 func (c *Checker) OpenHello(up Up) (Identity, error) {
 	handshake := up.Credential[:handshakeSize]
 	state, err := c.self.Respond(noise.HandshakeX, prologue(c.self.Device))
@@ -106,10 +107,10 @@ func (c *Checker) OpenHello(up Up) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	if device := ids.Device(payload); noisekey.Proves(state, device) && connOf(handshake) == up.Conn {
+	if device := ids.Device(payload); noisekey.Proves(state, device) {
 		return Identity{device, newKey(shared.UnsafeKey())}, nil
 	}
-	return Identity{}, errors.New("the hello is for another device or connection")
+	return Identity{}, errors.New("the hello is for another device")
 }
 
 // Ticket seals an identity, so that the relay can forget it and get it back with no public-key work.

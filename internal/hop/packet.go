@@ -78,6 +78,16 @@ func readCounter(b []byte) uint64 {
 	return uint64(binary.BigEndian.Uint16(b))<<32 | uint64(binary.BigEndian.Uint32(b[2:]))
 }
 
+// CounterOf reads the counter of a device's packet of any version, which must be no shorter than a refusal.
+func CounterOf(packet []byte) uint64 { return readCounter(packet[prefixSize:]) }
+
+// FirstCounter returns a counter that can't be guessed, and leaves at least half of the range to use.
+func FirstCounter() uint64 {
+	var b [counterSize]byte
+	rand.Read(b[:])
+	return readCounter(b[:]) >> 1
+}
+
 // Key seals a connection's packets in both directions. A device's nonces are its counter after six zero bytes.
 // A relay's start with its [Run], which is never zero.
 type Key struct {
@@ -179,14 +189,17 @@ func (k Key) SealDown(packet []byte) []byte {
 	return k.aead.Seal(header, header[prefixSize:], packet[DownHeader:], header)
 }
 
-// OpenDown unseals a packet in place, and returns its frames and the name of the relay's run.
-func (k Key) OpenDown(packet []byte) (frames []byte, run uint64, ok bool) {
+// Serial places a packet among all those that a relay has sent.
+type Serial struct{ Run, Counter uint64 }
+
+// OpenDown unseals a packet in place, and returns its frames.
+func (k Key) OpenDown(packet []byte) (frames []byte, serial Serial, ok bool) {
 	if len(packet) < DownHeader+TagSize {
-		return nil, 0, false
+		return nil, Serial{}, false
 	}
 	header, sealed := packet[:DownHeader], packet[DownHeader:]
 	frames, err := k.aead.Open(sealed[:0], header[prefixSize:], sealed, header)
-	return frames, readCounter(header[prefixSize:]), err == nil
+	return frames, Serial{readCounter(header[prefixSize:]), readCounter(header[prefixSize+runSize:])}, err == nil
 }
 
 // Reason says why a relay refused a packet.
@@ -209,19 +222,21 @@ const (
 	WrongKey
 )
 
-// Refusal is not authenticated. But only someone on the path knows the connection, and they could drop packets anyway.
+// Refusal is not authenticated. But it repeats the refused packet's counter, which starts at a random number. So only
+// someone on the path can forge one, and they could drop packets anyway.
 type Refusal struct {
 	Reason Reason
 	// RetrySeconds is when to come back.
 	RetrySeconds uint8
+	Counter      uint64
 }
 
 // RefusalSize is less than that of any packet that is refused, so a forged sender gains nothing.
-const RefusalSize = prefixSize + 2
+const RefusalSize = upHeader + 2
 
 // Append writes the whole packet.
 func (r Refusal) Append(b []byte, conn ConnID) []byte {
-	return append(appendPrefix(b, KindRefusal, conn), byte(r.Reason), r.RetrySeconds)
+	return append(AppendUpHeader(b, KindRefusal, conn, r.Counter, nil), byte(r.Reason), r.RetrySeconds)
 }
 
 // ParseRefusal reads a packet of [KindRefusal].
@@ -229,5 +244,5 @@ func ParseRefusal(packet []byte) (Refusal, bool) {
 	if len(packet) < RefusalSize {
 		return Refusal{}, false
 	}
-	return Refusal{Reason(packet[prefixSize]), packet[prefixSize+1]}, true
+	return Refusal{Reason(packet[upHeader]), packet[upHeader+1], CounterOf(packet)}, true
 }

@@ -30,11 +30,15 @@ type handshakes struct {
 	workers       int
 	answering     map[ids.Device]bool
 	strangers     *rate.Limiter
-	stamp         uint64
+	// stamp is the latest in this device's greetings, and beforeRun the last from before it started.
+	stamp, beforeRun uint64
 }
 
 func newHandshakes() handshakes {
-	return handshakes{answering: map[ids.Device]bool{}, strangers: rate.NewLimiter(strangerCallsPerSecond, strangerCallBurst)}
+	return handshakes{
+		answering: map[ids.Device]bool{}, strangers: rate.NewLimiter(strangerCallsPerSecond, strangerCallBurst),
+		beforeRun: uint64(time.Now().UnixNano() - 1),
+	}
 }
 
 func (m *Mesh) start(queue *[]job, j job) {
@@ -146,14 +150,18 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 		m.send(now, nil, from, hop.Live, session.OtherVersion(index))
 		return
 	}
-	var newest uint64
+	// A call from before this run began may have been answered by the last. Once the caller has been heard, its own
+	// stamps are the measure, so a clock that is behind costs it one round trip, once.
+	h := &m.calls
+	newest := h.beforeRun
 	if p := m.peers.byID[caller]; p != nil {
 		if p.answerAgain(now, from, packet) {
 			return
 		}
-		newest = p.stamp
+		if newest = max(newest, p.stamp); !p.heardAt.IsZero() {
+			newest = p.stamp
+		}
 	}
-	h := &m.calls
 	if h.answering[caller] {
 		return
 	}
@@ -205,7 +213,11 @@ func (p *peer) accept(now time.Time, from route, index uint32, h *session.Handsh
 		m.arrival.Flags = c.Peer.Flags
 		c.heard(now, &m.arrival)
 	}
+	m.charge(p)
 }
+
+// mayBeReplay reports whether the session came of a call, and the caller has yet to use it.
+func (c *circuit) mayBeReplay() bool { return !c.caller && !c.confirmed }
 
 // isNewer reports whether one session with a run of the peer began after another.
 func (p *peer) isNewer(a, b *circuit) bool {
@@ -216,6 +228,8 @@ func (p *peer) isNewer(a, b *circuit) bool {
 func (p *peer) use(c *circuit) {
 	if old := p.current; old != nil && old != c && (!old.Established() || old.Peer.Run != c.Peer.Run) {
 		old.Salvage(&p.queue)
+	} else if old != nil && old != c {
+		old.Hurry()
 	}
 	p.current = c
 }

@@ -52,6 +52,8 @@ type peer struct {
 	punches    int
 	punchAfter time.Time
 	allowance  *rate.Limiter // of a stranger's messages
+	// held is what a stranger's unfinished messages count for in the table.
+	held int
 }
 
 func (p *peer) known() bool { return p.mesh.directory.knows(p.id) }
@@ -92,6 +94,8 @@ func (p *peer) serve(now time.Time) {
 	if p.queue.Len(now) > 0 {
 		p.ensureSession(now)
 	}
+	draining := p.isDraining(now)
+	p.queue.HoldOrdered(draining)
 	var at time.Time
 	var circuits [maxCircuits]*circuit // serving one may close it
 	for _, c := range circuits[:copy(circuits[:], p.circuits)] {
@@ -100,7 +104,17 @@ func (p *peer) serve(now time.Time) {
 	if p.search.retryAt.After(now) && p.hasWork(now) {
 		at = timing.Earlier(at, p.search.retryAt)
 	}
+	if draining && !p.isDraining(now) {
+		p.mesh.schedule.now(p)
+	}
 	p.mesh.schedule.at(p, at)
+}
+
+// isDraining reports whether an earlier session is still delivering messages that the current one must not overtake.
+func (p *peer) isDraining(now time.Time) bool {
+	return p.current != nil && slices.ContainsFunc(p.circuits, func(c *circuit) bool {
+		return c != p.current && c.OwesOrdered() && c.Peer.Run == p.current.Peer.Run && c.Silence(now) < timing.TryElsewhere+2*p.delay
+	})
 }
 
 func (p *peer) hasWork(now time.Time) bool {
@@ -126,10 +140,14 @@ func (p *peer) ensureSession(now time.Time) {
 	}
 }
 
-// add makes room for a circuit, by closing the one that has gone unused the longest.
+// add makes room for a circuit, by closing the one that has gone unused the longest. Those that replayed calls
+// may have made go before any that is known to be real.
 func (p *peer) add(c *circuit, now time.Time) {
 	if len(p.circuits) == maxCircuits {
 		others := slices.DeleteFunc(slices.Clone(p.circuits), func(other *circuit) bool { return other == p.current })
+		if slices.ContainsFunc(others, (*circuit).mayBeReplay) {
+			others = slices.DeleteFunc(others, func(other *circuit) bool { return !other.mayBeReplay() })
+		}
 		slices.MinFunc(others, func(a, b *circuit) int { return a.activeAt.Compare(b.activeAt) }).close()
 	}
 	c.peer, c.began, c.activeAt = p, now.Round(0), now.Round(0)
@@ -143,8 +161,11 @@ func (p *peer) add(c *circuit, now time.Time) {
 func (p *peer) giveUp(now time.Time) {
 	p.mesh.counts.dropped += int64(p.queue.Len(now))
 	p.queue.Clear()
-	if p.current != nil {
-		p.current.abandon()
+	if c := p.current; c != nil {
+		// If its call was a replay, the peer can neither read this session nor say so, and only a new call will do.
+		if c.abandon(); c.mayBeReplay() && p.search.problem == problemSilent {
+			c.close()
+		}
 	}
 }
 

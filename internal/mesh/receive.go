@@ -131,6 +131,7 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 	if a.Signal != nil {
 		c.signalled(now, from, a.Signal)
 	}
+	p.mesh.charge(p)
 }
 
 // follow takes the way by which a packet came, if the peer asks for that or this side has no better.

@@ -17,6 +17,8 @@ const (
 	// These bound the devices in no circle that are remembered. Only storage expects a crowd, when many join at once.
 	strangersAtStorage = 4000
 	strangersElsewhere = 64
+	// strangersHold bounds the memory of all their unfinished messages.
+	strangersHold = 16 << 20
 )
 
 // peerTable finds the peer or circuit that a packet is for.
@@ -28,6 +30,8 @@ type peerTable struct {
 	byRoute map[route]*peer
 	// strangers were in no circle when they first called, oldest first.
 	strangers []*peer
+	// held is the sum of what each holds.
+	held int
 	// members counts the peers in circles that have sessions, as of the last sweep and since.
 	members int
 	sweepAt time.Time
@@ -70,7 +74,25 @@ func (m *Mesh) noteCaller(p *peer) {
 	}
 }
 
+// charge counts a stranger's unfinished messages. When all have too many, those that have waited longest are forgotten.
+func (m *Mesh) charge(p *peer) {
+	t, held := &m.peers, 0
+	for _, c := range p.circuits {
+		held += c.Held()
+	}
+	if held > 0 && p.known() {
+		held = 0
+	}
+	t.held, p.held = t.held+held-p.held, held
+	for i := 0; t.held > strangersHold && i < len(t.strangers); i++ {
+		if other := t.strangers[i]; other != p && other.held > 0 && !other.known() {
+			m.forget(other)
+		}
+	}
+}
+
 func (m *Mesh) forget(p *peer) {
+	m.peers.held, p.held = m.peers.held-p.held, 0
 	p.queue.Clear()
 	for len(p.circuits) > 0 {
 		p.circuits[0].close()
@@ -116,7 +138,7 @@ func (m *Mesh) sweep(now time.Time) {
 				c.close()
 			}
 		}
-		if known && len(p.circuits) > 0 {
+		if m.charge(p); known && len(p.circuits) > 0 {
 			t.members++
 		} else if !known && len(p.circuits) == 0 && now.Sub(p.usedAt) > timing.BriefIdle {
 			m.forget(p)

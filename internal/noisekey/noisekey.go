@@ -6,6 +6,7 @@ import (
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/subtle"
@@ -69,8 +70,9 @@ func (k *Key) config(pattern noise.HandshakePattern, prologue []byte) noise.Conf
 
 func staticOf(device ids.Device) ([]byte, error) {
 	point, err := new(edwards25519.Point).SetBytes(device[:])
-	if err != nil {
-		return nil, fmt.Errorf("device %s has no valid key: %w", device.Short(), err)
+	// Anyone can work out the secret that is shared with a point of small order.
+	if err != nil || new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return nil, fmt.Errorf("device %s has no valid key", device.Short())
 	}
 	return point.BytesMontgomery(), nil
 }
@@ -90,15 +92,23 @@ func (c *curve) GenerateKeypair(random io.Reader) (_ noise.DHKey, err error) {
 	return pairOf(c.ephemeral), nil
 }
 
+// DH gives random bytes for a point of small order, so that the message fails to decrypt. An error would do as well for the
+// specification (section 12.1), but after one the library leaves the handshake unable to read the real message.
 func (c *curve) DH(private, public []byte) ([]byte, error) {
 	theirs, err := ecdh.X25519().NewPublicKey(public)
 	if err != nil {
 		return nil, err
 	}
+	ours := c.ephemeral
 	if subtle.ConstantTimeCompare(private, c.static.Bytes()) == 1 {
-		return c.static.ECDH(theirs)
+		ours = c.static
 	}
-	return c.ephemeral.ECDH(theirs)
+	secret, err := ours.ECDH(theirs)
+	if err != nil {
+		secret = make([]byte, c.DHLen())
+		rand.Read(secret)
+	}
+	return secret, nil
 }
 
 func (*curve) DHLen() int     { return noise.DH25519.DHLen() }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/datagram"
@@ -15,14 +16,36 @@ const (
 	helloQueue = 512
 	// hellosTogether is how many are checked between two chances for the forwarding to run.
 	hellosTogether = 8
+	// rememberedHellos is how many outcomes of that work are kept.
+	rememberedHellos = 4096
 )
+
+// openedHello is the outcome of a hello's public-key work. Anyone on the path can copy a hello, and with it the sign
+// of the pass. Remembering the outcome keeps copies out of the queue, in which they would crowd out real callers.
+type openedHello struct {
+	conn hop.ConnID
+	hop.Identity
+	err error
+}
+
+func (s *Server) placeOf(conn hop.ConnID) *atomic.Pointer[openedHello] {
+	return &s.opened[conn>>1%rememberedHellos]
+}
+
+// remembered returns nil for a hello that has yet to be opened, or was long ago.
+func (s *Server) remembered(conn hop.ConnID) *openedHello {
+	if h := s.placeOf(conn).Load(); h != nil && h.conn == conn {
+		return h
+	}
+	return nil
+}
 
 var reasonNames = map[hop.Reason]string{
 	hop.OtherVersion: "version", hop.Unknown: "unknown", hop.BadTicket: "ticket", hop.WrongPass: "pass",
 	hop.Busy: "busy", hop.Banned: "banned", hop.OverQuota: "quota", hop.WrongKey: "key",
 }
 
-// admit handles a packet for a connection that the relay doesn't know. It costs one hash or less.
+// admit handles a packet for a connection that the relay doesn't know. It costs a few hashes at most.
 // It reports whether the packet showed a credential.
 func (t *turn) admit(up hop.Up, p *datagram.Packet) bool {
 	switch {
@@ -36,6 +59,9 @@ func (t *turn) admit(up hop.Up, p *datagram.Packet) bool {
 	case !t.checker.HasPass(up):
 		t.refuse(p, up.Conn, hop.WrongPass)
 	default:
+		if h := t.remembered(up.Conn); h != nil {
+			return t.welcome(h, up, p)
+		}
 		select {
 		case t.hellos <- datagram.Packet{Data: bytes.Clone(p.Data), Peer: p.Peer}:
 		default:
@@ -58,14 +84,16 @@ func (t *turn) enter(identity hop.Identity, up hop.Up, p *datagram.Packet) bool 
 	}
 	fresh := &guest{id: up.Conn, Identity: identity}
 	fresh.heard.Store(t.now.UnixNano())
-	g := t.registry.enter(fresh)
+	g, evicted := t.registry.enter(fresh)
+	if evicted != nil {
+		t.remove(evicted)
+	}
 	if g == nil {
 		t.refuse(p, up.Conn, hop.Busy)
 		return false
 	}
 	t.metrics.connected.Inc()
-	t.read(g, up, p, frames)
-	return true
+	return t.read(g, up, p, frames)
 }
 
 // checkHellos does the public-key work. It rests for as long as it has worked, so that even on one core the
@@ -104,19 +132,31 @@ func (t *turn) checkHello(p *datagram.Packet) {
 	up, _ := hop.ParseUp(p.Data) // it has been parsed before
 	if t.registry.guest(up.Conn) != nil {
 		t.take(p)
-	} else if identity, err := t.checker.OpenHello(up); err == nil {
-		t.metrics.hellos.Inc()
-		t.enter(identity, up, p)
-	} else {
-		t.refuse(p, up.Conn, hop.WrongKey)
+		return
 	}
+	h := t.remembered(up.Conn)
+	if h == nil {
+		h = &openedHello{conn: up.Conn}
+		h.Identity, h.err = t.checker.OpenHello(up)
+		t.placeOf(up.Conn).Store(h)
+		t.metrics.hellos.Inc()
+	}
+	t.welcome(h, up, p)
+}
+
+func (t *turn) welcome(h *openedHello, up hop.Up, p *datagram.Packet) bool {
+	if h.err != nil {
+		t.refuse(p, up.Conn, hop.WrongKey)
+		return false
+	}
+	return t.enter(h.Identity, up, p)
 }
 
 func (t *turn) refuse(p *datagram.Packet, conn hop.ConnID, reason hop.Reason) {
 	t.metrics.refusals[reason].Inc()
 	i := t.batch.Add(p.Peer)
 	t.owners = append(t.owners, nil)
-	t.batch.Packets[i].Data = hop.Refusal{Reason: reason, RetrySeconds: 1}.Append(t.batch.Packets[i].Data, conn)
+	t.batch.Packets[i].Data = hop.Refusal{Reason: reason, RetrySeconds: 1, Counter: hop.CounterOf(p.Data)}.Append(t.batch.Packets[i].Data, conn)
 }
 
 // refuseOtherVersion answers any later version. The first, which was QUIC, couldn't read an answer, so it is only counted.

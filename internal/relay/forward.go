@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -73,7 +74,7 @@ func (s *Server) serve(socket datagram.Socket) {
 	})
 }
 
-// take handles one packet, and reports whether it was authentic.
+// take handles one packet, and reports whether it was authentic and new.
 func (t *turn) take(p *datagram.Packet) bool {
 	up, ok := hop.ParseUp(p.Data)
 	if !ok {
@@ -86,19 +87,16 @@ func (t *turn) take(p *datagram.Packet) bool {
 	}
 	if g := t.registry.guest(up.Conn); g != nil {
 		frames, ok := g.Key.OpenUp(up, &t.nonce)
-		if ok {
-			t.read(g, up, p, frames)
-		}
-		return ok
+		return ok && t.read(g, up, p, frames)
 	}
 	return t.admit(up, p)
 }
 
-// read acts on the frames of an authentic packet.
-func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) {
-	fresh, owesStatus := g.arrive(p, up.Counter, t.now)
+// read acts on the frames of an authentic packet, and reports whether it was new.
+func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool {
+	fresh, newest, owesStatus := g.arrive(p, up.Counter, t.now)
 	if !fresh {
-		return
+		return false
 	}
 	var stamp uint64
 	for f := range hop.Frames(frames) {
@@ -107,19 +105,23 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) {
 			t.forward(g, &f, p.Waited)
 		case hop.TypePing:
 			if ping, ok := hop.ParsePing(f.Body); ok {
-				t.ping(g, ping, p.Peer)
+				t.ping(g, ping, up.Counter, p.Peer)
 				stamp, owesStatus = ping.Stamp, true
 			}
 		case hop.TypeRequest:
 			t.request(g, f.Body)
 		case hop.TypeBye:
-			t.remove(g)
-			return
+			// A goodbye that was overtaken is from before the device woke again.
+			if newest {
+				t.remove(g)
+			}
+			return true
 		}
 	}
 	if owesStatus {
 		t.status(g, stamp, up.Kind == hop.KindHello)
 	}
+	return true
 }
 
 func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
@@ -179,13 +181,15 @@ func (t *turn) send(g *guest, f *hop.Frame) {
 }
 
 // ping changes a reservation only once the address is proved, which a replayed packet can't do.
-func (t *turn) ping(g *guest, ping hop.Ping, from datagram.Endpoint) {
-	proven, held := g.prove(from, ping.Challenge, &t.held)
-	if !proven {
+func (t *turn) ping(g *guest, ping hop.Ping, counter uint64, from datagram.Endpoint) {
+	counts, held := g.prove(from, counter, ping.Challenge, &t.held)
+	if !counts {
 		return
 	}
 	if displaced := t.registry.reserve(g, ping.Reserve, t.now); displaced != nil {
 		t.status(displaced, 0, false)
+	} else if t.registry.standing(g) == hop.Full {
+		t.metrics.full.Inc()
 	}
 	for i := range held {
 		t.send(g, &held[i])
@@ -216,8 +220,10 @@ func (t *turn) request(g *guest, body []byte) {
 	if len(body) < idSize {
 		return
 	}
-	g.mu.Lock()
-	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, &g.upload, body[idSize:], t.now)
-	g.mu.Unlock()
+	// A replayed filing would bring an old record back, so none is taken before the address has been proved.
+	if rendezvous.IsPut(body[idSize:]) && !g.proven.Load() {
+		return
+	}
+	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, body[idSize:], t.now)
 	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: hop.Live, Body: reply})
 }

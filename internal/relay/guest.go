@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/rendezvous"
 )
 
 const (
@@ -31,6 +31,8 @@ type guest struct {
 	// until it is heard again.
 	heard      atomic.Int64
 	superseded atomic.Bool
+	// proven is set once any challenge has come back. Until then, every packet may have been a replay.
+	proven atomic.Bool
 
 	mu     sync.Mutex
 	window window
@@ -39,7 +41,10 @@ type guest struct {
 	challenge uint64
 	credit    int
 	held      []hop.Frame
-	upload    rendezvous.Upload
+	// gone is set once the relay has forgotten the connection, for which nothing may then be held.
+	gone bool
+	// pinged is the counter of the latest ping that was acted on.
+	pinged uint64
 
 	// The registry's lock guards these.
 	standing hop.Standing
@@ -63,12 +68,12 @@ func (w *window) admit(counter uint64) (fresh, newest bool) {
 }
 
 // arrive notes an authentic packet. Only one that is newer than all others moves the connection, so a replay can't.
-func (g *guest) arrive(p *datagram.Packet, counter uint64, now time.Time) (fresh, doubted bool) {
+func (g *guest) arrive(p *datagram.Packet, counter uint64, now time.Time) (fresh, newest, doubted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	fresh, newest := g.window.admit(counter)
+	fresh, newest = g.window.admit(counter)
 	if !fresh {
-		return false, false
+		return false, false, false
 	}
 	if newest && p.Peer != g.at {
 		g.at, g.challenge, g.credit = p.Peer, ids.Nonce(), 0
@@ -78,18 +83,24 @@ func (g *guest) arrive(p *datagram.Packet, counter uint64, now time.Time) (fresh
 	}
 	g.heard.Store(now.UnixNano())
 	g.superseded.Store(false)
-	return true, g.challenge != 0
+	return true, newest, g.challenge != 0
 }
 
 // prove takes a ping's answer to the challenge, and returns the frames that were waiting for it.
-func (g *guest) prove(from datagram.Endpoint, answer uint64, allHeld *atomic.Int32) (proven bool, held []hop.Frame) {
+// A ping counts if the address is proved, and no later ping has counted.
+func (g *guest) prove(from datagram.Endpoint, counter, answer uint64, allHeld *atomic.Int32) (counts bool, held []hop.Frame) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.challenge == answer && from == g.at {
 		g.challenge = 0
 	}
-	if g.challenge != 0 {
+	if g.challenge != 0 || counter < g.pinged {
 		return false, nil
+	}
+	g.pinged = counter
+	// A key outlasts the relay's memory of it, so an earlier packet may have been acted on before and forgotten.
+	if !g.proven.Swap(true) {
+		g.window.seen |= math.MaxUint64 << (g.window.highest - counter)
 	}
 	return true, g.takeHeld(allHeld)
 }
@@ -118,7 +129,7 @@ func (g *guest) spend(f *hop.Frame, allHeld *atomic.Int32) (datagram.Endpoint, b
 		g.credit -= cost
 		return g.at, true
 	}
-	if f.Type != hop.TypeStatus && len(g.held) < heldFrames && allHeld.Load() < allHeldFrames {
+	if f.Type != hop.TypeStatus && !g.gone && len(g.held) < heldFrames && allHeld.Load() < allHeldFrames {
 		held := *f
 		held.Body = bytes.Clone(f.Body)
 		g.held = append(g.held, held)

@@ -7,11 +7,11 @@ import (
 )
 
 type metrics struct {
-	refusals           map[hop.Reason]prometheus.Counter
-	connected, hellos  prometheus.Counter
-	forwarded, dropped [hop.Classes]prometheus.Counter
-	all                []prometheus.Collector
-	registerer         prometheus.Registerer
+	refusals                map[hop.Reason]prometheus.Counter
+	connected, hellos, full prometheus.Counter
+	forwarded, dropped      [hop.Classes]prometheus.Counter
+	all                     []prometheus.Collector
+	registerer              prometheus.Registerer
 }
 
 func newMetrics(s *Server) *metrics {
@@ -27,6 +27,7 @@ func newMetrics(s *Server) *metrics {
 	m := &metrics{
 		refusals:  map[hop.Reason]prometheus.Counter{},
 		connected: prometheus.NewCounter(counter("connections_total", "Connections taken, by ticket or by hello.")),
+		full:      refusals.WithLabelValues("reservation"),
 		hellos:    prometheus.NewCounter(counter("hellos_total", "Connections that needed public-key work.")),
 	}
 	for reason, name := range reasonNames {

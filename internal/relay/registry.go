@@ -16,6 +16,8 @@ const (
 	connectionsPerReservation = 3
 	// leastConnections keeps a relay with few reservations useful to their many callers.
 	leastConnections = 3000
+	// connectionsPerDevice allows for a few restarts before the silent connections have been forgotten.
+	connectionsPerDevice = 4
 )
 
 // registry finds connections by id, and reservations by device. Its limits go by key and not by IP address, since
@@ -25,6 +27,7 @@ type registry struct {
 
 	mu           sync.RWMutex
 	guests       map[hop.ConnID]*guest
+	byDevice     map[ids.Device][]*guest // oldest first
 	reservations map[ids.Device]*guest
 	turnedAway   time.Time
 }
@@ -34,6 +37,7 @@ func newRegistry(maxReservations int) *registry {
 		maxReservations: maxReservations,
 		maxConnections:  max(min(maxReservations, 1<<28)*connectionsPerReservation, leastConnections),
 		guests:          map[hop.ConnID]*guest{},
+		byDevice:        map[ids.Device][]*guest{},
 		reservations:    map[ids.Device]*guest{},
 	}
 }
@@ -73,21 +77,40 @@ func (r *registry) hasTurnedAway(now time.Time) bool {
 }
 
 // enter adds a connection, or returns the one that has its id already. It returns nil if there is no room.
-func (r *registry) enter(g *guest) *guest {
+// If the device then has too many, it drops one, and returns that too.
+func (r *registry) enter(g *guest) (entered, evicted *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.guests[g.id] == nil && len(r.guests) < r.maxConnections {
-		r.guests[g.id] = g
+	if r.guests[g.id] != nil || len(r.guests) >= r.maxConnections {
+		return r.guests[g.id], nil
 	}
-	return r.guests[g.id]
+	if others := r.byDevice[g.Device]; len(others) >= connectionsPerDevice {
+		// The new one may be a replay, so others that may be go first, and the one with the reservation never does.
+		i := slices.IndexFunc(others, func(o *guest) bool { return !o.proven.Load() })
+		if i < 0 {
+			i = slices.IndexFunc(others, func(o *guest) bool { return o.standing != hop.Reserved })
+		}
+		evicted = others[i]
+		r.drop(evicted)
+	}
+	r.guests[g.id], r.byDevice[g.Device] = g, append(r.byDevice[g.Device], g)
+	return g, evicted
 }
 
 func (r *registry) leave(g *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.guests[g.id] == g {
-		delete(r.guests, g.id)
-		r.release(g)
+		r.drop(g)
+	}
+}
+
+func (r *registry) drop(g *guest) {
+	delete(r.guests, g.id)
+	r.release(g)
+	r.byDevice[g.Device] = slices.DeleteFunc(r.byDevice[g.Device], func(other *guest) bool { return other == g })
+	if len(r.byDevice[g.Device]) == 0 {
+		delete(r.byDevice, g.Device)
 	}
 }
 

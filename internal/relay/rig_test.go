@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
@@ -36,6 +38,8 @@ type rig struct {
 
 var (
 	relayAt = netip.MustParseAddrPort("10.0.0.1:4710")
+	// elsewhere is where copies of a device's packets are sent from.
+	elsewhere = netip.MustParseAddrPort("10.0.0.9:9")
 )
 
 func withRelay(t *testing.T, c Config, test func(*testing.T, *rig)) {
@@ -56,6 +60,13 @@ func (r *rig) restart() {
 
 // settle lets the packets that are under way arrive, and their answers too.
 func settle() { time.Sleep(10 * time.Millisecond) }
+
+func (r *rig) replay(packets ...[]byte) {
+	for _, packet := range packets {
+		r.net.Inject(elsewhere, relayAt, packet)
+		settle()
+	}
+}
 
 // visitor is one connection, driven packet by packet.
 type visitor struct {
@@ -179,4 +190,15 @@ func (v *visitor) reaches(to *visitor) bool {
 	v.send(callTo(to, 100))
 	frames, _ := to.take()
 	return len(frames) == 1 && frames[0].Type == hop.TypeCalled && frames[0].Device == v.device
+}
+
+func packetFrom(from netip.AddrPort, data []byte) *datagram.Packet {
+	return &datagram.Packet{Data: bytes.Clone(data), Peer: datagram.Endpoint{Addr: from}}
+}
+
+// counted reads one of the relay's counters.
+func counted(c prometheus.Counter) float64 {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(c)
+	return must(registry.Gather())[0].GetMetric()[0].GetCounter().GetValue()
 }

@@ -69,6 +69,7 @@ type Server struct {
 	checker  *hop.Checker
 	run      *hop.Run
 	hellos   chan datagram.Packet
+	opened   [rememberedHellos]atomic.Pointer[openedHello]
 	registry *registry
 	board    rendezvous.Board
 	shaper   *shaper
@@ -217,6 +218,7 @@ func (s *Server) remove(g *guest) {
 	s.meter.collect(g)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.gone = true
 	g.takeHeld(&s.held)
 }
 

@@ -22,7 +22,7 @@ const (
 	leastQueue = 64 * datagram.MaxSize
 )
 
-// shaper shares a bandwidth cap: between classes by weight, and within each between pairs of connections by deficit
+// shaper shares a bandwidth cap: between classes by weight, and within each between pairs of devices by deficit
 // round robin, with pairs that had nothing waiting served first (RFC 8290). It is the only queue for the network.
 type shaper struct {
 	rate    float64 // bytes a second
@@ -140,6 +140,14 @@ func (c *classQueue) next() *flow {
 	}
 }
 
+// share gives either kind of live traffic the part that the other isn't using, before feeds and bulk get any of it.
+func (s *shaper) share(class hop.Class) float64 {
+	if class <= hop.Live && s.classes[hop.Quorum+hop.Live-class].bytes == 0 {
+		return classShares[hop.Quorum] + classShares[hop.Live]
+	}
+	return classShares[class]
+}
+
 // release returns the frames that may leave now, and whether any remain.
 func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 	s.mu.Lock()
@@ -161,7 +169,7 @@ func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 		}
 		size := wireSize(&q.frame)
 		s.credit, s.clock, f.deficit = s.credit-float64(size), c.served, f.deficit-size
-		c.served += float64(size) / classShares[q.frame.Class]
+		c.served += float64(size) / s.share(q.frame.Class)
 		out = append(out, q)
 	}
 	return out, !s.isEmpty()

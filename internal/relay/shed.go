@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/strandline/strandline/internal/hop"
@@ -8,14 +9,17 @@ import (
 )
 
 const (
-	// flows is how many buckets the pairs of connections are hashed into.
+	// flows is how many buckets the pairs of devices are hashed into.
 	flows = 1024
 	// A pair is heavy if it sends more than one frame in heavyShare.
 	heavyShare = 16
 )
 
-// pairOf hashes a sender and a receiver. Their ids are hashes already.
-func pairOf(from, to *guest) int { return int((from.id>>1*31 + to.id>>1) % flows) }
+// pairOf hashes a sender and a receiver. It goes by their keys, which are random already, so that a device gains
+// nothing by making more connections.
+func pairOf(from, to *guest) int {
+	return int((31*binary.LittleEndian.Uint32(from.Device[:]) + binary.LittleEndian.Uint32(to.Device[:])) % flows)
+}
 
 // shedder chooses what to drop when the processor can't keep up with one socket. Dropping a frame costs a fraction of
 // forwarding it, and it leaves the socket's buffer free for what matters, where the kernel would drop at random.

@@ -14,6 +14,9 @@ import (
 // maxHeld bounds the frames that wait for a name's lookup, or for a hello to be answered.
 const maxHeld = 64
 
+// maxSuccessors bounds the new relays that one relay can make a device keep, and how long a line of them can be.
+const maxSuccessors = 6
+
 // Conn is this device's connection to one relay, under any of its addresses. It outlasts sleep.
 type Conn struct {
 	set *Set
@@ -22,8 +25,9 @@ type Conn struct {
 
 	hello   *hop.Hello
 	helloAt time.Time // by the wall clock
-	counter uint64
-	ticket  []byte
+	// counter is that of the latest packet. A refusal can only be about one after answeredTo.
+	counter, answeredTo uint64
+	ticket              []byte
 	// active is set from the first packet until the goodbye. While confirmed, packets need no credential.
 	active, confirmed bool
 	challenge         uint64
@@ -32,11 +36,12 @@ type Conn struct {
 	held   []hop.Frame
 
 	// wanted says that the device would like a reservation here, and needed that it has no other in some pool.
-	wanted, needed bool
-	standing       hop.Standing
-	successor      *Conn
-	observed       netip.AddrPort
-	run            uint64
+	wanted, needed  bool
+	standing        hop.Standing
+	successor       *Conn
+	successorsNamed int
+	observed        netip.AddrPort
+	order
 
 	sentAt, heardAt, usedAt time.Time
 }
@@ -84,7 +89,8 @@ func (c *Conn) open(now time.Time) bool {
 			c.problem = "its address holds no valid key"
 			return false
 		}
-		c.hello, c.helloAt, c.counter = hello, now.Round(0), 0
+		c.hello, c.helloAt, c.counter = hello, now.Round(0), hop.FirstCounter()
+		c.answeredTo, c.askedFrom = c.counter, c.counter
 		c.set.byID[hello.Conn] = c
 	}
 	return c.resolve()
@@ -174,15 +180,21 @@ func (c *Conn) close(now time.Time) {
 
 // receive takes a packet of [hop.KindDown], and passes on the frames that aren't the connection's own business.
 func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
-	frames, run, ok := c.hello.Key.OpenDown(p.Data)
-	if !ok || !c.active {
+	frames, serial, ok := c.hello.Key.OpenDown(p.Data)
+	if !ok || !c.active || c.hasEnded(serial.Run) {
 		return
 	}
-	c.heardAt, c.silentSince, c.confirmed = now, time.Time{}, true
-	if run != c.run {
-		c.run, c.set.Restarted = run, append(c.set.Restarted, c)
+	if c.enter(serial.Run) {
+		c.set.Restarted = append(c.set.Restarted, c)
+	}
+	news := c.advance(serial.Counter)
+	if news {
+		c.heardAt, c.silentSince, c.confirmed = now, time.Time{}, true
 	}
 	for f := range hop.Frames(frames) {
+		if !news && (f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent) {
+			continue
+		}
 		switch f.Type {
 		case hop.TypeStatus:
 			if status, ok := hop.ParseStatus(f.Body); ok {
@@ -215,14 +227,27 @@ func (c *Conn) noteStatus(now time.Time, s hop.Status) {
 			c.set.Log.Warn("another copy of this device is running; stop one of them", "relay", c.Address().HostPort)
 		}
 	}
-	c.successor = nil
-	if a, err := relay.ParseAddress(s.Successor); err == nil && a.Key != c.Address().Key {
-		c.successor = c.set.Conn(a)
+	if s.Challenge == 0 { // an address in doubt is told of no successor
+		c.noteSuccessor(s.Successor)
 	}
 	c.answered(now, s)
 	// Each packet from an address that the relay doubts draws the challenge, but one answer at a time is enough.
 	if s.Challenge != 0 && (s.Challenge != c.challenge || c.pings == 0) {
 		c.challenge, c.pings = s.Challenge, 0
 		c.ping(now)
+	}
+}
+
+func (c *Conn) noteSuccessor(address string) {
+	var successor *Conn
+	a, err := relay.ParseAddress(address)
+	if known := c.set.conns[a.Key] != nil; err == nil && a.Key != c.Address().Key && (known || c.successorsNamed < maxSuccessors) {
+		if successor = c.set.Conn(a); !known {
+			c.successorsNamed++
+			successor.successorsNamed = c.successorsNamed
+		}
+	}
+	if successor != c.successor {
+		c.successor, c.set.rehome = successor, true
 	}
 }

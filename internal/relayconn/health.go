@@ -24,6 +24,8 @@ type health struct {
 	pings                       int
 	checkAt, pingAt, answeredAt time.Time
 	trip                        time.Duration
+	// askedFrom is the counter of the last packet before those pings.
+	askedFrom uint64
 
 	down, leaving bool
 	// failures counts every failure, so that a route can tell that one has happened since it was chosen.
@@ -122,7 +124,7 @@ func (c *Conn) retryAt(needed bool) time.Time {
 
 func (c *Conn) ping(now time.Time) {
 	if c.pings++; c.pings == 1 {
-		c.checkAt = now
+		c.checkAt, c.askedFrom = now, c.counter
 	}
 	c.pingAt = now
 	c.considerStream(now)
@@ -171,7 +173,7 @@ func (c *Conn) answered(now time.Time, s hop.Status) {
 		c.problem = "it answers far more slowly than another relay"
 		return
 	}
-	c.pings, c.answeredAt = 0, now
+	c.pings, c.answeredAt, c.answeredTo = 0, now, max(c.answeredTo, c.askedFrom)
 	switch {
 	case c.leaving:
 		c.failedAt = now // which starts its next rest

@@ -230,10 +230,11 @@ func (c *Conn) testUDP() {
 	if c.stream == nil || len(c.ips) == 0 {
 		return
 	}
+	c.counter++
 	batch := c.set.Batch()
 	i := batch.Add(datagram.Endpoint{Addr: c.ips[c.ip]})
 	p := &batch.Packets[i]
-	p.Data = append(hop.AppendUpHeader(p.Data, hop.KindUp, c.hello.Conn^testBit, 0, nil), make([]byte, hop.TagSize)...)
+	p.Data = append(hop.AppendUpHeader(p.Data, hop.KindUp, c.hello.Conn^testBit, c.counter, nil), make([]byte, hop.TagSize)...)
 }
 
 // testBit is set in every real connection's id.

@@ -138,7 +138,7 @@ func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, hand
 	case c == nil || !c.active:
 	case prefix.Kind == hop.KindDown && prefix.Version == hop.Version:
 		c.receive(now, p, handle)
-	case prefix.Kind != hop.KindRefusal || !refused:
+	case prefix.Kind != hop.KindRefusal || !refused || refusal.Counter <= c.answeredTo || refusal.Counter > c.counter:
 	case prefix.Conn&testBit != 0:
 		c.refused(now, prefix.Version, refusal)
 	case c.stream != nil:

@@ -37,6 +37,8 @@ type Board struct {
 	usage   map[ids.Device]int
 	bytes   int
 	filed   uint64
+
+	uploads uploads
 }
 
 // File replaces what publisher has under f's tag, and reports whether that was within the quotas.

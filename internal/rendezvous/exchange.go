@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 )
 
 // Records travel in requests and replies that each fit one packet and are safe to repeat. So the device does all the
-// resending, and a relay holds nothing for it but the start of one large record.
+// resending, and a relay holds nothing for it but the start of a large record.
 
 // MaxRequest is the size of the largest request or reply.
 const MaxRequest = 1100
@@ -25,8 +26,8 @@ const (
 	opPut = iota
 	opGet
 
-	// A put lists parts: a tag, the record's size, this part's offset and length, and the part.
-	partHeader = len(Tag{}) + 3*2
+	// A put lists parts: a tag, the record's checksum and size, this part's offset and length, and the part.
+	partHeader = len(Tag{}) + 4 + 3*2
 	maxPart    = MaxRequest - 1 - partHeader
 	// A get is an offset and some tags. Its reply is the version and size of the whole answer, and a page of it.
 	searchTags = 3
@@ -89,7 +90,7 @@ func Put(ctx context.Context, ask Ask, batch []Filing) (refused int, err error) 
 
 func appendPart(b []byte, f Filing, offset int) []byte {
 	part := f.Sealed[offset:min(len(f.Sealed), offset+maxPart)]
-	b = append(b, f.Tag[:]...)
+	b = binary.BigEndian.AppendUint32(append(b, f.Tag[:]...), crc32.ChecksumIEEE(f.Sealed))
 	for _, n := range []int{len(f.Sealed), offset, len(part)} {
 		b = binary.BigEndian.AppendUint16(b, uint16(n))
 	}
@@ -155,52 +156,40 @@ func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
 	return answer, group.Wait()
 }
 
-// Upload is the start of a large record, which a relay keeps for one connection.
-type Upload struct {
-	tag    Tag
-	sealed []byte
-}
+// IsPut reports whether a request would change what a relay holds.
+func IsPut(request []byte) bool { return len(request) > 0 && request[0] == opPut }
 
 // Serve appends the reply to a device's request.
-func (b *Board) Serve(reply []byte, from ids.Device, upload *Upload, request cryptobyte.String, now time.Time) []byte {
+func (b *Board) Serve(reply []byte, from ids.Device, request cryptobyte.String, now time.Time) []byte {
 	var op uint8
 	if request.ReadUint8(&op) && op == opGet {
 		return b.serveGet(reply, request, now)
 	}
 	for op == opPut && !request.Empty() {
-		var f Filing
-		var size, offset uint16
-		if !request.CopyBytes(f.Tag[:]) || !request.ReadUint16(&size) || !request.ReadUint16(&offset) ||
-			!request.ReadUint16LengthPrefixed((*cryptobyte.String)(&f.Sealed)) {
+		var p part
+		if !request.CopyBytes(p.Tag[:]) || !request.ReadUint32(&p.checksum) || !request.ReadUint16(&p.size) ||
+			!request.ReadUint16(&p.offset) || !request.ReadUint16LengthPrefixed((*cryptobyte.String)(&p.Sealed)) {
 			break
 		}
-		reply = append(reply, b.servePart(from, upload, f, int(size), int(offset), now))
+		reply = append(reply, b.servePart(from, p, now))
 	}
 	return reply
 }
 
-func (b *Board) servePart(from ids.Device, u *Upload, part Filing, size, offset int, now time.Time) byte {
-	end := offset + len(part.Sealed)
-	switch {
-	case size > MaxSealed || end > size:
+func (b *Board) servePart(from ids.Device, p part, now time.Time) byte {
+	if int(p.size) > MaxSealed || int(p.offset)+len(p.Sealed) > int(p.size) {
 		return partRefused
-	case len(part.Sealed) == size:
-		part.Sealed = bytes.Clone(part.Sealed)
-	case offset > 0 && (u.tag != part.Tag || offset > len(u.sealed)):
-		return partOutOfTurn
-	case offset > 0 && offset < len(u.sealed):
-		return partTaken // a repeat
-	default:
-		u.tag, u.sealed = part.Tag, append(u.sealed[:offset], part.Sealed...)
-		if end < size {
-			return partTaken
+	}
+	file := func(sealed []byte) byte {
+		if !b.File(from, Filing{p.Tag, sealed}, now) {
+			return partRefused
 		}
-		part.Sealed, u.sealed = u.sealed, nil
+		return partTaken
 	}
-	if !b.File(from, part, now) {
-		return partRefused
+	if len(p.Sealed) == int(p.size) {
+		return file(bytes.Clone(p.Sealed))
 	}
-	return partTaken
+	return b.uploads.add(from, p, file)
 }
 
 func (b *Board) serveGet(reply []byte, request cryptobyte.String, now time.Time) []byte {

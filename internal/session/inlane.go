@@ -35,6 +35,14 @@ type inLane struct {
 	size    int
 }
 
+// Held is about how much memory the messages that have yet to arrive whole take.
+func (s *Session) Held() (bytes int) {
+	for l := range s.in {
+		bytes += cap(s.in[l].partial) + len(s.in[l].ahead)*MaxPacket
+	}
+	return bytes
+}
+
 // accept reports false if the piece is too far ahead to keep. A whole message that someone is waiting on doesn't
 // wait for earlier ones: between two servers, one lost packet would hold up every strand.
 func (l *inLane) accept(lane link.Lane, seq uint64, p piece, a *Arrival) bool {
@@ -114,6 +122,11 @@ func roomFor(have, size int) int {
 
 // skipTo stops waiting for the chunks below floor.
 func (l *inLane) skipTo(lane link.Lane, floor uint64, a *Arrival) {
+	// A short step must not cost the sorting of a whole window.
+	for floor > l.next && floor-l.next <= uint64(len(l.ahead)) {
+		l.next, l.partial, l.size = l.next+1, nil, 0
+		l.drain(lane, a)
+	}
 	if floor <= l.next {
 		return
 	}

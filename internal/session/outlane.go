@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/link"
@@ -68,6 +69,20 @@ func (l *outLane) floor() uint64 {
 	return l.next
 }
 
+// OwesOrdered reports whether a message of a lane that promises order has been begun, and not yet acknowledged.
+func (s *Session) OwesOrdered() bool { return s.out[link.Steady].owes() || s.out[link.Bulk].owes() }
+
+// Hurry stops waiting for the acknowledgements that may come late, since other messages now wait on them.
+func (s *Session) Hurry() {
+	if out := s.senders[Steady]; out != nil {
+		for i := range out.flying {
+			out.flying[i].unhurried = false
+		}
+	}
+}
+
+func (l *outLane) owes() bool { return len(l.open) > 0 || l.cutting != nil }
+
 func (l *outLane) hasWork() bool { return len(l.resend) > 0 || l.cutting != nil || l.floorDue }
 
 // wantsPacket reports whether there is anything to send. Before that, it drops whatever has expired.
@@ -78,7 +93,7 @@ func (l *outLane) wantsPacket(now time.Time, waiting *fifo) bool {
 	if l.nextResend(now) != nil || l.floorDue {
 		return true
 	}
-	return l.hasRoom() && (l.cutting != nil || waiting != nil && waiting.peek(now) != nil)
+	return l.hasRoom() && (l.cutting != nil || waiting.ready(now))
 }
 
 func (l *outLane) hasRoom() bool { return l.next-l.floor() < LaneWindow }
@@ -113,7 +128,7 @@ func (l *outLane) take(now time.Time, waiting *fifo, room int) *chunk {
 	}
 	c := chunk{lane: l, message: l.cutting, seq: l.next, data: l.rest}
 	if c.message == nil {
-		if waiting == nil || waiting.peek(now) == nil {
+		if !waiting.ready(now) {
 			return nil
 		}
 		c.message, c.first = waiting.messages[0], true
@@ -198,6 +213,9 @@ func (l *outLane) unacknowledged() (messages []*link.Message) {
 		if !c.settled() && (len(messages) == 0 || messages[len(messages)-1] != c.message) {
 			messages = append(messages, c.message)
 		}
+	}
+	if l.cutting != nil && !slices.Contains(messages, l.cutting) {
+		messages = append(messages, l.cutting)
 	}
 	return messages
 }

@@ -17,6 +17,7 @@ type fifo struct {
 	messages []*link.Message
 	keyed    map[uint64]*link.Message
 	bytes    int
+	held     bool
 }
 
 func expired(m *link.Message, now time.Time) bool {
@@ -61,8 +62,16 @@ func (q *Queue) Len(now time.Time) (n int) {
 	return n
 }
 
+// HoldOrdered keeps the messages of the lanes that promise order from being sent, or lets them go again.
+func (q *Queue) HoldOrdered(hold bool) {
+	q.lanes[link.Steady].held, q.lanes[link.Bulk].held = hold, hold
+}
+
 // Clear drops every message.
 func (q *Queue) Clear() { *q = Queue{} }
+
+// ready reports whether there is a message that may be sent. A nil fifo has none.
+func (f *fifo) ready(now time.Time) bool { return f != nil && !f.held && f.peek(now) != nil }
 
 // peek returns the first message that has not expired, or nil.
 func (f *fifo) peek(now time.Time) *link.Message {
