@@ -7,11 +7,12 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 
 const (
-	surgeUsersPerNode = 64
+	surgeUsersPerNode = 96
 	// costly takes the leader a few milliseconds, so that a few hundred users are far more than it can serve.
 	costly = `SELECT sum(value * value % 7) FROM generate_series(1, 30000)`
 )
@@ -21,12 +22,20 @@ const (
 func (f *fault) surge() error {
 	ctx, cancel := context.WithTimeout(f.ctx, between(f.random, 2*time.Second, longestFault+2*time.Second))
 	defer cancel()
+	// A voter that isn't claimed might be retired, and its users' last requests with it.
+	nodes := []*node{f.claim(devnet.Storage).node}
+	for _, m := range f.lasting(devnet.Device) {
+		nodes = append(nodes, m.node)
+	}
+	for _, p := range f.phones {
+		nodes = append(nodes, p.node)
+	}
 	var users sync.WaitGroup
-	for _, n := range f.nodes() {
+	for _, n := range nodes {
 		for i := 0; i < surgeUsersPerNode && n.rights == mayWrite; i++ {
 			u := f.newUser(n)
 			users.Go(func() {
-				for ctx.Err() == nil && f.nodeNamed(n.name) != nil {
+				for ctx.Err() == nil {
 					if !served(u.payAtACost()) {
 						sleep(ctx, pollInterval/2)
 					}

@@ -33,6 +33,8 @@ const (
 type limits struct {
 	relay, server  packetnet.Link
 	relayBandwidth int64
+	// work is a server's time for each transaction that it leads.
+	work time.Duration
 }
 
 // pulse is one kind of trouble.
@@ -53,6 +55,7 @@ var pulses = []pulse{
 	}},
 	{name: "load on the servers' packets", limits: limits{server: packetnet.Link{PacketCost: 1500 * time.Microsecond}}, multiple: 30},
 	{name: "load on the relays' links", limits: limits{relayBandwidth: 500_000}, multiple: 30},
+	{name: "load on the leader's work", limits: limits{work: 8 * time.Millisecond}, multiple: 30},
 	{name: "loss", limits: tight, spoil: func(l *packetnet.Link, _ bool) { l.Loss = 0.1 }},
 	{name: "delay", limits: tight, spoil: func(l *packetnet.Link, _ bool) { l.Delay, l.Jitter = 300*time.Millisecond, 50*time.Millisecond }},
 	{name: "a blackout", limits: tight, spoil: func(l *packetnet.Link, _ bool) { l.Loss = 1 }},
@@ -110,8 +113,9 @@ func (t *town) suffer(p pulse, violate func(check.Promise, string, ...any)) (fig
 	during := live(pulseTime, usualRate*max(p.multiple, 1), 2)
 	t.setLinks(nil)
 	elections := during.leaderships + live(recoveryTime, usualRate, 3).leaderships
-	drained, release := t.wakeAll()
+	release := t.wakeAll()
 	for stream := uint64(5); ; stream++ {
+		drained := t.markHeads() // afresh, since what commits meanwhile joins the backlog
 		if elections += live(recoveryTime, usualRate, stream).leaderships; drained() {
 			break
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/txn"
 )
@@ -103,6 +104,9 @@ func (t *town) build() error {
 	for range townServers {
 		t.metrics = append(t.metrics, prometheus.NewRegistry())
 		config := node.Config{Relays: addresses, Metrics: t.metrics[len(t.metrics)-1]}
+		if t.work > 0 {
+			config.Cores = &sequencer.Cores{Count: 1, Work: func() { time.Sleep(t.work) }}
+		}
 		if _, err := t.addResident(config, t.addHost(t.server, 10*time.Millisecond)); err != nil {
 			return err
 		}
@@ -220,24 +224,28 @@ func (t *town) records() (all []load.Record) {
 	return all
 }
 
-// wakeAll wakes every device. Its first result reports whether every replica has all that is committed now.
-func (t *town) wakeAll() (drained func() bool, release func()) {
+// wakeAll keeps every device awake until release is called.
+func (t *town) wakeAll() (release func()) {
+	for _, r := range t.residents {
+		r.hold()
+	}
+	return func() {
+		for _, r := range t.residents {
+			r.release()
+		}
+	}
+}
+
+// markHeads returns a test of whether every replica has all that is committed now.
+func (t *town) markHeads() (reached func() bool) {
 	heads := map[*townLedger]uint64{}
 	for _, l := range t.ledgers {
 		heads[l] = l.replicas[0].strand.Status().Position
 	}
-	for _, r := range t.residents {
-		r.hold()
-	}
-	drained = func() bool {
+	return func() bool {
 		return !slices.ContainsFunc(t.ledgers, func(l *townLedger) bool {
 			return slices.ContainsFunc(l.replicas, func(r replica) bool { return r.strand.Status().Position < heads[l] })
 		})
-	}
-	return drained, func() {
-		for _, r := range t.residents {
-			r.release()
-		}
 	}
 }
 
