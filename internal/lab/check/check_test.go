@@ -252,6 +252,11 @@ var stories = []struct {
 		s.settle(queued)
 		s.add(Op{Kind: Forecast, Transfer: queued.Transfer, LacksOwnWrites: !flawed})
 	}},
+	{"a verdict is forbidden, though no trespass went unanswered", Answered, func(s *story, flawed bool) {
+		s.fault("a", Stalled, time.Second)
+		s.fail(TimedOut, 1).Trespass = !flawed
+		s.add(Op{Kind: Settle, Ticket: "unknown", Code: failure.Forbidden, Message: "no"})
+	}},
 	{"plain BEGIN misses a commit", FreshRead, func(s *story, flawed bool) {
 		s.read("c", Fresh, 0)
 		s.pay(1)

@@ -58,10 +58,17 @@ func (c *checker) repeats(op *Op) bool {
 	return op.Kind == Pay && c.byID[op.Transfer.ID].first() != op
 }
 
-// trespasses reports whether op is a trespass, or the verdict on one.
+// trespasses reports whether op is a trespass, or the verdict on one. If a trespass got no reply, its ticket isn't known.
 func (c *checker) trespasses(op *Op) bool {
-	w := c.byTicket[op.Ticket]
-	return op.Trespass || op.Kind == Settle && w != nil && w.first().Trespass
+	if op.Kind != Settle {
+		return op.Trespass
+	}
+	if w := c.byTicket[op.Ticket]; w != nil {
+		return w.first().Trespass
+	}
+	return slices.ContainsFunc(c.ops, func(o *Op) bool {
+		return o.Trespass && o.Device == op.Device && o.Start < op.End && (o.Code == NoReply || o.Code == TimedOut)
+	})
 }
 
 // checkAnswers verifies that every failure is one that the faults can explain.
