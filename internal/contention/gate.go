@@ -46,6 +46,7 @@ type Gate[T any] struct {
 	grown       int // the length allowed out of turn, if over shortChain
 	turn        bool
 	retries     int // expected, from the last chain's conflicts
+	retriesDue  time.Time
 	stragglers  int
 	doomed      int     // links of the latest chain that conflicted within it
 	overlap     float64 // how many places may be open beside the first
@@ -154,7 +155,7 @@ func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (gr
 			clashes := c.Topic != 0 && slices.Contains(open, c.Topic) || c.Alone && (linked || len(open) > 0)
 			return c.Needs <= base && !clashes
 		}
-		w := g.next(suits, (admitted+1)%oldestEvery == 0, len(open) == 0)
+		w := g.next(suits, admitted, len(open) == 0)
 		if w.granted != nil {
 			admitted++
 		}
@@ -196,7 +197,8 @@ func (g *Gate[T]) begin(now time.Time) int {
 	return max(g.grown, shortChain)
 }
 
-func (g *Gate[T]) next(suits func(Claim) bool, oldest, linger bool) waiter[T] {
+func (g *Gate[T]) next(suits func(Claim) bool, admitted int, linger bool) waiter[T] {
+	oldest := (admitted+1)%oldestEvery == 0
 	for {
 		arrival := g.arrival.Next()
 		w, expected := g.take(suits, oldest)
@@ -205,10 +207,28 @@ func (g *Gate[T]) next(suits func(Claim) bool, oldest, linger bool) waiter[T] {
 		}
 		select {
 		case <-arrival:
-		case <-time.After(lingerTime):
+		case <-time.After(g.linger(admitted)):
 			return w
 		}
 	}
+}
+
+// linger returns how long to wait for an expected retry. A slow one would otherwise miss the device's turn.
+// But the other devices wait too, so that is worth it only for a chain that has the turn and little else to send.
+func (g *Gate[T]) linger(admitted int) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.turn || len(g.waiting) > 0 || admitted > shortChain*growth {
+		return lingerTime
+	}
+	return min(max(time.Until(g.retriesDue), 0)+lingerTime, maxBuildTime)
+}
+
+// RetriesTake says that the retries of the chain just answered need this long to get back in line.
+func (g *Gate[T]) RetriesTake(d time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.retriesDue = time.Now().Add(d)
 }
 
 func (g *Gate[T]) take(suits func(Claim) bool, oldest bool) (taken waiter[T], expected bool) {

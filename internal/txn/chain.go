@@ -45,6 +45,8 @@ type place struct {
 	deadline   time.Time
 	// closed is set by the transaction when it ends, or by the chain when it goes on without it.
 	closed atomic.Bool
+	// fresh says that its transaction is Fresh.
+	fresh bool
 	// tx is what the transaction left for the chain, if anything.
 	tx *wire.Transaction
 }
@@ -226,6 +228,9 @@ func (m *Manager) sendChain(c *chain) error {
 		if turn = turn || v.GetTurn(); v.GetFailure().Is(failure.Conflict) {
 			conflicts++
 		}
+	}
+	if slices.ContainsFunc(c.links, func(l chainLink) bool { return l.fresh }) {
+		m.gate.RetriesTake(m.host.Trip() * 3 / 5) // for a read index
 	}
 	m.gate.Answered(conflicts, turn)
 	close(c.answered)

@@ -77,6 +77,7 @@ func (t *Tx) moveTo(ctx context.Context, record engine.Record, p *place) error {
 	committed.Base, committed.Env.Stale, committed.LacksOwnWrites = p.chain.base.Base, false, false
 	s, err := t.manager.pool.Speculate(ctx, record, committed.Base, p.reading.Base, committed.Env)
 	if err == nil {
+		p.fresh = true
 		t.reading.Release()
 		t.reading, t.place, t.speculation, t.local = &committed, p, s, s.Tx
 	}
