@@ -107,7 +107,9 @@ func TestUpdateValidatesItsCallbacksError(t *testing.T) {
 func TestUpdateDoesNotCommitAfterASwallowedRollback(t *testing.T) {
 	n := newNetwork(t)
 	_, err := n.root.Update(n.ctx, func(tx *strandline.Tx) error {
-		must(tx.Exec("INSERT INTO notes DEFAULT VALUES"))
+		if _, err := tx.Exec("INSERT INTO notes DEFAULT VALUES"); err != nil {
+			return err // the first attempt may start before the schema has reached the replica
+		}
 		n.is(errOf(tx.Exec("UPDATE OR ROLLBACK accounts SET balance = -1")), strandline.ErrRejected)
 		return nil
 	})

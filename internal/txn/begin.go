@@ -26,10 +26,10 @@ func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
 		t.reading, err = m.readQueued(ctx)
 	case o.Level == Stale:
 		t.reading, err = m.host.ReadStale(ctx, OwnWritesWait)
-	case o.Level == Fresh || m.behind():
-		err = t.beginFresh(ctx)
-	default:
+	case o.Level != Fresh && !m.behind():
 		err = t.beginOptimistic(ctx)
+	case o.Level == Fresh || !t.beginOnOldReplica(ctx):
+		err = t.beginFresh(ctx)
 	}
 	if err == nil && t.remote == nil {
 		t.local, err = m.pool.Begin(t.reading.Base, t.reading.Env, !o.ReadOnly)
@@ -39,6 +39,21 @@ func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
 		return nil, err
 	}
 	return t, nil
+}
+
+// beginOnOldReplica gives the first attempt of a retried transaction its chance on a replica that is far behind, and
+// reports whether it could. Guards usually still hold. If it reads more, it is dropped when the read index comes.
+func (t *Tx) beginOnOldReplica(ctx context.Context) bool {
+	m := t.manager
+	if !t.options.retried || t.options.fresh != 0 {
+		return false
+	}
+	reading, err := m.host.ReadStale(ctx, 0)
+	if err == nil {
+		m.host.Warm()
+		t.reading, t.asked = reading, m.ask()
+	}
+	return err == nil
 }
 
 func (t *Tx) beginFresh(ctx context.Context) (err error) {

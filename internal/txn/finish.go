@@ -117,7 +117,7 @@ func (t *Tx) startedFarBehind(ctx context.Context) (readIndex uint64, far bool) 
 	}
 	select {
 	case <-q.answered:
-		return q.index, q.err == nil && q.index > t.reading.Snapshot.Index+longGap
+		return q.index, q.err == nil && (q.index > t.reading.Snapshot.Index+longGap || t.manager.behind())
 	case <-ctx.Done():
 		return 0, false
 	}

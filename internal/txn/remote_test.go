@@ -82,6 +82,23 @@ func TestAPaymentNeverWaitsForACatchUp(t *testing.T) {
 	}
 }
 
+func TestAGuardedUpdateNeedsNoVoterWhileItsGuardHolds(t *testing.T) {
+	farBehind(t, func(w *world) {
+		w.sees(w.begin(declared), balance, "[[70]]") // which shows the phone that it is behind
+		guarded := func(least int) (int, error) {
+			return w.update(optimistic, func(tx *txn.Tx) error {
+				if must(w.run(tx, "SELECT balance >= ? FROM account WHERE id = 1", least)).Rows[0][0] == int64(0) {
+					return failure.Rejected
+				}
+				return errOf(w.run(tx, debit))
+			})
+		}
+		w.within(commitTrip+trip/2, func() { must(guarded(10)) })
+		w.wantCode(errOf(guarded(90)), failure.Rejected) // though its replica says 100
+		w.want(balance, "[[60]]")
+	})
+}
+
 func TestARemoteTransactionKeepsItsSnapshotAndIsValidated(t *testing.T) {
 	farBehind(t, func(w *world) {
 		raw, counted, numbered, guarded := w.begin(declared), w.begin(declared), w.begin(declared), w.begin(declared)
