@@ -51,8 +51,9 @@ const (
 type Flags uint8
 
 const (
-	// Storage says that the sender stores a strand, and Hub that it has a reservation at all their relays.
+	// Storage says that the sender stores a strand.
 	Storage Flags = 1 << iota
+	// Hub says that it has a reservation at every relay of those strands.
 	Hub
 	// Follow asks the receiver to answer by the way that this packet came.
 	Follow
