@@ -50,7 +50,10 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 		r.add(number)
 		a.Signal = plain[1:]
 	} else if s.readFrames(now, plain[1:], a) {
-		r.schedule(now, a.Flags, r.add(number))
+		outOfTurn := r.add(number)
+		if r.schedule(now, a.Flags, outOfTurn); outOfTurn {
+			s.lossAt = now
+		}
 		if out := s.senders[Steady]; out != nil && c != Bulk {
 			out.hurry(now)
 		}
@@ -71,7 +74,9 @@ func (s *Session) readFrames(now time.Time, frames []byte, a *Arrival) (kept boo
 				return false
 			}
 			if out := s.senders[lane]; out != nil && out.acknowledge(now, &report) {
-				s.leading = false
+				if s.leading = false; report.count > 1 {
+					s.lossAt = now
+				}
 				s.Reached(now)
 			}
 		case kind == frameFloor && lane < lanes:

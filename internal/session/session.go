@@ -85,6 +85,8 @@ type Session struct {
 	// leading asks the peer to follow this side's route, until the next acknowledgement. Following never sets it, or two
 	// sides that moved at once would swap routes for ever.
 	leading bool
+	// lossAt is when a packet was last missed, in either direction.
+	lossAt time.Time
 }
 
 // New returns a session that has no keys yet. A caller goes on with [Session.FirstFrames], and a callee with

@@ -15,6 +15,8 @@ const (
 	FirstResend = 150 * time.Millisecond
 	// MaxResendGap caps the doubling wait between resends, so that traffic resumes soon after an outage.
 	MaxResendGap = time.Second
+	// LossMemory is for how long after a lost packet a path counts as one that loses them.
+	LossMemory = 30 * time.Second
 	// GiveUp is how long a peer may acknowledge nothing before the messages for it are dropped.
 	GiveUp = 10 * time.Second
 

@@ -1,0 +1,55 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/link"
+)
+
+// committer answers each message after the time that a quorum takes.
+type committer struct{ *Mesh }
+
+func (c *committer) Receive(from ids.Device, _ link.Lane, message []byte) {
+	time.AfterFunc(60*time.Millisecond, func() { c.Send(from, link.Message{Lane: link.Urgent, Data: message}) })
+}
+
+// The floor is 170 ms, and one payment in fifty loses a packet.
+func TestPaymentsOnAMobileLinkRecoverALossQuicklyAndSendNoExtraPackets(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const payments, serverHost = 4000, "127.0.0.3"
+		_, addresses := startRelays(t, 1)
+		server := new(committer)
+		var err error
+		if server.Mesh, err = New(keyOf("server"), server, Options{Listen: serverHost + ":0", Sockets: socketsOf(t), RelayedOnly: true}); err != nil {
+			t.Fatal(err)
+		}
+		defer server.Close()
+		server.SetCircle(testStrand, link.Circle{Relays: addresses, Peers: []ids.Device{idOf("phone")}, Storage: true})
+		phone := startDevice(t, "phone", onOwnHost).join(addresses, false, "server").awaitHomes(t, 1)
+		worldOf(t).SetLink(serverHost, packetnet.Link{Delay: 15 * time.Millisecond})
+		worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 40 * time.Millisecond, Loss: 0.01})
+		go func() {
+			random := rand.New(rand.NewPCG(1, 1))
+			for range payments {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(100*time.Millisecond)))
+				sent := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+				phone.Send(idOf("server"), link.Message{Lane: link.Urgent, Data: append(sent, make([]byte, 400)...)})
+			}
+		}()
+		var waits []time.Duration
+		for range payments {
+			waits = append(waits, time.Since(time.Unix(0, int64(binary.BigEndian.Uint64(phone.next(t).message)))))
+		}
+		slices.Sort(waits)
+		p99, sent := waits[payments*99/100], worldOf(t).Traffic(ownHost)
+		if t.Logf("p99 %v, p99.9 %v, %+v", p99, waits[payments*999/1000], sent); p99 > 250*time.Millisecond || sent.Packets > 2*payments {
+			t.Fail()
+		}
+	})
+}
