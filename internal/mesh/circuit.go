@@ -167,7 +167,8 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if judge {
 		c.judgeAt = time.Time{}
 	}
-	if (c.Expire(now, c.route.lag(now)) || judge && c.Stalled()) && !c.timedOut(now, judge) {
+	mayResend := func(age time.Duration) bool { return age >= c.route.lag(now) && p.mesh.relays.Retries.Spend(now) }
+	if (c.Expire(now, mayResend) || judge && c.Stalled()) && !c.timedOut(now, judge) {
 		return time.Time{}
 	}
 	if c.transmit(now, queue) == turnPackets {

@@ -103,7 +103,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		m.options.Sockets, relays.Serve = datagram.Listen, m.receive
 	}
 	m.relays = relayconn.NewSet(relays)
-	m.relays.SetNeeds(m.directory.needs(false), false)
+	m.relays.SetNeeds(m.directory.needs(false), false, false)
 	if err := m.wake(o.Listen); err != nil {
 		return nil, fmt.Errorf("start networking: %w", err)
 	}

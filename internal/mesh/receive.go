@@ -123,6 +123,9 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 		p.use(c)
 	}
 	c.confirmed = true
+	if a.Acknowledged {
+		p.mesh.relays.Retries.Earn()
+	}
 	if c.idle(now) > timing.RouteIdle {
 		c.leaveRoute()
 	}

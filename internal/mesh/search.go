@@ -172,7 +172,8 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	}
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
 	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence > timing.TryElsewhere+2*delay
-	if c == p.current && routeInDoubt && now.Sub(c.probedAt) >= min(timing.PingGap/2<<min(c.probes, 8), 2*timing.MaxResendGap) {
+	due := now.Sub(c.probedAt) >= task.Backoff(c.probes, timing.PingGap, 2*timing.MaxResendGap)
+	if c == p.current && routeInDoubt && due && p.mesh.relays.Retries.Spend(now) {
 		c.probeElsewhere(now)
 	}
 	return true

@@ -109,7 +109,7 @@ func (m *Mesh) deservesHub() bool {
 
 func (m *Mesh) rehome() {
 	m.hub = m.deservesHub()
-	m.relays.SetNeeds(m.directory.needs(m.hub), m.hub)
+	m.relays.SetNeeds(m.directory.needs(m.hub), m.directory.storing > 0, m.hub)
 	m.kick()
 }
 

@@ -86,6 +86,11 @@ func (t *turn) take(p *datagram.Packet) bool {
 		return false
 	}
 	if g := t.registry.guest(up.Conn); g != nil {
+		// Storage's packets finish what has been started, so it is the others that go unread.
+		if t.shedder != nil && t.shedder.isStale(p.Waited) && !g.storage.Load() {
+			t.metrics.dropped[hop.Live].Inc()
+			return false
+		}
 		frames, ok := g.Key.OpenUp(up, &t.nonce)
 		return ok && t.read(g, up, p, frames)
 	}
@@ -142,6 +147,9 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 	if t.shedder != nil && t.shedder.sheds(f.Class, pairOf(from, to), waited) {
 		t.metrics.dropped[f.Class].Inc()
 		return
+	}
+	if f.Class == hop.Quorum && !from.storage.Load() {
+		from.storage.Store(true)
 	}
 	if f.Conn = from.id; f.Type == hop.TypeCall {
 		f.Type, f.Device = hop.TypeCalled, from.Device

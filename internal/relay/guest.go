@@ -33,6 +33,8 @@ type guest struct {
 	superseded atomic.Bool
 	// proven is set once any challenge has come back. Until then, every packet may have been a replay.
 	proven atomic.Bool
+	// storage is set once it has sent a frame of a quorum's.
+	storage atomic.Bool
 
 	mu     sync.Mutex
 	window window

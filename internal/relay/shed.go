@@ -43,6 +43,12 @@ func (s *shedder) observe(now time.Time, waited time.Duration) {
 	}
 }
 
+// isStale reports whether a packet has waited longer than any class may. If that much waits, dropping classes has not
+// been enough, and a longer queue would only deliver packets to callers that had given up.
+func (s *shedder) isStale(waited time.Duration) bool {
+	return min(s.standing, waited) > time.Duration(hop.Classes+1)*timing.ShedStep
+}
+
 func (s *shedder) sheds(class hop.Class, pair int, waited time.Duration) bool {
 	if min(s.standing, waited) <= time.Duration(hop.Classes-class)*timing.ShedStep {
 		return false

@@ -89,7 +89,8 @@ func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
 
 // Check makes sure that the relay still answers, unless it just has or is being asked already.
 func (c *Conn) Check(now time.Time) {
-	if c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2) {
+	due := c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
+	if due && (!c.active || c.set.Retries.Spend(now)) {
 		c.ping(now)
 	}
 }
@@ -109,7 +110,7 @@ func (c *Conn) Retry(now time.Time, needed bool) bool {
 	if due {
 		c.Check(now)
 	}
-	return due
+	return due && c.pings > 0
 }
 
 // retryAt lets a relay rest for longer the longer it has been in trouble, so that one that flaps is left alone.

@@ -40,6 +40,7 @@ type Need struct {
 // Set is all of a device's connections.
 type Set struct {
 	Options
+	Retries Budget
 	// Counts are totals, for metrics.
 	Counts struct{ Opened, Failed int64 }
 	// Restarted lists the connections whose relay has a new run, until the owner empties it.
@@ -97,7 +98,8 @@ func (s *Set) Conns(relays []relay.Address) (conns []*Conn) {
 }
 
 // SetNeeds says where the device should be reachable.
-func (s *Set) SetNeeds(needs []Need, hub bool) {
+func (s *Set) SetNeeds(needs []Need, storage, hub bool) {
+	s.Retries.storage = storage
 	s.needs, s.rehome, s.keepalive = needs, true, timing.Keepalive
 	if hub {
 		s.keepalive = timing.HubKeepalive
@@ -215,6 +217,9 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 		if at := c.pingAt.Add(c.pingGap()); now.Before(at) {
 			return at
 		}
+		if c.pings < pingsToFail && !c.set.Retries.Spend(now) {
+			return now.Add(timing.MaxResendGap)
+		}
 		c.missed(now)
 		return time.Time{}
 	}
@@ -241,6 +246,9 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	}
 	if now.Before(pingAt) {
 		return timing.Earlier(pingAt, closeAt)
+	}
+	if c.active && (c.down || !c.confirmed) && !c.set.Retries.Spend(now) {
+		return now.Add(timing.MaxResendGap)
 	}
 	c.testUDP()
 	c.ping(now)

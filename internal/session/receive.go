@@ -14,6 +14,8 @@ type Arrival struct {
 	Flags Flags
 	// Newest says that no later packet of its channel has come, so that the way by which it came is current.
 	Newest bool
+	// Acknowledged says that something of this side's has got through.
+	Acknowledged bool
 	// Signal is the body of a signal, inside the packet.
 	Signal []byte
 	// Messages belong to the caller.
@@ -77,6 +79,7 @@ func (s *Session) readFrames(now time.Time, frames []byte, a *Arrival) (kept boo
 				if s.leading = false; report.count > 1 {
 					s.lossAt = now
 				}
+				a.Acknowledged = true
 				s.Reached(now)
 			}
 		case kind == frameFloor && lane < lanes:

@@ -172,14 +172,14 @@ func (s *Session) Deadline() (at time.Time) {
 }
 
 // Expire finds the packets that are overdue. It reports whether a channel has timed out, having had no
-// acknowledgement at all for too long. Such a channel resends one packet, but not within lag of its last: that is how
-// slow the path is known to be from other traffic, which a session can't learn until it has an answer.
-func (s *Session) Expire(now time.Time, lag time.Duration) (timedOut bool) {
+// acknowledgement at all for too long. Such a channel resends one packet if mayResend agrees, which is told how long
+// ago it last sent that. The device knows from other traffic what a silent session can't: how slow its paths are.
+func (s *Session) Expire(now time.Time, mayResend func(age time.Duration) bool) (timedOut bool) {
 	flying := false
 	for _, c := range s.senders {
 		if c != nil && c.expire(now) {
 			s.leading = true // the peer may be answering by a way that has failed
-			if timedOut = true; c.quorum || now.Sub(c.flying[0].at) >= lag && now.Sub(c.probedAt) >= lag {
+			if timedOut = true; c.quorum || mayResend(min(now.Sub(c.flying[0].at), now.Sub(c.probedAt))) {
 				s.probe(now, c)
 			}
 		}

@@ -95,7 +95,7 @@ func (p *path) run(length time.Duration) {
 		var next time.Time
 		for _, ends := range [][2]*end{{p.a, p.b}, {p.b, p.a}} {
 			e := ends[0]
-			e.Expire(p.now, 0)
+			e.Expire(p.now, func(time.Duration) bool { return true })
 			for {
 				packet, _ := e.Next(p.now, make([]byte, 0, MaxPacket), &e.queue, 0)
 				if packet == nil {

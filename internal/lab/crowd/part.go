@@ -201,17 +201,20 @@ func (p *Part) playRelay(ctx context.Context, listen string, script func(context
 }
 
 // TakeCores confines a relay to so many of its machine's cores, which no other relay there has if there are enough.
+// It takes those that serve the fewest devices' interrupts, or it would have only part of each.
 func (p *Part) TakeCores(count int) error {
 	cores, err := rig.Cores()
 	if err != nil {
 		return err
 	}
-	slices.Reverse(cores) // the first ones serve the most interrupts
+	interrupts := rig.Interrupts()
+	slices.SortStableFunc(cores, func(a, b int) int { return cmp.Compare(interrupts[a]/1e4, interrupts[b]/1e4) })
 	neighbours := slices.DeleteFunc(p.Layout.Parts(Relay), func(id PartID) bool { return !p.Layout.runsHere(id) })
 	own := make([]int, count)
 	for i := range own {
 		own[i] = cores[(slices.Index(neighbours, p.ID)*count+i)%len(cores)]
 	}
+	rig.TakePrecedence()
 	return rig.Confine(os.Getpid(), own...)
 }
 

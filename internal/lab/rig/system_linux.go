@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode"
 
 	"golang.org/x/sys/unix"
 )
@@ -134,4 +135,30 @@ func DenyDescriptors(pid int) (lift func() error, err error) {
 		return nil
 	}
 	return lift, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: usual.Max}, nil)
+}
+
+// Interrupts returns how many interrupts of devices each core has served.
+func Interrupts() map[int]int64 {
+	counts := map[int]int64{}
+	text, _ := os.ReadFile("/proc/interrupts") // with none, all cores are alike
+	for line := range strings.Lines(string(text)) {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || !unicode.IsDigit(rune(fields[0][0])) {
+			continue
+		}
+		for core, field := range fields[1:] {
+			n, _ := strconv.ParseInt(field, 10, 64) // the words after the counts add nothing
+			counts[core] += n
+		}
+	}
+	return counts
+}
+
+// TakePrecedence has other programs leave this process's cores to it, if it runs as root.
+func TakePrecedence() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		_ = unix.Setpriority(unix.PRIO_PROCESS, id, -15)
+	}
 }

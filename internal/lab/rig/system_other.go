@@ -41,3 +41,9 @@ func PeakMemory(int) int64 { return 0 }
 
 // DenyDescriptors needs Linux.
 func DenyDescriptors(int) (lift func() error, err error) { return nil, errors.ErrUnsupported }
+
+// Interrupts knows of none.
+func Interrupts() map[int]int64 { return nil }
+
+// TakePrecedence does nothing.
+func TakePrecedence() {}
