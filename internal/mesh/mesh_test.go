@@ -450,6 +450,7 @@ func TestOnALossyLinkEverythingArrivesOnce(t *testing.T) {
 			time.Sleep(12 * time.Millisecond)
 		}
 		a.reach(t, b.id, 10*time.Second)
+		time.Sleep(5 * time.Second) // the echo overtakes the backlog
 		seen := map[string]bool{}
 		for len(b.inbox) > 0 {
 			message := string(b.next(t).message)
