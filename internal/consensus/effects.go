@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -21,14 +22,18 @@ type effects struct {
 
 // effect is a message to send, or else a call to make.
 type effect struct {
-	to      ids.Device
-	lane    link.Lane
-	message *wire.Peer
+	message Message
 	call    func()
 }
 
+// post sends a message that is not Raft's.
 func (g *Group) post(to ids.Device, lane link.Lane, m *wire.Peer) {
-	g.untold = append(g.untold, effect{to: to, lane: lane, message: m})
+	g.untold = append(g.untold, effect{message: Message{To: to, Peer: m, Lane: lane, Deadline: g.expiry(to)}})
+}
+
+// expiry is when a question or its answer is not worth delivering any more, since it will have been asked again.
+func (g *Group) expiry(to ids.Device) time.Time {
+	return time.Now().Add(overdue + 2*g.Liveness.roundTrip(to))
 }
 
 func (g *Group) later(call func()) { g.untold = append(g.untold, effect{call: call}) }
@@ -74,7 +79,7 @@ func (e effect) run(host Host) {
 	if e.call != nil {
 		e.call()
 	} else {
-		host.Send(e.to, e.lane, e.message)
+		host.Post(e.message)
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -110,7 +109,8 @@ type fleetVoter struct {
 	applied atomic.Uint64
 }
 
-func (v *fleetVoter) Send(to ids.Device, _ link.Lane, m *wire.Peer) {
+func (v *fleetVoter) Post(out Message) {
+	to, m := out.To, out.Peer
 	other := v.voters[slices.IndexFunc(v.voters, func(o *fleetVoter) bool { return o.server.device == to })]
 	f := v.fleet
 	f.mu.Lock()
@@ -355,6 +355,32 @@ func TestAServerThatIsCutOffCallsNoElections(t *testing.T) {
 		}
 		if sent := f.takeSent(); sent["vote"] > 0 || sent["ping"] > 100 {
 			t.Error("in 10 s it sent", sent)
+		}
+	})
+}
+
+func TestAMemberThatIsAwayCostsLittleAndIsFoundWhenNeeded(t *testing.T) {
+	runFleet(t, 1, func(t *testing.T, f *fleet) {
+		const payments = 20
+		s := f.strands[0]
+		away, other := s.voters[1], s.voters[2]
+		away.server.dead.Store(true)
+		for i := range payments + 1 {
+			s.pay()
+			if time.Sleep(40 * time.Second); i == 0 {
+				f.takeSent()
+			}
+		}
+		sent := f.takeSent()
+		// The other follower takes four appends and answers, and a heartbeat and its answer. The one that is away is called every 15 s.
+		if sent["append"] > 4*payments || sent["heartbeat"]+sent["ping"] > 5*payments {
+			t.Errorf("%d payments took %v", payments, sent)
+		}
+		away.server.dead.Store(false) // without a word
+		other.server.dead.Store(true)
+		s.pay()
+		if wait := f.longestWait(anyStrand); wait > 500*time.Millisecond {
+			t.Error("the payment that needed it waited", wait)
 		}
 	})
 }

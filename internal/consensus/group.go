@@ -46,7 +46,7 @@ type Host interface {
 
 	// The next five are called one at a time, in order, and outside the group's lock. They must not block.
 
-	Send(to ids.Device, lane link.Lane, m *wire.Peer)
+	Post(Message)
 	// Lead begins a tenure: this member leads, and has applied everything in its log. Yield ends it.
 	Lead(Tenure)
 	Yield()
@@ -63,6 +63,15 @@ type Host interface {
 	Cramped(ids.Device) bool
 	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
 	Distance() time.Duration
+}
+
+// Message is something for another member. Its other fields are as in [link.Message].
+type Message struct {
+	To        ids.Device
+	Peer      *wire.Peer
+	Lane      link.Lane
+	Deadline  time.Time
+	Unhurried bool
 }
 
 // Trouble is why a group halts.
@@ -378,12 +387,19 @@ func (g *Group) send(m *raftpb.Message) {
 	if !known || g.belowFloor(m) {
 		return
 	}
-	out, lane := &wire.Peer{Raft: wire.Append(nil, m)}, link.Urgent
+	out := Message{To: device, Peer: &wire.Peer{Raft: wire.Append(nil, m)}, Lane: link.Urgent}
+	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgAppResp {
+		out.Deadline = g.expiry(device)
+	}
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		lane = link.Steady
+		if g.absent(m.GetTo()) {
+			return // it is called later, and then sent what it lacks
+		}
+		// The news of a commit has no answer on which the network's acknowledgement could ride.
+		out.Lane, out.Unhurried = link.Steady, len(m.GetEntries()) == 0 && g.commit == g.last && g.leading
 	case raftpb.MsgHeartbeat:
-		lane = link.Early
+		out.Lane = link.Early
 	case raftpb.MsgAppResp:
 		// Raft answers the news of each commit with the acknowledgement that it has already sent.
 		// If that one was lost, the leader sends a heartbeat. One of no index is something else: it deposes an outdated leader.
@@ -394,19 +410,19 @@ func (g *Group) send(m *raftpb.Message) {
 			g.acknowledged = Position{m.GetTerm(), m.GetIndex()}
 		}
 		if g.heat >= steadyHeat {
-			out.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
+			out.Peer.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
 		}
 	case raftpb.MsgHeartbeatResp:
 		g.acknowledged = Position{}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		g.answeredCandidate(m)
 	case raftpb.MsgPreVote:
-		g.claim, lane = Position{m.GetLogTerm(), m.GetIndex()}, link.Early
+		g.claim, out.Lane = Position{m.GetLogTerm(), m.GetIndex()}, link.Early
 	case raftpb.MsgSnap:
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // go on probing until the member is back
 	default:
 	}
-	g.post(device, lane, out)
+	g.untold = append(g.untold, effect{message: out})
 }
 
 // Status is a member's own view of the group.

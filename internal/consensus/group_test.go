@@ -15,7 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -121,7 +120,8 @@ func (m *memoryLog) SyncWithin(time.Duration) error {
 	return nil
 }
 
-func (m *member) Send(to ids.Device, _ link.Lane, p *wire.Peer) {
+func (m *member) Post(out Message) {
+	to, p := out.To, out.Peer
 	message := new(raftpb.Message)
 	if lose := m.lose.Load(); lose != 0 && proto.Unmarshal(p.GetRaft(), message) == nil && int32(message.GetType()) == lose {
 		return

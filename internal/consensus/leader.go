@@ -85,7 +85,7 @@ func (g *Group) prepare(writing bool) {
 	}
 	// A ping opens the path to a follower and fetches its clock, unless other strands' work has.
 	for _, seat := range g.Config.GetSeats() {
-		if seat.GetId() != g.Seat {
+		if seat.GetId() != g.Seat && !g.absent(seat.GetId()) {
 			g.check(seat.GetId(), overdue)
 		}
 	}
@@ -153,7 +153,9 @@ func (g *Group) callMembers() {
 
 func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
 	first := g.overdueFrom(seat)
-	if stalled < first {
+	if g.absent(seat) {
+		first = patience
+	} else if stalled < first {
 		g.lookAt(g.check(seat, beat).next)
 		return
 	}
@@ -172,6 +174,10 @@ func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
 	}
 	g.lookAt(next())
 }
+
+// absent reports whether a member's node has long been gone. Such a member, like a laptop that is shut, is sent no entries
+// and is seldom called. It asks by itself when it returns, and is pinged at once if a commit has to wait for it.
+func (g *Group) absent(seat uint64) bool { return g.Liveness.gone(g.devices[seat]) }
 
 // call sends a member a heartbeat, unless its node is dead.
 func (g *Group) call(seat uint64) {

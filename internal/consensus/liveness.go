@@ -35,6 +35,8 @@ type progress struct{ asked, answered time.Time }
 type silence struct {
 	began, pinged time.Time
 	pings         int
+	// died is when the node was first judged dead, in this run or an earlier one with nothing heard in between.
+	died time.Time
 }
 
 // NewLiveness returns a Liveness that knows of no dead node.
@@ -62,14 +64,20 @@ func (l *Liveness) judge(d ids.Device, within time.Duration) verdict {
 	defer l.mu.Unlock()
 	s := l.silences[d]
 	if !s.lasts(heard, gap) {
-		s = &silence{began: now}
-		l.silences[d] = s
+		next := &silence{began: now}
+		if s != nil && heard.Before(s.died) {
+			next.died = s.died
+		}
+		s, l.silences[d] = next, next
 	}
 	var v verdict
 	if v.ping = !now.Before(s.nextPing(gap)); v.ping {
 		s.pings, s.pinged = s.pings+1, now
 	}
 	v.dead, v.next = s.pings > missedPings, s.nextPing(gap)
+	if v.dead && s.died.IsZero() {
+		s.died = now
+	}
 	return v
 }
 
@@ -84,6 +92,20 @@ func (l *Liveness) dead(d ids.Device) bool {
 	last := *s
 	l.mu.Unlock()
 	return last.lasts(l.paths.Heard(d), l.pingGap(d))
+}
+
+// gone reports whether a node was once judged dead, and has not been heard since, nor for a long while.
+// It may have come back unnoticed, so this must only spare it messages that nobody is waiting for.
+func (l *Liveness) gone(d ids.Device) bool {
+	l.mu.Lock()
+	s := l.silences[d]
+	if s == nil || s.died.IsZero() {
+		l.mu.Unlock()
+		return false
+	}
+	died := s.died
+	l.mu.Unlock()
+	return time.Since(died) > missedQuestions*overdue && l.paths.Heard(d).Before(died)
 }
 
 // answered notes that a node has just answered, in any group, something that was sent at the given time.

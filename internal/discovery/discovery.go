@@ -217,7 +217,9 @@ func (p *Presence) publish(secrets map[[32]byte]bool) {
 		p.Network.Publish(secret, nil, nil)
 	}
 	// A record names only the listed relays. The passes of the node's own are not the strand's to know.
-	record := wire.Marshal(&wire.Whereabouts{Relays: p.view.Membership.GetRelays()})
+	// Its first few are enough to reach this device, and a host files a record for each strand at every relay.
+	const named = 3
+	record := wire.Marshal(&wire.Whereabouts{Relays: relay.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
 	for secret := range secrets {
 		p.Network.Publish(secret, p.allRelays(), record)
 	}

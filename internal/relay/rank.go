@@ -40,7 +40,7 @@ func Hints(relays []string, storage []ids.Device, limit int) (hints []string) {
 			all = append(all, a)
 		}
 	}
-	for place := range all {
+	for place := 0; place < len(all) && len(hints) < limit; place++ {
 		for _, d := range storage {
 			if text := Rank(d, all)[place].String(); len(hints) < limit && !slices.Contains(hints, text) {
 				hints = append(hints, text)

@@ -291,7 +291,11 @@ func (s *Strand) send(to ids.Device, lane link.Lane, e *wire.Envelope) {
 
 // post is send for a message that may have a deadline or a key.
 func (s *Strand) post(m courier.Message) {
-	to, e := m.To, m.Envelope
+	s.transmit(m.To, m.Envelope, link.Message{Lane: m.Lane, Deadline: m.Deadline, Key: m.Key})
+}
+
+// transmit sends an envelope as the data of a message.
+func (s *Strand) transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 	s.stamp(e)
 	if to == s.device.Self {
 		s.Receive(to, e)
@@ -299,7 +303,8 @@ func (s *Strand) post(m courier.Message) {
 	}
 	e.Strand = s.id[:]
 	s.device.Metrics.Sent(e)
-	s.device.Network.Send(to, link.Message{Lane: m.Lane, Data: wire.Marshal(e), Deadline: m.Deadline, Key: m.Key})
+	m.Data = wire.Marshal(e)
+	s.device.Network.Send(to, m)
 }
 
 // encode is send for a message that may go to many other devices.

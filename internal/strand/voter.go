@@ -156,14 +156,21 @@ func (v *voter) stop(h halt) {
 // Halt implements [consensus.Host].
 func (v *voter) Halt(why consensus.Trouble, err error) { v.stop(halt{trouble: why, err: err}) }
 
-// Send implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
+// Send is Post for a message that has no deadline.
 func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
-	v.tellRoom(to, m)
-	if state := v.replica.State(); lane == link.Steady && state.Usable() {
+	v.Post(consensus.Message{To: to, Lane: lane, Peer: m})
+}
+
+// Post implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
+func (v *voter) Post(out consensus.Message) {
+	m := out.Peer
+	v.tellRoom(out.To, m)
+	if state := v.replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
-	if m.Stamp = v.device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && to != v.device.Self {
-		v.send(to, lane, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}})
+	if m.Stamp = v.device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && out.To != v.device.Self {
+		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
+		v.transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how)
 	}
 }
 
