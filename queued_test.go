@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,4 +95,29 @@ func TestWritesRecordThePositionsThatTheyAreGiven(t *testing.T) {
 		})
 	}
 	writers.Wait()
+}
+
+// A write that commits and is dismissed while a read waits is in the answer, or the answer says that it may not be.
+func TestADismissedWriteDoesNotVanishFromARead(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "write")
+	var spent atomic.Int64
+	var reader sync.WaitGroup
+	for range 4 {
+		reader.Go(func() {
+			for before := int64(0); before < 100 && !t.Failed(); before = spent.Load() {
+				r := must(ada.Query(n.ctx, strandline.SQL(firstBalance), strandline.WithQueued()))
+				if r.Rows[0][0].(int64) > 100-before && !r.LacksOwnWrites {
+					t.Errorf("%v is left after %d were spent, stamped %+v", r.Rows, before, r.Stamp)
+				}
+			}
+		})
+	}
+	for range 100 {
+		id := must(ada.Queue(n.ctx, spend(1)))
+		spent.Add(1)
+		must(ada.Await(n.ctx, id))
+		n.is(ada.Dismiss(id), nil)
+	}
+	reader.Wait()
 }

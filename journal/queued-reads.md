@@ -6,6 +6,9 @@ on top of the snapshot, in a throwaway `Writer`.
 **Which writes.** The outbox's own state is the wrong test. A write can be in the replica before its verdict is heard, and would count twice. It can also have its verdict and not be in the replica yet.
 The snapshot holds the leader's record of verdicts, so that decides: a write runs only if its sequence number is above the snapshot's mark for its incarnation, and its key is unused there.
 
+Fault tests then found a write that was in neither: it committed and was dismissed between taking the snapshot and listing the outbox. The outbox is now listed first,
+and a commit is noted as the device's own before the outbox shows it, so a write that has gone is one that the stale read waits for or warns of.
+
 **Cost.** Running the whole queue for each read would be quadratic for a wallet that reads after each payment. The last result is kept, and extended while the snapshot and the earlier writes are the same.
 Each read still lists the outbox: with 1,000 and 10,000 writes queued, a first read took 8 and 83 ms, and the next 1.4 and 7 ms (one run, on a busy machine). Each result has connections of its own name, because a queued write may change the schema, and a schema cookie can't tell that from a real change.
 

@@ -63,6 +63,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
+	// Committed is called with the log index of each commit, before the outbox shows it. It may be nil.
+	Committed func(index uint64)
 	// Settled is called with each verdict, once it is on disk.
 	Settled func(ID, courier.Answer)
 }

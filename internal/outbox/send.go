@@ -73,6 +73,11 @@ func (o *Outbox) sendOldest() error {
 		return err
 	}
 	answers, undelivered := o.Courier.Deliver(ctx, m)
+	for _, answer := range answers {
+		if o.Committed != nil && answer.Verdict != nil && answer.Verdict.GetFailure() == nil {
+			o.Committed(answer.Index)
+		}
+	}
 	if err := o.record(ordinals, answers); err != nil {
 		return err
 	}

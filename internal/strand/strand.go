@@ -173,7 +173,8 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.arbiter, s.presence = s.newArbiter(), s.newPresence()
 		s.joiner = s.newJoiner()
 		s.outbox, err = outbox.Open(outbox.Options{
-			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend, Settled: s.settled,
+			Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend,
+			Committed: s.noteOwnCommits, Settled: s.settled,
 		})
 	}
 	if err != nil {

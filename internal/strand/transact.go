@@ -28,9 +28,7 @@ func (h txnHost) KeepsNoCopy() bool                                         { re
 func (h txnHost) Warm() bool                                                { return h.s.Removed() || h.s.courier.Warm() }
 func (h txnHost) Trip() time.Duration                                       { return h.s.courier.Trip() }
 
-func (h txnHost) Prospects(position uint64) ([]*wire.QueuedWrite, error) {
-	return h.s.outbox.Prospects(position)
-}
+func (h txnHost) Prospects() ([]*wire.QueuedWrite, error) { return h.s.outbox.Prospects() }
 
 func (h txnHost) Copying() bool {
 	next, _ := role.Next(h.s.facts())

@@ -26,8 +26,8 @@ type Host interface {
 	Env(replica.Snapshot) (engine.Env, error)
 	Freshen(*engine.Env)
 
-	// Prospects returns the queued writes that may take effect after a position.
-	Prospects(position uint64) ([]*wire.QueuedWrite, error)
+	// Prospects returns the queued writes that have taken effect, or may yet.
+	Prospects() ([]*wire.QueuedWrite, error)
 	// Acknowledged is the log index of this device's latest commit.
 	Acknowledged() uint64
 	// MayLackOwnCommits judges the state at a log index.

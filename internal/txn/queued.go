@@ -36,11 +36,16 @@ type forecasts struct {
 
 // readQueued is a stale read, with the queued writes that the snapshot lacks run on top of it.
 func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
+	// The outbox comes first. A write that has left it by then is one of the commits that the stale read waits for.
+	writes, err := m.host.Prospects()
+	if err != nil {
+		return nil, err
+	}
 	r, err := m.host.ReadStale(ctx, OwnWritesWait)
 	if err != nil {
 		return nil, err
 	}
-	o, err := m.forecastOn(ctx, r)
+	o, err := m.forecastOn(ctx, r, writes)
 	if err != nil {
 		r.Release()
 		return nil, err
@@ -51,11 +56,10 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 	return r, nil
 }
 
-func (m *Manager) forecastOn(ctx context.Context, r *Reading) (*forecast, error) {
-	writes, err := m.host.Prospects(r.Env.Position)
-	if err != nil {
-		return nil, err
-	}
+func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.QueuedWrite) (_ *forecast, err error) {
+	writes = slices.DeleteFunc(writes, func(w *wire.QueuedWrite) bool {
+		return w.GetVerdict() != nil && w.GetVerdict().GetPosition() <= r.Env.Position
+	})
 	names := make([]outbox.ID, len(writes))
 	for i, w := range writes {
 		names[i] = outbox.ID{Incarnation: w.GetIncarnation(), Sequence: w.GetTransaction().GetSequence()}
