@@ -1,0 +1,84 @@
+package relayconn
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"log/slog"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/noisekey"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+func keyOf(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, 32)) }
+
+func addressOf(n byte) relay.Address {
+	return relay.Address{HostPort: "127.0.0.1:1", Key: ids.DeviceOf(keyOf(n)), Weight: 1}
+}
+
+func newSet() *Set {
+	return NewSet(Options{Key: noisekey.New(keyOf(0)), Log: slog.New(slog.DiscardHandler)})
+}
+
+// afterSleep returns the time as a machine reads it after sleeping: only the wall clock has moved.
+// Package time has no way to make one.
+func afterSleep(t *testing.T, before time.Time, slept time.Duration) time.Time {
+	after := before.Add(slept)
+	(*struct {
+		wall      uint64
+		monotonic int64
+	})(unsafe.Pointer(&after)).monotonic -= int64(slept)
+	if after.Sub(before) != 0 || after.Round(0).Sub(before) != slept {
+		t.Fatal("the layout of time.Time has changed")
+	}
+	return after
+}
+
+// A relay forgets a sleeping device, so its first packet must bring the ticket and ask for the reservation again.
+func TestSleepIsNoticedByTheWallClock(t *testing.T) {
+	for slept, want := range map[time.Duration]hop.Kind{time.Second: hop.KindUp, time.Minute: hop.KindTicket, time.Hour: hop.KindTicket} {
+		s, now := newSet(), time.Now()
+		c := s.Conn(addressOf(1))
+		c.Check(now)
+		s.Take()
+		c.confirmed, c.heardAt, c.answeredAt, c.pings = true, now, now, 0
+		c.ticket = hop.NewChecker(noisekey.New(keyOf(1)), hop.Pass{}).Ticket(c.hello.Conn, hop.Identity{}, now)
+		c.Send(afterSleep(t, now, slept), hop.Frame{Type: hop.TypeCall})
+		if prefix, _ := hop.ParsePrefix(s.Take().Packets[0].Data); prefix.Kind != want || (c.pings == 1) != (want == hop.KindTicket) {
+			t.Errorf("after %v it sent kind %d and %d pings", slept, prefix.Kind, c.pings)
+		}
+	}
+}
+
+func TestRelayCannotNameSuccessorsWithoutEnd(t *testing.T) {
+	s := newSet()
+	s.Conn(addressOf(1))
+	for n := byte(2); n < 255; n++ {
+		for _, c := range s.conns {
+			if c.noteSuccessor(addressOf(n).String()); s.conns[addressOf(n).Key] != nil {
+				break
+			}
+		}
+	}
+	if len(s.conns) != 1<<maxSuccessors {
+		t.Errorf("the device keeps %d relays", len(s.conns))
+	}
+}
+
+func TestRelaysPacketIsNewsOnceAndOnlyInItsRun(t *testing.T) {
+	var o order
+	o.enter(1)
+	for counter := uint64(10); counter <= 1000; counter += 10 {
+		o.advance(counter)
+	}
+	if !o.advance(995) || o.advance(995) || o.advance(1000) || o.advance(10) || o.advance(15) {
+		t.Error("only a recent packet that has not come before is news")
+	}
+	if !o.enter(2) || !o.advance(1) || !o.hasEnded(1) || o.hasEnded(2) {
+		t.Error("a new run should end the last, and count afresh")
+	}
+}
