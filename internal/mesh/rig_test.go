@@ -59,7 +59,9 @@ func startDevice(t testing.TB, name string, o Options) *device {
 	if o.Listen == "" {
 		o.Listen = "127.0.0.1:0"
 	}
-	o.Sockets = socketsOf(t)
+	if o.Sockets == nil {
+		o.Sockets = socketsOf(t)
+	}
 	var err error
 	if d.Mesh, err = New(keyOf(name), d, o); err != nil {
 		t.Fatal(err)

@@ -14,7 +14,11 @@ type Link struct {
 	Loss float64
 	// Up and Down cap what the host sends and receives. Zero is no cap.
 	Up, Down Rate
+	// MTU, unless zero, is the size above which packets vanish, as they do in a tunnel that sends no ICMP.
+	MTU int
 }
+
+func (l Link) carries(packet []byte) bool { return l.MTU == 0 || len(packet) <= l.MTU }
 
 // Rate is in bits a second.
 type Rate int64

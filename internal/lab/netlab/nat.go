@@ -49,7 +49,7 @@ func (n NAT) rules(public netip.Addr) string {
 	case TCPOnly:
 		filter = "oifname wan ip protocol != tcp drop"
 	}
-	return fmt.Sprintf(`flush ruleset
+	return fmt.Sprintf(`flush ruleset ip
 table ip router {
 	chain translate { type nat hook postrouting priority srcnat; oifname wan snat to %s %s; }
 	chain firewall { type filter hook postrouting priority filter; %s

@@ -116,11 +116,11 @@ func (l *Lab) assign(h *Host) {
 }
 
 // tuneOffload lets the kernel hand over trains of packets whole, which makes bulk transfers cheap,
-// unless some link must lose or pace them one by one. The caller holds l.mu.
+// unless some link must lose, pace or measure them one by one. The caller holds l.mu.
 func (l *Lab) tuneOffload() error {
 	trains := true
 	for _, h := range l.hosts {
-		trains = trains && h.link.Loss == 0 && h.link.Up == 0 && h.link.Down == 0
+		trains = trains && h.link.Loss == 0 && h.link.Up == 0 && h.link.Down == 0 && h.link.MTU == 0
 	}
 	for _, h := range l.hosts {
 		if err := h.tun.setOffload(trains); err != nil {

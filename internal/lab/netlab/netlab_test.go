@@ -177,3 +177,37 @@ func TestCapAndExpose(t *testing.T) {
 	b.Cut(Both)
 	transfer(must(net.Dial("tcp", exposed.String())))
 }
+
+func TestMTUDropsOnlyLargerPackets(t *testing.T) {
+	lab := newLab(t)
+	a, b := must(lab.AddHost("a", Cone, Link{})), must(lab.AddHost("b", None, Link{MTU: 1280}))
+	from, to := listenUDP(t, a), listenUDP(t, b)
+	for size, want := range map[int]int{1280 - 28: 1, 1280 - 27: 0} {
+		must(from.WriteToUDPAddrPort(make([]byte, size), addressOf(b, to)))
+		if got := drain(to); got != want {
+			t.Errorf("%d packets of %d bytes came", got, size)
+		}
+	}
+}
+
+func TestIPv6IsFirewalledButNotTranslated(t *testing.T) {
+	lab := newLab(t)
+	listen := func(nat NAT) (conn *net.UDPConn, at netip.AddrPort) {
+		h := must(lab.AddHost(string(nat), nat, Link{}))
+		at = netip.AddrPortFrom(must(h.AddIPv6()), 7)
+		if err := h.Do(func() (err error) { conn, err = net.ListenUDP("udp6", net.UDPAddrFromAddrPort(at)); return err }); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn, at
+	}
+	server, serverAt := listen(None)
+	phone, phoneAt := listen(Carrier)
+	office, _ := listen(TCPOnly)
+	if cross(server, phone, phoneAt).IsValid() || cross(office, server, serverAt).IsValid() {
+		t.Error("a packet passed a firewall")
+	}
+	if cross(phone, server, serverAt) != phoneAt || cross(server, phone, phoneAt) != serverAt {
+		t.Error("a question and its answer should pass unchanged")
+	}
+}

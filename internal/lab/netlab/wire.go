@@ -28,6 +28,7 @@ const (
 	frameHeader = 10
 	maxFrame    = frameHeader + 1<<16
 	ipv4Header  = 20
+	ipv6Header  = 40
 )
 
 // wire reads packets from some hosts, holds them, and writes them to their destinations.
@@ -136,15 +137,27 @@ func (w *wire) collect(from *Host) {
 	w.behind = true
 }
 
+// destination is invalid for anything but an IP packet.
+func destination(packet []byte) netip.Addr {
+	switch {
+	case len(packet) >= ipv4Header && packet[0]>>4 == 4:
+		return netip.AddrFrom4([4]byte(packet[16:]))
+	case len(packet) >= ipv6Header && packet[0]>>4 == 6:
+		return netip.AddrFrom16([16]byte(packet[24:]))
+	default:
+		return netip.Addr{}
+	}
+}
+
 // plan decides where a packet goes and when it arrives, or that it is lost.
 func (w *wire) plan(from *Host, packet []byte) (to *Host, due time.Duration, ok bool) {
-	if len(packet) < ipv4Header || packet[0]>>4 != 4 {
-		return nil, 0, false
-	}
 	w.lab.mu.RLock()
 	defer w.lab.mu.RUnlock()
-	to = w.lab.routes[netip.AddrFrom4([4]byte(packet[16:20]))]
+	to = w.lab.routes[destination(packet)]
 	if to == nil || from.cut&Outbound != 0 || to.cut&Inbound != 0 || w.lab.blocked[route{from, to}] {
+		return nil, 0, false
+	}
+	if !from.link.carries(packet) || !to.link.carries(packet) {
 		return nil, 0, false
 	}
 	now := time.Since(epoch)
