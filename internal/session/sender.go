@@ -65,6 +65,10 @@ type sender struct {
 	quorum bool
 	// ackedTo and sampledTo are one more than the highest number acknowledged, and the highest that was timed.
 	ackedTo, sampledTo uint32
+	// lastLost is one more than the latest number that was taken for lost. Each time that such a packet has arrived after
+	// all, reordering allows an eighth of a round trip more, as RACK does (RFC 8985).
+	lastLost   uint32
+	reordering int
 	// reroutedAt is the first number that was sent by the present path.
 	reroutedAt uint32
 
@@ -124,6 +128,9 @@ func (s *sender) sent(p sentPacket) {
 // acknowledge reports whether the acknowledgement had any news.
 func (s *sender) acknowledge(now time.Time, a *ack) bool {
 	highest := a.spans[0].high
+	if s.lastLost > 0 && a.covers(s.lastLost-1) {
+		s.lastLost, s.reordering = 0, min(s.reordering+1, 7)
+	}
 	if highest >= s.next || highest < s.ackedTo && (len(s.flying) == 0 || highest < s.flying[0].number) {
 		return false
 	}
@@ -171,7 +178,7 @@ func (s *sender) lossTime() (at time.Time, overtaken bool) {
 	if len(s.flying) == 0 || s.flying[0].number >= s.ackedTo {
 		return time.Time{}, false
 	}
-	return s.flying[0].at.Add(max(s.trip.smoothed, s.trip.latest)*9/8 + timing.Granularity), true
+	return s.flying[0].at.Add(max(s.trip.smoothed, s.trip.latest)*time.Duration(9+s.reordering)/8 + timing.Granularity), true
 }
 
 func (s *sender) findLosses(now time.Time) {
@@ -180,6 +187,7 @@ func (s *sender) findLosses(now time.Time) {
 		s.bytes -= int(s.flying[0].size)
 		if s.flying[0].number >= s.reroutedAt {
 			s.window.lost++
+			s.lastLost = s.flying[0].number + 1
 		}
 		s.flying = dropFront(s.flying, 1)
 	}
@@ -244,6 +252,7 @@ func (s *sender) restart(now time.Time) {
 	if len(s.flying) > 0 {
 		fresh.size = min(fresh.size, max(s.window.size, channelLimits[s.channel].minWindow))
 	}
+	s.reordering = 0
 	s.window, s.timerFrom, s.timeouts, s.sampledTo, s.reroutedAt = fresh, now, 0, s.next, s.next
 }
 

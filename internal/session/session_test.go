@@ -234,15 +234,17 @@ func TestSpeedOnLossyAndCappedLinks(t *testing.T) {
 		delay, queue time.Duration
 		loss         float64
 		rate, least  int
+		jitter       time.Duration
 	}{
-		"mobile":       {55 * time.Millisecond, 100 * time.Millisecond, 0.01, 6e6, 3e6},
-		"capped":       {30 * time.Millisecond, 25 * time.Millisecond, 0, 12e6, 10e6},
-		"narrow":       {30 * time.Millisecond, 50 * time.Millisecond, 0, 125e3, 100e3},
-		"far and fast": {100 * time.Millisecond, 50 * time.Millisecond, 0, 12e6, 9e6},
+		"mobile":       {55 * time.Millisecond, 100 * time.Millisecond, 0.01, 6e6, 3e6, 0},
+		"capped":       {30 * time.Millisecond, 25 * time.Millisecond, 0, 12e6, 10e6, 0},
+		"narrow":       {30 * time.Millisecond, 50 * time.Millisecond, 0, 125e3, 100e3, 0},
+		"jittery":      {30 * time.Millisecond, 100 * time.Millisecond, 0, 6e6, 3e6, 20 * time.Millisecond},
+		"far and fast": {100 * time.Millisecond, 50 * time.Millisecond, 0, 12e6, 9e6, 0},
 	} {
 		const seconds, piece = 5, 32 << 10
 		p := connect(1)
-		p.delay, p.loss, p.rate = c.delay, c.loss, c.rate
+		p.delay, p.loss, p.rate, p.jitter = c.delay, c.loss, c.rate, c.jitter
 		data := make([]byte, piece)
 		for range 3 * seconds * c.rate / piece {
 			p.send(p.a, link.Message{Lane: link.Bulk, Data: data})

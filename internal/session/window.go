@@ -40,7 +40,10 @@ type window struct {
 	// slowStart doubles the size in each round trip, until the first sign of a queue.
 	slowStart bool
 	// base is the path's round trip with no queue, and recent the latest samples.
-	base    time.Duration
+	base time.Duration
+	// noise is how much delay above the base has been seen not to be this flow's doing: a radio's jitter, a path that
+	// has got longer, or a queue that others keep full. It is allowed on top of the channel's own.
+	noise   time.Duration
 	recent  [4]time.Duration
 	samples uint8
 
@@ -55,6 +58,8 @@ type window struct {
 	// calm counts the rounds in a row with no queue, and pinnedSince is since when the size has been at its least.
 	calm        int
 	pinnedSince time.Time
+	// pinnedQueue is the longest queue since then.
+	pinnedQueue time.Duration
 
 	// credit is how many bytes the pace allowed as of creditAt.
 	credit   float64
@@ -102,7 +107,7 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 	}
 	w.recent[int(w.samples)%len(w.recent)] = sample
 	w.samples++
-	if w.slowStart && slices.Min(w.recent[:])-w.base > channelLimits[w.channel].queue {
+	if w.slowStart && slices.Min(w.recent[:])-w.base-w.noise > channelLimits[w.channel].queue {
 		// The samples are a round trip old, and the window has doubled since.
 		w.yield(0.5)
 	}
@@ -112,7 +117,7 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 }
 
 func (w *window) endRound(now time.Time) {
-	limits, queue := channelLimits[w.channel], w.roundMin-w.base
+	limits, queue := channelLimits[w.channel], w.roundMin-w.base-w.noise
 	calm, arrived := 0, float64(w.acked)/float64(w.acked+w.lost)
 	switch {
 	case w.lost > 0 && queue > limits.queue/2 && w.size < 2*limits.minWindow:
@@ -123,7 +128,7 @@ func (w *window) endRound(now time.Time) {
 		w.yield(min(0.7, arrived))
 	case queue > limits.queue:
 		// This leaves about half of the allowed queue.
-		w.yield(max(0.5, float64(w.base+limits.queue/2)/float64(w.roundMin)))
+		w.yield(max(0.5, float64(w.base+w.noise+limits.queue/2)/float64(w.roundMin)))
 	case w.slowStart || !w.used && w.size >= limits.minWindow:
 	case queue < limits.queue/2:
 		calm = min(w.calm+1, 8)
@@ -131,20 +136,30 @@ func (w *window) endRound(now time.Time) {
 	default:
 		w.resize(w.size + min(MaxPacket, w.size/8))
 	}
-	switch {
-	case w.size > limits.minWindow:
-		w.pinnedSince = time.Time{}
-	case w.pinnedSince.IsZero():
-		w.pinnedSince = now
-	case now.Sub(w.pinnedSince) > timing.StandingDelay:
-		// The path has got longer, or others keep its queue full. Either way, yielding doesn't help.
-		w.base, w.pinnedSince = w.roundMin, time.Time{}
-	}
+	w.judgeNoise(now)
 	if w.lossyRounds = max(w.lossyRounds-1, 0); w.lost > 0 {
 		w.lossyRounds = lossMemory
 	}
 	w.roundStart, w.roundMin, w.acked, w.lost, w.calm = now, 0, 0, 0, calm
 	w.used, w.wasUsed = false, w.used
+}
+
+// judgeNoise blames the path for a delay that the smallest window doesn't cure, and slowly forgets one that has gone.
+func (w *window) judgeNoise(now time.Time) {
+	queue := w.roundMin - w.base
+	switch {
+	case w.size > 2*channelLimits[w.channel].minWindow || !w.used:
+		if w.pinnedSince = (time.Time{}); queue < w.noise/2 {
+			w.noise -= w.noise / 32
+		}
+	case w.pinnedSince.IsZero():
+		w.pinnedSince, w.pinnedQueue = now, 0
+	case now.Sub(w.pinnedSince) < timing.StandingDelay:
+		w.pinnedQueue = max(w.pinnedQueue, queue)
+	default:
+		w.noise, w.pinnedSince = w.pinnedQueue, time.Time{}
+		w.slowStart = !w.isLossy()
+	}
 }
 
 // paceUntil returns the zero time if a packet may leave now, and otherwise when to ask again.

@@ -26,7 +26,7 @@ const (
 	SteadyQueue = 25 * time.Millisecond
 	BulkQueue   = 3 * time.Millisecond
 	// StandingDelay is how long a delay must survive the smallest window to be taken for the path's own.
-	StandingDelay = 2 * time.Second
+	StandingDelay = time.Second
 
 	// Renewal is the age at which a session in use is replaced, with new keys.
 	Renewal = time.Hour
