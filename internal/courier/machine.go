@@ -21,7 +21,7 @@ const (
 	freshFor = time.Second
 	// trustedFor is how long a confirmed round vouches for the leader. Without a limit an ex-voter could go on answering.
 	trustedFor = time.Minute
-	// minPatience is the shortest silence that makes the device ask what has happened.
+	// minPatience is the shortest wait for an answer to a probe.
 	minPatience = 200 * time.Millisecond
 	// reviewGap is the least time between two passes over all requests.
 	reviewGap = minPatience / 10
@@ -30,6 +30,7 @@ const (
 // Paths is what the machine may look up about the network. [link.Network] provides it.
 type Paths interface {
 	Unsent(to ids.Device, lane link.Lane) int
+	Delivering(to ids.Device, lane link.Lane) bool
 	Delay(peer ids.Device) time.Duration
 	Heard(peer ids.Device) time.Time
 }
@@ -90,7 +91,7 @@ type machine struct {
 func newMachine(now time.Time, mark uint64, voters *wire.Council) *machine {
 	return &machine{
 		quorum:     quorum{council: voters, answers: map[ids.Device]answer{}},
-		rounds:     rounds{born: now, mark: mark},
+		rounds:     rounds{born: now, mark: mark, probed: map[ids.Device]probed{}},
 		deliveries: deliveries{parcels: map[parcelID]*parcel{}, window: window{size: firstWindow}},
 	}
 }
@@ -119,8 +120,8 @@ func (m *machine) review(now time.Time) {
 	for _, l := range []*list.List{&m.line, &m.parked, &m.flying} {
 		each(l, func(d *delivery) { m.reviewDelivery(now, d) })
 	}
-	m.watchLeader(now)
 	m.checkOverdue(now)
+	m.watchLeader(now)
 }
 
 // due reports whether a time has come, and otherwise arranges a review for it.
@@ -183,6 +184,7 @@ func (m *machine) finish(r *request, err error) {
 // forget drops what is known of the voters' state, and all answers to probes that were sent before.
 func (m *machine) forget() {
 	clear(m.answers)
+	clear(m.probed)
 	m.confirmed, m.provenAt, m.clocks = 0, time.Time{}, clocks{}
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
 	m.window.base = 0

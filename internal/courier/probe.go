@@ -16,6 +16,19 @@ import (
 // Reads that arrive while a round is out share the next, which follows after a part of the delay, or minRoundGap at least.
 const roundsPerTrip, minRoundGap = 8, 5 * time.Millisecond
 
+const (
+	// ProbeLife is how long the network tries to deliver a probe, or its answer.
+	ProbeLife = GiveUpAfter + crowdPatience
+	// A voter that has had a probe is asked the same again only after askAgainAfter. If it wins an election meanwhile, it says so unasked.
+	askAgainAfter = answerLife
+)
+
+// probed is the latest probe that was sent to a voter.
+type probed struct {
+	round round
+	need  wire.Probe_Need
+}
+
 // round names a round of probes by when it was sent, in nanoseconds since the machine's birth. No two are equal, and none is 0.
 type round int64
 
@@ -33,8 +46,9 @@ type rounds struct {
 	// retryAt is when the round that is out becomes overdue. retries counts the rounds sent for that reason, in a row.
 	retryAt time.Time
 	retries int
-	// narrow says that only the quickest voters have been asked.
-	narrow bool
+	// narrow says that only the quickest voters have been asked, and partial that some were left out for having a probe already.
+	narrow, partial bool
+	probed          map[ids.Device]probed
 	// insist says that the leader has fallen silent, so the next round has the other voters start their clocks.
 	insist bool
 	// polledAt is when a round was last sent for no request.
@@ -44,6 +58,7 @@ type rounds struct {
 
 	// unansweredSince is when the first round was sent that a majority has yet to answer.
 	unansweredSince time.Time
+	lookedUpAt      time.Time
 	// strangers were found at relays. They are probed, but believed only for what they prove.
 	strangers []ids.Device
 }
@@ -62,6 +77,9 @@ func (r *rounds) restartSearch() { r.asked, r.retries, r.narrow = 0, 0, false }
 
 func (m *machine) roundConfirmed(now time.Time) {
 	m.retries, m.insist, m.retryAt = 0, false, now.Add(m.probePatience())
+	if m.partial {
+		m.asked = 0 // the latest round can't be counted on
+	}
 }
 
 // probePatience is how long a round may take. With no estimate of the delay, a handshake is likely to come first.
@@ -102,7 +120,7 @@ func (m *machine) probe(now time.Time) {
 	case m.asked <= m.confirmed:
 		m.startSearch(now)
 	case !now.Before(m.retryAt):
-		m.retry(now)
+		m.retry(now, need)
 	case need <= m.asked || m.retries > 0:
 	case now.Before(nextRound):
 		m.wakeBy(nextRound)
@@ -128,32 +146,55 @@ func (m *machine) firstTry(now time.Time) {
 		need = wire.Probe_INSISTENT
 	}
 	m.budget.earn()
-	m.asked = m.sendRound(now, targets, need)
+	m.askFor(now, targets, need, func(d ids.Device) bool {
+		return now.Sub(m.timeOf(m.probed[d].round)) < m.probePatience() || !m.isDelivering(now, d)
+	})
 }
 
-// retry asks every voter again. Widening a narrow round is free, since it is the first try for those that were spared.
-func (m *machine) retry(now time.Time) {
+// askFor sends a round for the requests to those of the voters that are worth asking.
+func (m *machine) askFor(now time.Time, voters []ids.Device, need wire.Probe_Need, worthAsking func(ids.Device) bool) {
+	targets := slices.DeleteFunc(slices.Clone(voters), func(d ids.Device) bool { return !worthAsking(d) })
+	m.asked, m.partial = m.sendRound(now, targets, need), len(targets) < len(voters)
+}
+
+// isDelivering reports whether the network may still be trying to bring a voter its latest probe.
+func (m *machine) isDelivering(now time.Time, d ids.Device) bool {
+	sent := m.probed[d].round
+	return sent > m.answers[d].round && now.Sub(m.timeOf(sent)) < ProbeLife && m.paths.Delivering(d, link.Early)
+}
+
+// worthAsking reports whether another probe could get more from a voter than its last one has, or will.
+func (m *machine) worthAsking(now time.Time, d ids.Device, wanted round, need wire.Probe_Need) bool {
+	last := m.probed[d]
+	old := last.round == 0 || now.Sub(m.timeOf(last.round)) >= max(askAgainAfter, m.probePatience())
+	if last.round > m.answers[d].round {
+		return old && !m.isDelivering(now, d)
+	}
+	return old || last.round < wanted || last.need < need
+}
+
+// retry follows up an overdue round. Widening a narrow one is free, since it is the first try for those that were spared.
+func (m *machine) retry(now time.Time, wanted round) {
 	m.measureDelay()
-	answered := func(d ids.Device) bool { return m.answers[d].round >= m.asked }
-	unsent := func(d ids.Device) bool { return !answered(d) && m.paths.Unsent(d, link.Early) > 0 }
 	patience := m.probePatience()
-	if m.narrow && now.Sub(m.timeOf(m.asked)) < GiveUpAfter/2 && !slices.ContainsFunc(m.quickest, func(d ids.Device) bool { return !unsent(d) }) {
-		m.retryAt = now.Add(patience) // only handshakes hold it up, and asking the rest would add to those
+	arrived := func(d ids.Device) bool { return !m.isDelivering(now, d) }
+	if m.narrow && !slices.ContainsFunc(m.quickest, arrived) && now.Sub(m.timeOf(m.asked)) < GiveUpAfter/2 {
+		m.retryAt = now.Add(patience) // it is this device's own path that is slow, and asking the rest would load it more
 		return
 	}
-	if m.narrow || m.budget.spend(now) {
-		need, voters := wire.Probe_EXPECTANT, council.Devices(m.council)
-		leads := func(d ids.Device) bool { return answered(d) && m.answers[d].GetLeading() }
-		if m.insist || m.answering(now) > 0 && (m.retries > 0 || !slices.ContainsFunc(voters, leads)) {
-			need = wire.Probe_INSISTENT
-		}
-		if !m.narrow {
-			voters = slices.DeleteFunc(voters, unsent) // a second probe would only queue behind the first
-		}
-		m.asked = m.sendRound(now, voters, need)
+	need, voters := wire.Probe_EXPECTANT, council.Devices(m.council)
+	leads := func(d ids.Device) bool { return m.answers[d].round >= wanted && m.answers[d].GetLeading() }
+	if m.insist || m.answering(now) > 0 && (m.retries > 0 || !slices.ContainsFunc(voters, leads)) {
+		need = wire.Probe_INSISTENT
+	}
+	worthAsking := func(d ids.Device) bool { return m.worthAsking(now, d, wanted, need) }
+	if slices.ContainsFunc(voters, worthAsking) && (m.narrow || m.budget.spend(now)) {
+		m.askFor(now, voters, need, worthAsking)
+	} else {
+		m.lookUpIfLost(now, need)
 	}
 	m.retries, m.narrow = m.retries+1, false
-	pause := task.Backoff(m.retries, patience, max(patience, freshFor*3/4))
+	pause := task.Backoff(m.retries, patience, max(patience, askAgainAfter/4))
 	m.retryAt = now.Add(pause + m.jitter(pause/3))
 }
 
@@ -172,37 +213,46 @@ func (m *machine) expectWrite(now time.Time) (proven bool) {
 	return proven
 }
 
-// poll asks every voter how things stand, for no request, unless a round has just been sent.
+// poll asks the voters how things stand, for no request, unless a round has just been sent.
 func (m *machine) poll(now time.Time, need wire.Probe_Need) {
-	last := m.polledAt
-	if m.asked > m.confirmed {
-		last = latest(last, m.timeOf(m.asked))
+	if now.Sub(latest(m.polledAt, m.timeOf(m.asked))) < m.probePatience() {
+		return
 	}
-	if now.Sub(last) >= max(minPatience, 2*m.delay) {
-		m.polledAt = now
-		m.sendRound(now, council.Devices(m.council), need)
-	}
+	m.polledAt = now
+	m.sendRound(now, slices.DeleteFunc(council.Devices(m.council), func(d ids.Device) bool { return !m.worthAsking(now, d, m.issued+1, need) }), need)
 }
 
-// introduce probes a device that may know of newer voters.
+// introduce probes a device that may know of newer voters, or a voter that has been found at another relay.
 func (m *machine) introduce(now time.Time, d ids.Device) {
-	if len(m.strangers) >= council.MaxVoters {
-		m.strangers = m.strangers[1:]
-	}
 	if !council.Has(m.council, d) && !slices.Contains(m.strangers, d) {
-		m.strangers = append(m.strangers, d)
+		m.strangers = append(m.strangers[max(len(m.strangers)+1-council.MaxVoters, 0):], d)
 	}
-	m.sendProbes(now, []ids.Device{d}, wire.Probe_INSISTENT)
+	if !m.isDelivering(now, d) {
+		m.sendProbes(now, []ids.Device{d}, wire.Probe_INSISTENT)
+	}
 }
 
-// sendRound also turns to the relays and to strangers, once most voters have been silent for long.
 func (m *machine) sendRound(now time.Time, targets []ids.Device, need wire.Probe_Need) round {
-	if m.unansweredSince.IsZero() {
-		m.unansweredSince = now
-	} else if now.Sub(m.unansweredSince) > max(freshFor, 2*m.delay) && m.answering(now) < council.Majority(m.council) {
-		targets, m.strangers, m.lookUp = slices.Concat(targets, m.strangers), nil, true
-	}
+	m.lookUpIfLost(now, need)
+	m.unansweredSince = earliest(m.unansweredSince, now)
 	return m.sendProbes(now, targets, need)
+}
+
+// lookUpIfLost turns to the relays and to strangers once most voters have long been silent. It waits longer while the
+// network is still trying to reach one, which may only be slow.
+func (m *machine) lookUpIfLost(now time.Time, need wire.Probe_Need) {
+	wait := max(freshFor, 2*m.delay)
+	if slices.ContainsFunc(council.Devices(m.council), func(d ids.Device) bool { return m.isDelivering(now, d) }) {
+		wait = max(wait, GiveUpAfter*5/8)
+	}
+	lost := !m.unansweredSince.IsZero() && now.Sub(m.unansweredSince) > wait && m.answering(now) < council.Majority(m.council)
+	if !lost || now.Sub(m.lookedUpAt) < askAgainAfter {
+		return
+	}
+	if m.lookUp, m.lookedUpAt = true, now; len(m.strangers) > 0 {
+		m.sendProbes(now, m.strangers, need)
+		m.strangers = nil
+	}
 }
 
 func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Probe_Need) round {
@@ -213,10 +263,13 @@ func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Prob
 		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.writingAt) < freshFor,
 	}
 	for _, d := range targets {
+		if council.Has(m.council, d) {
+			m.probed[d] = probed{m.issued, need}
+		}
 		m.messages = append(m.messages, Message{
 			To: d, Lane: link.Early, Envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}},
 			// A newer probe replaces an older one that asks as much.
-			Deadline: now.Add(GiveUpAfter + crowdPatience), Key: (m.mark + uint64(need)) | 1<<63,
+			Deadline: now.Add(ProbeLife), Key: (m.mark + uint64(need)) | 1<<63,
 		})
 	}
 	return m.issued

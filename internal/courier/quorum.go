@@ -68,6 +68,7 @@ func (m *machine) adopt(next *wire.Council) bool {
 		m.dropRoute()
 	}
 	m.council, m.quickest = next, nil
+	clear(m.probed)
 	for d, a := range m.answers {
 		if !m.isVoter(d, a.Standing) {
 			delete(m.answers, d)

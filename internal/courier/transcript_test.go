@@ -27,7 +27,7 @@ import (
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
 //	read; find; poll; warm; fed; forget; crowded; drain-budget
 //	council voters=(V, ...)
-//	standing V round=N [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied]]
+//	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied]]
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing]; verdict V [busy] [not-leading]
 //	give-up tx=TX
 //	wait d=D
@@ -61,6 +61,7 @@ type story struct {
 	heard      map[ids.Device]time.Time
 	unsent     map[[2]int]int
 	rounds     []uint64
+	latest     map[ids.Device]int // the round that each voter was last sent
 	deliveries []*delivery
 	// endings say what became of each request.
 	endings map[*request]func() string
@@ -71,6 +72,8 @@ func (s *story) Heard(d ids.Device) time.Time   { return s.heard[d] }
 func (s *story) Unsent(d ids.Device, lane link.Lane) int {
 	return s.unsent[[2]int{int(d[0]), int(lane)}]
 }
+
+func (s *story) Delivering(d ids.Device, lane link.Lane) bool { return s.Unsent(d, lane) > 0 }
 
 func arg[T any](s *story, key string, otherwise T) T {
 	s.line.MaybeScanArgs(s.t, key, &otherwise)
@@ -124,7 +127,7 @@ func (s *story) play() {
 func (s *story) start() {
 	*s = story{
 		t: s.t, line: s.line, now: time.Unix(1e9, 0),
-		heard: map[ids.Device]time.Time{}, unsent: map[[2]int]int{}, endings: map[*request]func() string{},
+		latest: map[ids.Device]int{}, heard: map[ids.Device]time.Time{}, unsent: map[[2]int]int{}, endings: map[*request]func() string{},
 	}
 	var voters []ids.Device
 	for i := range arg(s, "voters", 3) {
@@ -166,7 +169,7 @@ func (s *story) standingOf(d ids.Device, r int, leading bool) *wire.Standing {
 
 func (s *story) standing() {
 	from := s.sender()
-	standing := s.standingOf(from, arg(s, "round", 0), s.line.HasArg("leading"))
+	standing := s.standingOf(from, arg(s, "round", s.latest[from]), s.line.HasArg("leading"))
 	standing.Voters = arg(s, "voters", standing.GetVoters())
 	if s.line.HasArg("denied") {
 		standing.Denial = &wire.Failure{Code: string(failure.Removed), Message: "removed"}
@@ -282,6 +285,7 @@ func (s *story) text(m Message) (text string) {
 		if !slices.Contains(s.rounds, p.GetSent()) {
 			s.rounds = append(s.rounds, p.GetSent())
 		}
+		s.latest[m.To] = len(s.rounds)
 		text = fmt.Sprint("round ", len(s.rounds), " ", strings.ToLower(p.GetNeed().String()))
 		if p.GetReading() {
 			text += " reading"

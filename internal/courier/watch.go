@@ -16,6 +16,10 @@ import (
 // maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
 const maxWait = 15 * time.Second
 
+// minSilence is the shortest silence after which the leader is asked after. The other voters take longer than that to
+// replace one, so asking sooner would gain nothing.
+const minSilence = 450 * time.Millisecond
+
 // watch is the state of the wait for a delivery's verdicts.
 type watch struct {
 	checkAt time.Time
@@ -29,7 +33,7 @@ type watch struct {
 
 // verdictPatience is how long a verdict may take before the leader is asked after: its way there and back, and a quorum's.
 func (m *machine) verdictPatience() time.Duration {
-	return max(minPatience, 3*m.delay, 2*m.window.base)
+	return max(minSilence, 3*m.delay, 2*m.window.base)
 }
 
 // checkPatience is longer than any queue that the window and the leader allow.

@@ -99,6 +99,8 @@ type Network interface {
 	Send(to ids.Device, m Message)
 	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave.
 	Unsent(to ids.Device, lane Lane) int
+	// Delivering reports whether any message of a lane to a peer has neither been acknowledged nor given up.
+	Delivering(to ids.Device, lane Lane) bool
 	// Delay returns the smoothed round trip to a peer, or zero if it is not known. It outlasts sleep.
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.

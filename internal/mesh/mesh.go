@@ -148,6 +148,18 @@ func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
 	})
 }
 
+// Delivering implements [link.Network].
+func (m *Mesh) Delivering(to ids.Device, lane link.Lane) bool {
+	return aboutPeer(m, to, func(p *peer) bool {
+		for _, c := range p.circuits {
+			if c.Delivering(lane) {
+				return true
+			}
+		}
+		return p.queue.Bytes(lane) > 0
+	})
+}
+
 // Delay implements [link.Network].
 func (m *Mesh) Delay(device ids.Device) time.Duration {
 	return aboutPeer(m, device, func(p *peer) time.Duration { return p.delay })

@@ -152,6 +152,11 @@ func (s *Session) Busy() bool {
 // Unsent is how much of the message that a lane is cutting up has yet to leave.
 func (s *Session) Unsent(lane link.Lane) int { return len(s.out[lane].rest) }
 
+// Delivering reports whether a lane has begun a message that is not yet settled.
+func (s *Session) Delivering(lane link.Lane) bool {
+	return len(s.out[lane].open) > 0 || s.out[lane].cutting != nil
+}
+
 // TakeResent returns how many bytes have been sent again since it was last called.
 func (s *Session) TakeResent() (bytes int) {
 	for l := range s.out {

@@ -51,6 +51,7 @@ func (s *Strand) sources(failed bool) []ids.Device {
 // probeSoon asks the voters how things stand without waking them, and at most a few times a second.
 func (s *Strand) probeSoon() {
 	s.once(&s.chores.probe, func(ctx context.Context) {
+		task.Sleep(ctx, firstRetry/10) // a request's own round is often about to leave, and will do
 		s.courier.Probe(wire.Probe_CURIOUS)
 		task.Sleep(ctx, 2*max(firstRetry, s.courier.Lag()))
 	})

@@ -2,9 +2,11 @@ package strand
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/wire"
@@ -33,7 +35,7 @@ func (s *Strand) receiveProbe(from ids.Device, a asker) {
 		default:
 			v.group.Warm()
 		}
-		if q := s.sequencer.Load(); q == nil {
+		if q := s.sequencer.Load(); q == nil || !v.group.Status().Leading {
 			s.noteAsker(from, a)
 		} else if p.GetWriting() {
 			defer q.Warm()
@@ -82,7 +84,12 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
 	}
-	send := func() { s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}}) }
+	send := func() {
+		s.post(courier.Message{
+			To: to, Lane: link.Urgent, Envelope: &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}},
+			Deadline: time.Now().Add(courier.ProbeLife), Key: binary.BigEndian.Uint64(s.id[:]) | 1, // a newer answer replaces an older one
+		})
+	}
 	if !standing.GetLeading() || !a.probe.GetReading() {
 		send()
 		return

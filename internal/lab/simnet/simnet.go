@@ -157,6 +157,13 @@ func (p *port) Unsent(to ids.Device, lane link.Lane) int {
 	return int(float64(len(through.leaving.message)) * float64(time.Until(through.leaving.due)) / float64(through.leaving.due.Sub(through.began)))
 }
 
+// Delivering knows of a loss at once, since nothing here is resent.
+func (p *port) Delivering(to ids.Device, lane link.Lane) bool {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	return p.pipes[pipeName{to, lane}] != nil
+}
+
 // Delay adds up the latest delay in each direction, once the peer has been heard.
 func (p *port) Delay(peer ids.Device) time.Duration {
 	p.net.mu.Lock()
