@@ -99,6 +99,10 @@ func (d *delivery) id(p *parcel) parcelID {
 	return parcelID{d.submit.GetIncarnation(), p.tx.GetSequence()}
 }
 
+func (d *delivery) isPatient() bool {
+	return d.deadline.IsZero() || d.deadline.Sub(d.began) > wire.PatientFor
+}
+
 // moveTo puts a delivery at the back of a list, or in none.
 func (d *delivery) moveTo(l *list.List) {
 	if d.list != nil {
@@ -180,6 +184,9 @@ func (m *machine) dispatch(now time.Time) {
 		d := deliveryAt(m.line.Front())
 		m.window.drain(now, m.clocks.ticks.msAt(now))
 		room, next := m.window.room(now)
+		if d.isPatient() && !now.Before(m.standingUntil) {
+			room = max(room, patientWindow-m.window.used)
+		}
 		if now.Before(m.heldUntil) {
 			room, next = 0, m.heldUntil
 		}
@@ -205,6 +212,9 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		return false
 	}
 	if !standing {
+		if d.isPatient() && m.line.Len() <= wire.PatientCallers {
+			return false
+		}
 		// After a passing stall, a prompt verdict ends the congestion before the goal has passed.
 		at = latest(d.began.Add(burstWait), m.window.congestedSince.Add(m.window.goal()))
 	}

@@ -8,6 +8,8 @@ import (
 
 const (
 	firstWindow, minWindow = 16, 1.0 / 8
+	// patientWindow is the least for patient callers while the line doesn't stand. The wait may be none of their doing.
+	patientWindow = 8
 	// queueTarget is how long the verdicts of a device with many in flight may spend in queues, wherever those are.
 	queueTarget = 100 * time.Millisecond
 	// drainEvery is how often congested devices let the queue empty.

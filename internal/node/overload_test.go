@@ -156,13 +156,36 @@ func TestABusyDeviceSoonTakesALongerPathAsItIs(t *testing.T) {
 	})
 }
 
+func TestAFixedNumberOfPatientCallersIsNeverRefused(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		leader, phone := c.devices[0], c.devices[1]
+		leader.slowTo(25)
+		var callers sync.WaitGroup
+		for range 50 {
+			callers.Go(func() {
+				for range 10 {
+					if _, err := phone.exec(increment); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+// slowTo restarts a device with one core, which runs so many transactions a second.
+func (d *device) slowTo(perSecond time.Duration) {
+	d.stop()
+	d.cores = &sequencer.Cores{Count: 1, Work: func() { time.Sleep(time.Second / perSecond) }}
+	d.start()
+}
+
 func TestASlowLeaderServesAModestMemberBesideAFlood(t *testing.T) {
 	const capacity, pulse = 200, 5 * time.Second
 	run(t, 1, 5, func(c *cluster) {
 		leader, modest, greedy := c.devices[0], c.devices[1:2], c.devices[2:]
-		leader.stop()
-		leader.cores = &sequencer.Cores{Count: 1, Work: func() { time.Sleep(time.Second / capacity) }}
-		leader.start()
+		leader.slowTo(capacity)
 		var running, offering sync.WaitGroup
 		var small *tally
 		c.offer(c.devices[1:], capacity/2, 2*time.Second, &running)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // The leader admits by waiting time. Members are served in turn, so a line grows only if its member sends more than
@@ -60,6 +61,14 @@ func (j *job) sheddable() bool {
 	return !j.submit.GetOrdered() && !j.submit.GetChain() && !j.tx.GetCancel() && j.tx.GetOp() == nil && j.tried == nil
 }
 
+// spared returns how many of its line's newest a job must be behind to be refused for its wait.
+func (j *job) spared(clockMs int64) int {
+	if j.expired(clockMs + wire.PatientFor.Milliseconds()) {
+		return spared
+	}
+	return wire.PatientCallers
+}
+
 // expired is never true of a write whose bytes are being staged, which only its own run clears away.
 func (j *job) expired(clockMs int64) bool {
 	deadline := j.submit.GetDeadlineMs()
@@ -80,7 +89,7 @@ func (s *Sequencer) admit(member string, j *job) error {
 		return errExpired
 	}
 	j.arrived = s.waitingClock(time.Now())
-	if l := s.queue.lines[member]; l != nil && len(l.jobs) >= spared && j.sheddable() && s.queue.queued[j.id()] == nil &&
+	if l := s.queue.lines[member]; l != nil && len(l.jobs) >= j.spared(s.ClockMs()) && j.sheddable() && s.queue.queued[j.id()] == nil &&
 		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= standingWait {
 		return errOverloaded
 	}
@@ -100,7 +109,7 @@ func (s *Sequencer) sweep() {
 	s.mu.Lock()
 	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
 	late := s.queue.remove(func(l *line, j *job, newer int) bool {
-		return newer >= spared && l.waited(j, clock) >= maxWait && j.sheddable()
+		return l.waited(j, clock) >= maxWait && j.sheddable() && newer >= j.spared(soonMs)
 	})
 	expired := s.queue.remove(func(l *line, j *job, newer int) bool {
 		onTrial := l.paused && newer == len(l.jobs)-1

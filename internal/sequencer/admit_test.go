@@ -54,7 +54,7 @@ func (c *counter) wantRefused(t *testing.T, after time.Duration, want ...uint64)
 
 func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, direct := newCounter(t), new(wire.Submit)
+		c, direct := newCounter(t), &wire.Submit{DeadlineMs: wire.PatientFor.Milliseconds()}
 		for sequence := range uint64(spared) {
 			if err := c.offer("ada", 10+sequence, direct); err != nil {
 				t.Fatal(err)
@@ -68,10 +68,22 @@ func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 			t.Errorf("another member got %v, and a queued write %v", other, queued)
 		}
 		c.wantRefused(t, maxWait-standingWait+sweepEvery, 10)
-		c.wantRefused(t, time.Minute, 10) // however long the leader takes, a member's last few wait for it
+		c.wantRefused(t, 3*time.Second, 10) // however long the leader takes, a member's last few wait for it
 		if missing := c.Missing(ids.Device{}, &wire.Check{Transactions: []*wire.TransactionId{{Sequence: 10}, {Sequence: 4}}}); len(missing) != 1 {
 			t.Errorf("missing: %v", missing)
 		}
+	})
+}
+
+func TestPatientCallersWaitUnlessThereAreTooMany(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCounter(t)
+		for sequence := range uint64(wire.PatientCallers + 1) {
+			if err := c.offer("ada", 1+sequence, new(wire.Submit)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.wantRefused(t, time.Minute, 1)
 	})
 }
 
