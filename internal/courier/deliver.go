@@ -85,8 +85,9 @@ type deliveries struct {
 	abandoned []parcelID
 	lingering []*orphan
 	window    window
-	// heldUntil is when the leader said to come back, and standingUntil until when the line counts as a standing one.
-	heldUntil, standingUntil time.Time
+	shedding
+	// heldUntil is when the leader said to come back.
+	heldUntil time.Time
 	// appointment is when the leader said that it would take this device's backlog of queued writes.
 	appointment time.Time
 	// busyAt is when the leader last said that long work holds it up.
@@ -97,10 +98,6 @@ type deliveries struct {
 
 func (d *delivery) id(p *parcel) parcelID {
 	return parcelID{d.submit.GetIncarnation(), p.tx.GetSequence()}
-}
-
-func (d *delivery) isPatient() bool {
-	return d.deadline.IsZero() || d.deadline.Sub(d.began) > wire.PatientFor
 }
 
 // moveTo puts a delivery at the back of a list, or in none.
@@ -181,10 +178,11 @@ func (m *machine) dispatch(now time.Time) {
 	})
 	for m.line.Len() > 0 && m.proven(now, deliveryAt(m.line.Front()).began) {
 		m.expireOrphans(now)
+		m.window.strict = m.window.strict && now.Before(m.standingUntil.Add(strictAfter))
 		d := deliveryAt(m.line.Front())
-		m.window.drain(now, m.clocks.ticks.msAt(now))
+		m.window.drain(now, m.clocks.ticks.msAt(now), m.stands(now) || m.line.Len() >= freeBurst)
 		room, next := m.window.room(now)
-		if d.isPatient() && !now.Before(m.standingUntil) {
+		if d.isPatient() && !m.stands(now) {
 			room = max(room, patientWindow-m.window.used)
 		}
 		if now.Before(m.heldUntil) {
@@ -201,40 +199,6 @@ func (m *machine) dispatch(now time.Time) {
 			return
 		}
 	}
-}
-
-// shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
-// A line begins to stand only while the path is congested:
-// a window that is still opening, or a leader that has paused, is no overload.
-func (m *machine) shed(now time.Time, d *delivery) bool {
-	at, standing := d.began.Add(standingWait), now.Before(m.standingUntil)
-	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) {
-		return false
-	}
-	if !standing {
-		if d.isPatient() && m.line.Len() <= wire.PatientCallers {
-			return false
-		}
-		// After a passing stall, a prompt verdict ends the congestion before the goal has passed.
-		at = latest(d.began.Add(burstWait), m.window.congestedSince.Add(m.window.goal()))
-	}
-	if now.Before(at) {
-		m.wakeBy(at)
-		return false
-	}
-	m.standingUntil = now.Add(freshFor)
-	m.end(now, d, m.withRetryAfter(failure.New(failure.Overloaded,
-		"this device is sending transactions faster than the strand can commit them; this one was not sent")))
-	return true
-}
-
-// withRetryAfter spreads out the times at which refused callers come back.
-func (m *machine) withRetryAfter(e *failure.Error) *failure.Error {
-	if e.Code == failure.Overloaded {
-		e.RetryAfter = max(e.RetryAfter, burstWait/2)
-		e.RetryAfter += m.jitter(2 * e.RetryAfter)
-	}
-	return e
 }
 
 func (m *machine) send(now time.Time, d *delivery) {

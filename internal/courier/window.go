@@ -18,10 +18,6 @@ const (
 	// Whatever the window, a device may send one transaction each freeEvery, and save up freeBurst of those.
 	// So someone who pays by hand on a bad link is never held back.
 	freeEvery, freeBurst = 2 * time.Second, 4
-
-	// While the path is congested a transaction waits burstWait for room. Once one has waited that long in vain,
-	// the line is a standing one, and the rest wait only standingWait.
-	burstWait, standingWait = 400 * time.Millisecond, 50 * time.Millisecond
 )
 
 // window bounds the transactions in flight. It needn't know whether the bottleneck is the leader, a relay or a link:
@@ -54,6 +50,8 @@ type window struct {
 	mostUsed    int
 	refused     bool
 
+	// strict says that the line has stood for strictAfter.
+	strict bool
 	// congestedSince is zero unless the latest period had a queue.
 	congestedSince time.Time
 }
@@ -66,7 +64,7 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 	goal := w.goal()
 	// Once no answer has come for longer than the goal, more could only lengthen a queue that the window knows nothing of yet.
 	if w.used > 0 && now.Sub(w.movedAt) > goal {
-		w.size = min(w.size, float64(w.used))
+		w.size = min(w.size, float64(max(w.used, freeBurst)))
 	}
 	size := w.size
 	if w.newest > goal {
@@ -85,9 +83,9 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 }
 
 // drain tells a queue from a path that has grown longer. The base becomes the shortest wait of each span in turn, but a
-// queue that stood for a whole span would raise it, and so the goal, step by step. So all congested devices pause together,
+// queue that stood for a whole span would raise it, and so the goal, step by step. So all that are being held back pause together,
 // by the leader's clock, and the queue empties once in every span.
-func (w *window) drain(now time.Time, leaderMs int64) {
+func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	span, into := leaderMs/drainEvery.Milliseconds(), time.Duration(leaderMs)*time.Millisecond%drainEvery
 	if span == w.span {
 		return
@@ -104,7 +102,7 @@ func (w *window) drain(now time.Time, leaderMs int64) {
 	w.base = max(w.base, least)
 	w.measured = measured
 	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
-	if !w.congestedSince.IsZero() && now.Sub(w.sentAt) <= freeEvery { // after a longer rest, it knows of no queue
+	if limiting && !w.congestedSince.IsZero() && now.Sub(w.sentAt) <= freeEvery { // after a longer rest, it knows of no queue
 		w.measuring = true
 		pause := min(w.newest, freshFor)
 		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)
@@ -121,12 +119,17 @@ func (w *window) take(now time.Time) {
 
 func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }
 
-// goal is the wait for a verdict below which the window grows, and above which it shrinks. A device with one transaction
-// in flight puts up with three times the queue that one with very many does. All who share a queue see the same wait,
-// so the busiest hold back first, and their shares even out.
+// goal is the wait for a verdict below which the window grows, and above which it shrinks. A device with few transactions
+// in flight puts up with a longer queue than one with many. All who share a queue see the same wait, so the busiest
+// hold back first, and their shares even out. Most delays are not of the payments' making and pass by themselves,
+// so a device puts up with more still until an overload has lasted.
 func (w *window) goal() time.Duration {
-	inUse := max(min(w.size, float64(w.mostUsed)), 1)
-	return w.base + max(time.Duration(float64(queueTarget)*(1+2/math.Sqrt(inUse))), w.base/2)
+	leeway := 1 / math.Sqrt(max(min(w.size, float64(w.mostUsed)), 1))
+	times := min(1+8*leeway, 5)
+	if w.strict {
+		times = 1 + 2*leeway
+	}
+	return w.base + max(time.Duration(times*float64(queueTarget)), w.base/2)
 }
 
 // answered takes the wait for a verdict.
@@ -151,7 +154,7 @@ func (w *window) endPeriod(now, sent time.Time) {
 		return
 	}
 	w.size = max(w.nextSize(), minWindow)
-	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > (w.base+w.goal())/2)
+	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > w.base+max(queueTarget, w.base/4))
 	w.periodBegan, w.answers, w.mostUsed, w.refused = now, 0, w.used, false
 }
 

@@ -156,21 +156,45 @@ func TestABusyDeviceSoonTakesALongerPathAsItIs(t *testing.T) {
 	})
 }
 
+// The delays have nothing to do with the payments, so holding those back would gain nothing.
+func TestSpellsOfDelayRefuseNothingAtAnOrdinaryLoad(t *testing.T) {
+	run(t, 3, 4, func(c *cluster) {
+		var running sync.WaitGroup
+		dice, extra, until := rand.New(rand.NewPCG(2, 2)), time.Duration(0), time.Now()
+		c.net.SetFate(func(_, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			if time.Now().After(until) {
+				extra, until = time.Duration(dice.Int64N(int64(500*time.Millisecond))), time.Now().Add(time.Second)
+			}
+			if slices.ContainsFunc(c.devices[3:], func(d *device) bool { return d.id == to }) {
+				return oneWay + extra, false
+			}
+			return oneWay, false
+		})
+		all := c.offer(c.devices[3:], 40, time.Minute, &running)
+		if running.Wait(); all.committed != all.offered || all.good < all.offered*99/100 {
+			t.Errorf("of %d payments, %d committed and %d were good", all.offered, all.committed, all.good)
+		}
+	})
+}
+
 func TestAFixedNumberOfPatientCallersIsNeverRefused(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		leader, phone := c.devices[0], c.devices[1]
-		leader.slowTo(25)
+		leader.slowTo(100)
 		var callers sync.WaitGroup
-		for range 50 {
+		var refused atomic.Int64
+		for range 300 {
 			callers.Go(func() {
-				for range 10 {
+				for range 3 {
 					if _, err := phone.exec(increment); err != nil {
-						t.Error(err)
+						refused.Add(1)
 					}
 				}
 			})
 		}
-		callers.Wait()
+		if callers.Wait(); refused.Load() > 0 {
+			t.Errorf("%d payments failed", refused.Load())
+		}
 	})
 }
 

@@ -18,6 +18,8 @@ const (
 	maxWait = 2 * standingWait
 	// A member's newest few are never refused for their wait: it can't be their doing, and there is nothing newer to serve.
 	spared = 4
+	// Patient callers are left to their device, which can tell a burst from an overload, unless there are very many.
+	sparedIfPatient = 1024
 	// sweepEvery is how often lines are searched for those, and for transactions whose deadlines are near.
 	sweepEvery = standingWait / 8
 )
@@ -66,7 +68,7 @@ func (j *job) spared(clockMs int64) int {
 	if j.expired(clockMs + wire.PatientFor.Milliseconds()) {
 		return spared
 	}
-	return wire.PatientCallers
+	return sparedIfPatient
 }
 
 // expired is never true of a write whose bytes are being staged, which only its own run clears away.

@@ -78,7 +78,7 @@ func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 func TestPatientCallersWaitUnlessThereAreTooMany(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCounter(t)
-		for sequence := range uint64(wire.PatientCallers + 1) {
+		for sequence := range uint64(sparedIfPatient + 1) {
 			if err := c.offer("ada", 1+sequence, new(wire.Submit)); err != nil {
 				t.Fatal(err)
 			}

@@ -24,9 +24,8 @@ type Sender func(to ids.Device, lane link.Lane, e *Envelope)
 // MaxUrgentBytes is the size of the largest transactions or results that may overtake other traffic.
 const MaxUrgentBytes = 32 << 10
 
-// A caller is patient if it has no deadline within PatientFor. A program with a fixed number of such callers slows down with
-// the strand, and a refusal would only give it an error to handle. So up to PatientCallers of them are left to wait.
-const PatientFor, PatientCallers = 5 * time.Second, 128
+// PatientFor is how long a caller is taken to be willing to wait, if it has no earlier deadline. Such a one is called patient.
+const PatientFor = 5 * time.Second
 
 // LaneFor returns the lane for transactions or results of a size.
 func LaneFor(bytes int) link.Lane {

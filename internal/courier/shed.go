@@ -1,0 +1,93 @@
+package courier
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A burst waits for room, and so do a fixed number of callers, who slow down with the strand by themselves. Refusing those
+// would only give a program errors to handle. Transactions are refused only from a standing line: one that goes on
+// growing while the path is congested, so that some must fail whatever is done.
+const (
+	// No line stands before its oldest has waited burstWait. In one that does, each waits only standingWait.
+	burstWait, standingWait = 400 * time.Millisecond, 50 * time.Millisecond
+	// patientLine is how many patient callers may wait, however their line grows.
+	patientLine = 128
+	// After a line has stood for strictAfter, the window aims at a shorter queue.
+	strictAfter = 1500 * time.Millisecond
+)
+
+// shedding is what is known of the line's recent past.
+type shedding struct {
+	// The line stands between these times.
+	standingSince, standingUntil time.Time
+	// most is how many callers have waited at once since the line formed, as of measuredAt.
+	// growing says that the measurement raised it by more than a fixed number of callers comes and goes.
+	most       int
+	measuredAt time.Time
+	growing    bool
+}
+
+func (s *shedding) stands(now time.Time) bool { return now.Before(s.standingUntil) }
+
+func (s *shedding) measure(now time.Time, callers int) {
+	switch gap := now.Sub(s.measuredAt); {
+	case gap > freshFor:
+		s.growing, s.most, s.measuredAt = false, callers, now
+	case gap >= burstWait/4:
+		s.growing, s.most, s.measuredAt = callers > s.most+s.most/16, max(s.most, callers), now
+	}
+}
+
+func (d *delivery) isPatient() bool {
+	return d.deadline.IsZero() || d.deadline.Sub(d.began) > wire.PatientFor
+}
+
+// shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
+// A window that is still opening, or a leader that has paused, is no congestion.
+func (m *machine) shed(now time.Time, d *delivery) bool {
+	m.measure(now, m.line.Len()+m.window.used)
+	at, standing := d.began.Add(standingWait), m.stands(now)
+	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) {
+		return false
+	}
+	if !standing {
+		// After a passing stall, a prompt verdict ends the congestion within a round trip.
+		at = latest(d.began.Add(m.longestWait(d)), m.window.congestedSince.Add(m.window.base+queueTarget))
+		m.wakeBy(now.Add(burstWait / 4))
+	}
+	if now.Before(at) {
+		m.wakeBy(at)
+		return false
+	}
+	if !standing && !m.window.strict {
+		m.standingSince = now
+	}
+	m.most = 0
+	m.standingUntil, m.window.strict = now.Add(freshFor), now.Sub(m.standingSince) > strictAfter
+	m.end(now, d, m.withRetryAfter(failure.New(failure.Overloaded,
+		"this device is sending transactions faster than the strand can commit them; this one was not sent")))
+	return true
+}
+
+// longestWait is how long the oldest in a congested line may wait before the line counts as a standing one.
+func (m *machine) longestWait(d *delivery) time.Duration {
+	switch {
+	case m.growing && (!d.isPatient() || m.line.Len() > patientLine):
+		return burstWait
+	case d.isPatient():
+		return wire.PatientFor
+	}
+	return max(d.deadline.Sub(d.began)/2, burstWait)
+}
+
+// withRetryAfter spreads out the times at which refused callers come back.
+func (m *machine) withRetryAfter(e *failure.Error) *failure.Error {
+	if e.Code == failure.Overloaded {
+		e.RetryAfter = max(e.RetryAfter, burstWait/2)
+		e.RetryAfter += m.jitter(2 * e.RetryAfter)
+	}
+	return e
+}
