@@ -64,11 +64,13 @@ type phonesResult struct {
 	// FirstRefusals counts the tries of first payments that ended in no_quorum and were repeated.
 	FirstRefusals int `json:"first_refusals"`
 	// FinishedS says when each phone that caught up did, in order; at most 50 are shown, evenly chosen.
-	Finished     int       `json:"finished_phones"`
-	FinishedS    []float64 `json:"finished_s,omitempty"`
-	UsefulMB     int64     `json:"useful_mb"`
-	LateUsefulMB int64     `json:"useful_mb_after_60s"`
-	OvertimeMB   int64     `json:"useful_mb_in_overtime,omitempty"`
+	Finished  int       `json:"finished_phones"`
+	FinishedS []float64 `json:"finished_s,omitempty"`
+	// FinishedShare is how much of all that was moved, overtime included, ended in phones that finished.
+	FinishedShare float64 `json:"finished_share"`
+	UsefulMB      int64   `json:"useful_mb"`
+	LateUsefulMB  int64   `json:"useful_mb_after_60s"`
+	OvertimeMB    int64   `json:"useful_mb_in_overtime,omitempty"`
 	// Of what the phones fetched, these shares came from other members' devices, and past no relay.
 	PeerShare   float64 `json:"peer_share"`
 	DirectShare float64 `json:"direct_share"`
@@ -249,7 +251,7 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		return d.Round(100 * time.Millisecond).Seconds()
 	}
 	var finished []float64
-	var useful, early, overtime, done, fromPeers, direct int64
+	var useful, inFinished, early, overtime, done, fromPeers, direct int64
 	for _, h := range slices.Concat(reports...) {
 		r.CanPayS, r.OutboxSettledS = max(r.CanPayS, seconds(h.Paid)), max(r.OutboxSettledS, seconds(h.Settled))
 		r.FirstRefusals += h.Refusals
@@ -257,7 +259,7 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 			r.Laggards++
 		}
 		if h.CaughtUp >= 0 {
-			finished = append(finished, seconds(h.CaughtUp))
+			finished, inFinished = append(finished, seconds(h.CaughtUp)), inFinished+h.Nearer[overtimeOver]
 		}
 		useful, early = useful+h.Nearer[windowOver], early+h.Nearer[settlingOver]
 		overtime += h.Nearer[overtimeOver] - h.Nearer[windowOver]
@@ -268,6 +270,7 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		r.FinishedS = append(r.FinishedS, chunk[len(chunk)-1])
 	}
 	r.Finished, r.UsefulMB, r.LateUsefulMB, r.OvertimeMB = len(finished), useful/1e6, (useful-early)/1e6, overtime/1e6
+	r.FinishedShare = load.Ratio(float64(inFinished), float64(useful+overtime))
 	r.PeerShare, r.DirectShare = load.Ratio(float64(fromPeers), float64(done)), load.Ratio(float64(direct), float64(done))
 	return r, err
 }

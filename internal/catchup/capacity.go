@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// trialTime is long enough for a newcomer's window to open.
+	// trialTime is long enough for a newcomer's transfer to reach its speed.
 	trialTime = 2 * time.Second
 	// The pause after a trial that failed doubles with each in a row.
 	firstTrialPause, lastTrialPause = 10 * time.Second, 40 * time.Second
@@ -20,7 +20,7 @@ const (
 )
 
 // capacity finds by trial how many seats fill whatever limits a donor: its link, its relays, its disk or its cores.
-// While receivers wait it adds seats, and keeps them if more pages are then taken in all. The zero value is ready.
+// While receivers wait it adds seats, and keeps them if more pages then arrive in all. The zero value is ready.
 type capacity struct {
 	proven int // seats
 	// A trial compares so many seats with the number that were taken before it. It is 0 unless one is under way.
@@ -28,7 +28,7 @@ type capacity struct {
 	failures     int
 	notBefore    time.Time
 
-	// In the period since began, so many pages were taken, in so many seats at most, and somebody wanted a seat in vain.
+	// In the period since began, so many pages arrived, in so many seats at most, and somebody wanted a seat in vain.
 	began       time.Time
 	pages, most int
 	wanted      bool

@@ -30,7 +30,7 @@ const (
 	inlinePages = 128
 	// A transfer of up to smallTransfer pages never waits behind long ones.
 	smallTransfer = 1024
-	// Seats and windows count pages. This much of the log weighs as one: about what a compressed page takes.
+	// Seats and credit count pages. This much of the log weighs as one: about what a compressed page takes.
 	logBytesPerPage = 2048
 )
 

@@ -158,6 +158,7 @@ func TestPagesGoUncompressedOnlyWhenWorkersAreScarce(t *testing.T) {
 	for _, scarce := range []bool{false, true} {
 		simulate(t, func(t *testing.T, w *world) {
 			const count = 1000
+			w.jitter = hurryAfter // or requests would keep in step with the worker
 			donor := w.add().commit(count, 0)
 			donor.donor.workers = make(chan struct{}, 1)
 			if scarce {

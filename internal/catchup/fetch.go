@@ -216,7 +216,6 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 	type answer struct {
 		from  ids.Device
 		offer *catchuppb.Offer
-		took  time.Duration
 		err   *donorError
 	}
 	var calls sync.WaitGroup
@@ -233,20 +232,18 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 		if asked < len(donors) {
 			donor := donors[asked]
 			asked++
-			next = time.After(askNextAfter + slack + leeway(f.recordOf(donor).jitter))
+			next = time.After(askNextAfter + slack)
 			calls.Go(func() {
-				began := time.Now()
 				reply, err := f.call(ctx, donor, request, patience)
 				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
-				answers <- answer{donor, reply.GetOffer(), time.Since(began), err}
+				answers <- answer{donor, reply.GetOffer(), err}
 			})
 		}
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				f.recordOf(a.from).opening = a.took
 				return a.from, a.offer, nil
 			}
 			if ctx.Err() != nil {

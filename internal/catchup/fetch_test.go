@@ -167,7 +167,7 @@ func TestBadPeersAreDropped(t *testing.T) {
 				bad, storage := w.add().commit(2000, 0), w.add().commit(2000, 0)
 				spoil(bad)
 				w.add().mustReach(storage, 5*time.Second, Options{Trusted: list(storage), Untrusted: list(bad)})
-				if asked := bad.requests.Load(); asked == 0 || asked > 2*firstWindow/minWindow {
+				if asked := bad.requests.Load(); asked == 0 || asked > firstCredit {
 					t.Errorf("the bad peer was asked %d times", asked)
 				}
 			})
@@ -203,18 +203,17 @@ func TestACrowdIsServedAFewAtATime(t *testing.T) {
 	})
 }
 
-// Live messages share the donor's uplink, whose capacity nobody has told the transfer.
-func TestYieldsOnAnUnknownLink(t *testing.T) {
+// The queue here is the donor's bulk lane. Package mesh tests that live messages pass it, on the same links.
+func TestKeepsAnUnknownLinkBusyWithoutAskingFarAhead(t *testing.T) {
 	for _, link := range []struct {
 		megabits  float64
 		roundTrip time.Duration
 		count     int
-		delay     time.Duration
 	}{
-		{2, 60 * time.Millisecond, 4000, 45 * time.Millisecond},
-		{10, 200 * time.Millisecond, 8000, 30 * time.Millisecond},
-		{10, 2 * time.Millisecond, 8000, 25 * time.Millisecond},
-		{100, 60 * time.Millisecond, 20000, 25 * time.Millisecond},
+		{2, 60 * time.Millisecond, 4000},
+		{10, 200 * time.Millisecond, 8000},
+		{10, 2 * time.Millisecond, 8000},
+		{100, 60 * time.Millisecond, 20000},
 	} {
 		simulate(t, func(t *testing.T, w *world) {
 			w.roundTrip = link.roundTrip
@@ -228,8 +227,8 @@ func TestYieldsOnAnUnknownLink(t *testing.T) {
 			slices.Sort(waits)
 			used, p95 := float64(donor.bytes.Load())/donor.uplink.rate/time.Since(began).Seconds(), waits[len(waits)*95/100]
 			t.Logf("%+v: used %.2f, queue p50 %v p95 %v p99 %v", link, used, waits[len(waits)/2], p95, waits[len(waits)*99/100])
-			if used < 0.8 || p95 > link.delay {
-				t.Error("the transfer should fill the link but not its queue")
+			if used < 0.8 || p95 > 2*askAhead {
+				t.Error("the transfer should fill the link, and ask for little more")
 			}
 		})
 	}

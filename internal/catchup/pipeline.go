@@ -10,57 +10,40 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 )
 
-// silence is how long a donor may send nothing at all before the others are asked.
-const silence = firstPatience / 2
+// peerPatience bounds each request to a peer, which could otherwise hold the last pages up by answering slowly.
+const peerPatience = 3 * time.Second
 
 // source is a donor while pages or log are flowing from it.
 type source struct {
 	device ids.Device
 	peer   bool // untrusted
-	window
-	seatings uint32
-	heard    time.Time
-	halved   time.Time // requests sent before this belong to a round whose loss has been counted
+	credit
+	// heard is when it last answered, or was asked something after it had answered everything.
+	heard time.Time
+	// arrived counts the pages that it has not been told of.
+	arrived int
 }
 
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
-	r := f.recordOf(anchor)
-	s := &source{device: anchor, window: newWindow()}
-	s.size, s.opening, s.jitter = min(s.size, cmp.Or(r.window, s.size)), r.opening, r.jitter
-	return s
+	return &source{device: anchor, credit: credit{size: cmp.Or(f.recordOf(anchor).credit, firstCredit)}}
 }
 
-// giveUp remembers a window that had shrunk, so that the next attempt doesn't swamp the same slow link.
-func (f *fetch) giveUp(s *source) {
-	r := f.recordOf(s.device)
-	r.window, r.jitter = s.size, s.jitter
-}
-
-// fill calls send for as long as a request is due and it sends one. It returns wake, or when the next is due if sooner.
-func (s *source) fill(now, wake time.Time, send func() bool) time.Time {
-	for s.hasRoom() {
-		if s.next.After(now) && s.next.Before(wake) {
-			return s.next
-		}
-		if s.next.After(now) || !send() {
-			break
-		}
+// checkSilence returns an error once a storage member has sent nothing for too long. The network resends what is lost,
+// so no single request is timed: one that has no answer is asked again in the next attempt.
+func (f *fetch) checkSilence(s *source, now time.Time) error {
+	patience := f.patience
+	if s.latest > 0 {
+		patience = f.patience/2 + max(s.latest-askAhead, s.fastest)
 	}
-	return wake
-}
-
-// onlyLost reports whether a request went astray while its donor answered others, and backs off once for each round.
-func (s *source) onlyLost(failure *donorError, sent time.Time) bool {
-	if failure.lost() && !sent.Before(s.halved) {
-		s.halve()
-		s.halved = time.Now()
-		s.next = s.halved.Add(firstPause)
+	if s.inFlight == 0 || now.Sub(s.heard) < patience {
+		return nil
 	}
-	return failure.lost() && time.Since(s.heard) < silence+leeway(s.jitter)
+	f.recordOf(s.device).credit = max(min(s.size, firstCredit)/4, minCredit) // the link may only be very slow
+	return &donorError{donor: s.device, err: context.DeadlineExceeded}
 }
 
-// pipeline runs exchanges with results of type T on their own goroutines, within their sources' windows.
+// pipeline runs exchanges with results of type T on their own goroutines, within their sources' credit.
 // Its fields belong to the one goroutine that starts them and receives their outcomes.
 type pipeline[T any] struct {
 	*fetch
@@ -70,10 +53,9 @@ type pipeline[T any] struct {
 
 type outcome[T any] struct {
 	from      *source
-	weight    int // in the window
-	sent      time.Time
+	weight    int // in pages
+	ahead     int
 	roundTrip time.Duration
-	seatings  uint32
 	result    T
 	err       error
 }
@@ -82,22 +64,40 @@ func newPipeline[T any](f *fetch) pipeline[T] {
 	return pipeline[T]{fetch: f, outcomes: make(chan outcome[T])}
 }
 
-func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, now time.Time, exchange func(asker) (T, error)) {
-	s.sent(weight, now)
-	o, patience := outcome[T]{from: s, weight: weight, sent: now}, p.patienceWith(s)
-	p.pending++
+func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange func(asker) (T, error)) {
+	if s.inFlight == 0 {
+		s.heard = time.Now()
+	}
+	s.inFlight += weight
+	o, patience := outcome[T]{from: s, weight: weight, ahead: s.inFlight}, forever
+	if s.peer {
+		patience = peerPatience
+	}
+	arrived := uint32(s.arrived)
+	p.pending, s.arrived = p.pending+1, 0
 	go func() {
 		o.result, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
-			began := time.Now()
-			reply, err := p.asker(ctx, s.device, patience)(request)
-			o.roundTrip, o.seatings = time.Since(began), reply.GetSeatings()
-			return reply, err
+			request.Arrived = arrived
+			defer func(began time.Time) { o.roundTrip = max(time.Since(began), 1) }(time.Now())
+			return p.asker(ctx, s.device, patience)(request)
 		})
 		if errors.Is(o.err, errBadReply) {
 			o.err = &donorError{donor: s.device, err: errBadReply}
 		}
 		p.outcomes <- o
 	}()
+}
+
+// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent.
+func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan time.Time, settle func(outcome[T]) error) error {
+	select {
+	case o := <-p.outcomes:
+		return settle(o)
+	case now := <-tick:
+		return p.checkSilence(anchor, now)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // drain passes on the outcomes of all that is in flight, whose context must have ended.
@@ -118,32 +118,16 @@ func (f *fetch) asker(ctx context.Context, donor ids.Device, patience time.Durat
 	}
 }
 
-// leeway is the time to add for jitter, beyond what any wait allows.
-func leeway(jitter time.Duration) time.Duration { return max(8*jitter-silence, 0) }
-
-// patienceWith gives a peer no more time for being slow, since it could then hold up the last pages.
-func (f *fetch) patienceWith(s *source) time.Duration {
-	switch {
-	case s.peer:
-		return firstPatience
-	case s.roundTrip() == 0:
-		return f.patience + leeway(s.jitter)
-	}
-	return f.patience/2 + 4*s.roundTrip() + leeway(s.jitter)
-}
-
-// landed lets the source's window learn from an outcome.
+// landed returns an outcome's credit to its source.
 func (p *pipeline[T]) landed(o outcome[T]) {
 	s := o.from
-	if p.pending--; o.err != nil {
-		s.inFlight -= o.weight
-		return
+	if o.err == nil {
+		s.answered(o.weight, o.ahead, o.roundTrip)
+		s.arrived += o.weight
+		if s.heard = time.Now(); !s.peer {
+			p.proved(s.device)
+		}
 	}
-	if s.answered(o.weight, o.roundTrip, time.Now()); o.seatings > s.seatings {
-		s.drain()
-		s.seatings = o.seatings
-	}
-	if s.heard = time.Now(); !s.peer {
-		p.proved(s.device)
-	}
+	p.pending--
+	s.inFlight -= o.weight
 }

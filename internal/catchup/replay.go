@@ -3,7 +3,6 @@ package catchup
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -99,7 +98,6 @@ type replay struct {
 
 	asked, received uint64           // offsets in the stream; all before received has arrived
 	size            uint64           // the donor's estimate of where it ends
-	again           []piece          // asked for in vain
 	early           map[uint64]piece // arrived out of turn
 	ended           bool
 }
@@ -122,60 +120,44 @@ func (r *replay) run(ctx context.Context) error {
 	defer r.drain(func(o outcome[piece]) error { r.landed(o); return nil })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	ticker := time.NewTicker(reportEvery)
+	defer ticker.Stop()
 
 	for !r.ended && r.applied() > 0 {
 		now, rest := time.Now(), max(r.size, r.received)-r.received
 		r.remaining = logWeight(rest)
 		r.meter.moving(int(rest/pages.Size)+1, now)
-		timer.Reset(r.anchor.fill(now, now.Add(reportEvery), func() bool { return r.ask(ctx, now) }).Sub(now))
-		select {
-		case o := <-r.outcomes:
-			if err := r.settle(o); err != nil {
-				return err
-			}
-		case <-timer.C:
-		case <-ctx.Done():
-			return ctx.Err()
+		for r.anchor.hasRoom() && r.asked-r.received < maxAhead {
+			r.ask(ctx)
+		}
+		if err := r.await(ctx, r.anchor, ticker.C, r.settle); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // ask requests the next piece. The end is known only when a piece comes back short, so some requests lie beyond it.
-func (r *replay) ask(ctx context.Context, now time.Time) bool {
+func (r *replay) ask(ctx context.Context) {
 	p := piece{offset: r.asked, length: uint32(r.anchor.chunk() * logBytesPerPage)}
-	switch {
-	case len(r.again) > 0:
-		p, r.again = r.again[0], r.again[1:]
-	case r.asked-r.received >= maxAhead:
-		return false
-	default:
-		r.asked += uint64(p.length)
-	}
+	r.asked += uint64(p.length)
 	request := &catchuppb.Request{
 		Remaining: uint32(max(1, r.remaining)), // the donor frees the seat when the stream ends
 		Kind:      &catchuppb.Request_Tail{Tail: &catchuppb.Tail{After: r.after, Offset: p.offset, Length: p.length}},
 	}
-	r.start(ctx, r.anchor, logWeight(uint64(p.length)), now, func(ask asker) (piece, error) {
+	r.start(ctx, r.anchor, logWeight(uint64(p.length)), func(ask asker) (piece, error) {
 		reply, err := ask(request)
 		if p.Piece = reply.GetPiece(); err == nil && (p.Piece == nil || len(p.GetData()) > int(p.length)) {
 			err = errBadReply
 		}
 		return p, err
 	})
-	return true
 }
 
 func (r *replay) settle(o outcome[piece]) error {
 	r.landed(o)
 	p := o.result
-	if failure, ok := errors.AsType[*donorError](o.err); ok && r.anchor.onlyLost(failure, o.sent) {
-		r.again = append(r.again, p)
-		return nil
-	} else if o.err != nil {
-		r.giveUp(r.anchor)
+	if o.err != nil {
 		return o.err
 	}
 	if r.early[p.offset] = p; len(p.GetData()) > 0 {

@@ -165,7 +165,7 @@ func TestTheLogResumesWithAnotherDonor(t *testing.T) {
 }
 
 // Each entry is far larger than the link's queue should be.
-func TestACrowdOnTheLogTakesTurnsAndYields(t *testing.T) {
+func TestACrowdOnTheLogTakesTurnsAndAsksLittleAhead(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		const phones = 12
 		donor := w.add().commit(10, 0).logging()
@@ -194,7 +194,7 @@ func TestACrowdOnTheLogTakesTurnsAndYields(t *testing.T) {
 		slices.Sort(took)
 		slices.Sort(waits)
 		ideal, p90 := time.Duration(phones*3000*wirePage/donor.uplink.rate*float64(time.Second)), waits[len(waits)*9/10]
-		if t.Log(took, p90); took[3] > ideal*6/10 || took[phones-1] > ideal*5/4 || p90 > 3*targetDelay {
+		if t.Log(took, p90); took[3] > ideal*6/10 || took[phones-1] > ideal*5/4 || p90 > 2*askAhead {
 			t.Errorf("the link needs %v for all", ideal)
 		}
 	})

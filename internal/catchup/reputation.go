@@ -19,10 +19,8 @@ type record struct {
 	notBefore time.Time
 	queueing  bool // it is only a seat that must be waited for
 	pause     time.Duration
-	// These are as the last transfer from it ended, if that was given up.
-	jitter  time.Duration
-	window  float64
-	opening time.Duration // the round trip of its last offer
+	// credit, if set, is what to start with, since the last transfer from it fell silent.
+	credit int
 }
 
 // donorError is a failure that is a donor's rather than this device's.
@@ -54,9 +52,6 @@ func (e *donorError) busy() bool { return e.refusal.GetReason() == catchuppb.Ref
 
 func (e *donorError) timedOut() bool { return errors.Is(e.err, context.DeadlineExceeded) }
 
-// lost reports that no reply came at all.
-func (e *donorError) lost() bool { return e.refusal == nil && !errors.Is(e.err, errBadReply) }
-
 // call makes one request, and turns a refusal into an error. It may be used from any goroutine.
 func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.Request, patience time.Duration) (*catchuppb.Reply, *donorError) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -84,7 +79,7 @@ func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.R
 	return reply, nil
 }
 
-// laneOf asks for a seat on the live circuit, so that thousands who wait for one need no circuit for bulk.
+// laneOf asks for a seat on the urgent lane, so that the answer doesn't wait behind pages.
 func laneOf(request *catchuppb.Request) link.Lane {
 	if open := request.GetOpen(); open != nil && !open.GetEmpty() {
 		return link.Urgent

@@ -26,7 +26,6 @@ const (
 type seats struct {
 	short, long room
 	capacity    capacity // of long
-	seatings    uint32
 }
 
 // room holds the seats for one kind of transfer, and the queue for them.
@@ -71,13 +70,9 @@ func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, ad
 			s.capacity.wanted = s.capacity.wanted || r == &s.long
 			return wait, false
 		}
-		if t.seatedIn, r.taken = r, append(r.taken, t); r == &s.long {
-			s.seatings++
-		}
+		t.seatedIn, r.taken = r, append(r.taken, t)
 	}
-	if t.last, t.wasLong, t.remaining = now, r == &s.long, c.remaining; t.wasLong {
-		s.capacity.pages += c.pages
-	} else {
+	if t.last, t.wasLong, t.remaining = now, r == &s.long, c.remaining; !t.wasLong {
 		t.standing, t.allowance = t.standing+c.pages, t.allowanceFor(c)
 	}
 	if c.remaining == 0 {

@@ -20,7 +20,7 @@ const (
 	maxRequest = 4096
 	// A request that has waited this long for a worker shows that cores are scarcer than the link.
 	// Its pages go uncompressed, which takes a quarter of the time.
-	hurryAfter = targetDelay / 3
+	hurryAfter = 5 * time.Millisecond
 )
 
 var (
@@ -127,7 +127,6 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
 		j.visit.finish()
 	}
-	reply.Seatings = d.seats.seatings
 	return reply, nil
 }
 
@@ -188,6 +187,9 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	v := d.arrive(who, now)
 	if r.GetState() != nil && !v.holds(r.GetState()) {
 		return refuse(catchuppb.Refusal_GONE)
+	}
+	if v.seatedIn == &d.seats.long {
+		d.seats.capacity.pages += int(min(r.GetArrived(), maxCredit))
 	}
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
 	wait, admitted := minReturnIn, d.queued < maxQueued

@@ -23,7 +23,8 @@ type survey struct {
 	next   uint32 // the first group not yet asked about
 	again  []span // asked about in vain
 
-	asking, askingPages int // requests in flight, and the pages that they cover
+	// So many requests are in flight. They cover askingHeld pages below extent, and askingNew others.
+	asking, askingHeld, askingNew int
 	// Of the pages below extent that have been compared, how many differ.
 	compared, differing int
 	// groupsDiffering is the recent share of groups whose digests had to be sent.
@@ -34,6 +35,13 @@ func (s *survey) pagesOf(sp span) (from, to uint32) {
 	from, _ = groupRange(sp.first, s.count)
 	to, _ = groupRange(sp.first+sp.groups, s.count)
 	return from, to
+}
+
+// split returns how many of a span's pages are below extent, and how many are not.
+func (s *survey) split(sp span) (held, added int) {
+	from, to := s.pagesOf(sp)
+	held = int(min(to, s.extent) - min(from, s.extent))
+	return held, int(to-from) - held
 }
 
 func (s *survey) hasMore() bool {
@@ -55,21 +63,20 @@ func (s *survey) take(chunk int) (sp span, weight int) {
 		sp = span{s.next, uint32(min(float64(left), maxCompare, float64(chunk)/s.groupsDiffering))}
 		s.next += sp.groups
 	}
-	from, to := s.pagesOf(sp)
-	s.askingPages += int(to - from)
+	held, added := s.split(sp)
+	s.askingHeld, s.askingNew = s.askingHeld+held, s.askingNew+added
 	return sp, max(1, int(math.Ceil(float64(sp.groups)*s.groupsDiffering)))
 }
 
 // settle records the result of a comparison, or that it must be repeated.
 func (s *survey) settle(sp span, wants []want, answered bool) {
-	from, to := s.pagesOf(sp)
-	s.asking--
-	s.askingPages -= int(to - from)
+	held, added := s.split(sp)
+	s.asking, s.askingHeld, s.askingNew = s.asking-1, s.askingHeld-held, s.askingNew-added
 	if !answered {
 		s.again = append(s.again, sp)
 		return
 	}
-	s.compared += int(min(to, s.extent) - min(from, s.extent))
+	s.compared += held
 	groups := 0
 	for i, w := range wants {
 		if w.n < s.extent {
@@ -86,10 +93,7 @@ func (s *survey) shareDiffering() float64 { return float64(s.differing+1) / floa
 
 // expected estimates how many pages the requests in flight will find.
 func (s *survey) expected() int {
-	if from, _ := groupRange(s.next, s.count); from > s.extent {
-		return s.askingPages
-	}
-	return int(float64(s.askingPages) * s.shareDiffering())
+	return int(float64(s.askingHeld)*s.shareDiffering()) + s.askingNew
 }
 
 // undiscovered estimates how many pages that differ have yet to be found.

@@ -22,18 +22,18 @@ type Log interface {
 const (
 	blockBytes = 256 << 10
 	// maxAhead is how far beyond what it has read a receiver may ask.
-	maxAhead = maxWindow * logBytesPerPage
+	maxAhead = maxCredit * logBytesPerPage
 	// maxEntry is how much of the first entry a receiver that resumes may already have.
 	maxEntry = link.MaxMessage
 )
 
 var errLogGone = errors.New("the log doesn't hold the entries")
 
-// logWeight is what so much log counts for in seats and windows.
+// logWeight is what so much log counts for in seats and credit.
 func logWeight(bytes uint64) int { return int(min((bytes+logBytesPerPage-1)/logBytesPerPage, 1<<30)) }
 
 // tail presents the log after an index as a stream of bytes. Entries are anything from 100 bytes to many megabytes,
-// so a receiver that asked for whole ones could not keep to a window.
+// so a receiver that asked for whole ones could not keep to its credit.
 type tail struct {
 	after uint64
 

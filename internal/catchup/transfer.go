@@ -69,8 +69,8 @@ func (t *transfer) run(ctx context.Context) error {
 	defer t.drain(t.settle)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer, flushed := time.NewTimer(0), time.Now()
-	defer timer.Stop()
+	ticker, flushed := time.NewTicker(reportEvery), time.Now()
+	defer ticker.Stop()
 
 	for t.pending > 0 || t.survey.hasMore() || len(t.wanted)+len(t.peersLack) > 0 {
 		now := time.Now()
@@ -81,15 +81,12 @@ func (t *transfer) run(ctx context.Context) error {
 		if t.pending == 0 && t.isAnchorBusy(now) && (t.peer == nil || len(t.wanted) == 0 && !t.survey.hasMore()) {
 			return t.anchorBusy
 		}
-		timer.Reset(t.dispatch(ctx, now).Sub(now))
-		select {
-		case o := <-t.outcomes:
-			if err := t.settle(o); err != nil {
-				return err
+		for _, s := range []*source{t.peer, t.anchor} {
+			for s != nil && s.hasRoom() && t.sendOne(ctx, s, now) {
 			}
-		case <-timer.C:
-		case <-ctx.Done():
-			return ctx.Err()
+		}
+		if err := t.await(ctx, t.anchor, ticker.C, t.settle); err != nil {
+			return err
 		}
 		if now.Sub(flushed) > flushEvery {
 			if err := t.staging.Flush(); err != nil {
@@ -118,7 +115,7 @@ func (t *transfer) choosePeer(now time.Time) {
 		if device == t.anchor.device {
 			continue
 		}
-		if t.peer = (&source{device: device, peer: true, window: newWindow()}); t.peersSince.IsZero() {
+		if t.peer = (&source{device: device, peer: true, credit: credit{size: firstCredit}}); t.peersSince.IsZero() {
 			t.peersSince = now
 		}
 		return
@@ -133,35 +130,24 @@ func (t *transfer) judgePeers(now time.Time) {
 	}
 }
 
-// dispatch sends every request that is due, and returns when to look again.
-func (t *transfer) dispatch(ctx context.Context, now time.Time) (wake time.Time) {
-	wake = now.Add(reportEvery)
-	for _, s := range []*source{t.peer, t.anchor} {
-		if s != nil {
-			wake = s.fill(now, wake, func() bool { return t.sendOne(ctx, s, now) })
-		}
-	}
-	return wake
-}
-
 // sendOne sends s the most useful request, if there is any for it.
 func (t *transfer) sendOne(ctx context.Context, s *source, now time.Time) bool {
 	isPeer, busy := s == t.peer, t.isAnchorBusy(now)
 	switch {
 	case isPeer:
-		return t.get(ctx, s, &t.wanted, t.unasked(), now)
+		return t.get(ctx, s, &t.wanted, t.unasked())
 	case t.shouldCompare(busy):
-		t.compare(ctx, now)
+		t.compare(ctx)
 		return true
 	case busy:
 		return false
 	case t.peer != nil && !t.peersSlow:
-		return t.get(ctx, s, &t.peersLack, len(t.peersLack), now)
+		return t.get(ctx, s, &t.peersLack, len(t.peersLack))
 	}
-	return t.get(ctx, s, &t.peersLack, t.unasked(), now) || t.get(ctx, s, &t.wanted, t.unasked(), now)
+	return t.get(ctx, s, &t.peersLack, t.unasked()) || t.get(ctx, s, &t.wanted, t.unasked())
 }
 
-// shouldCompare keeps a few windows' worth of pages queued.
+// shouldCompare keeps enough pages known to differ for the credit to be spent.
 func (t *transfer) shouldCompare(anchorBusy bool) bool {
 	queued, size := len(t.wanted)+t.survey.expected(), t.anchor.size
 	if t.peer != nil {
@@ -172,20 +158,20 @@ func (t *transfer) shouldCompare(anchorBusy bool) bool {
 	if !anchorBusy {
 		queued += len(t.peersLack)
 	}
-	return t.survey.hasMore() && t.survey.asking < maxComparing && float64(queued) < 4*size
+	return t.survey.hasMore() && t.survey.asking < maxComparing && queued < 2*size
 }
 
-func (t *transfer) compare(ctx context.Context, now time.Time) {
+func (t *transfer) compare(ctx context.Context) {
 	sp, weight := t.survey.take(t.anchor.chunk())
 	staging, state, count := t.staging, t.state, t.survey.count
-	t.start(ctx, t.anchor, weight, now, func(ask asker) (pageOutcome, error) {
+	t.start(ctx, t.anchor, weight, func(ask asker) (pageOutcome, error) {
 		wants, err := findDifferences(ask, staging, state, count, sp)
 		return pageOutcome{span: sp, wants: wants}, err
 	})
 }
 
 // get asks s for the first pages of a queue, unless it is empty. They count among the remaining ones.
-func (t *transfer) get(ctx context.Context, s *source, queue *[]want, remaining int, now time.Time) bool {
+func (t *transfer) get(ctx context.Context, s *source, queue *[]want, remaining int) bool {
 	n := min(len(*queue), s.chunk())
 	if n == 0 {
 		return false
@@ -195,7 +181,7 @@ func (t *transfer) get(ctx context.Context, s *source, queue *[]want, remaining 
 		state = nil
 	}
 	t.getting += n
-	t.start(ctx, s, n, now, func(ask asker) (pageOutcome, error) {
+	t.start(ctx, s, n, func(ask asker) (pageOutcome, error) {
 		lacked, err := getPages(ask, staging, state, asked, remaining-n)
 		return pageOutcome{asked: asked, wants: lacked}, err
 	})
@@ -234,16 +220,14 @@ func (t *transfer) settleFailure(o outcome[pageOutcome]) error {
 	case !theirs:
 		return o.err
 	case errors.Is(failure.err, context.Canceled):
-	case s.onlyLost(failure, o.sent) && (s == t.anchor || !t.peersSlow):
 	case s != t.anchor:
 		if t.blame(failure, true); s == t.peer {
 			t.peer, t.lookedAt = nil, time.Time{}
 		}
 	case failure.busy():
 		t.blame(failure, false)
-		t.anchorBusy, s.next = failure, time.Now().Add(firstPause)
+		t.anchorBusy = failure
 	default:
-		t.giveUp(s)
 		return failure
 	}
 	return nil

@@ -233,7 +233,10 @@ func (d *device) call(ctx context.Context, peer ids.Device, lane link.Lane, requ
 		reply = donor.tamper(reply)
 	}
 	donor.bytes.Add(int64(len(reply)))
-	return reply, sleep(ctx, max(donor.uplink.send(len(reply)), d.downlink.send(len(reply)))+oneWay+late)
+	if err = sleep(ctx, max(donor.uplink.send(len(reply)), d.downlink.send(len(reply)))); err == nil && donor.dead.Load() {
+		oneWay = forever // it was still in the donor's queue
+	}
+	return reply, sleep(ctx, oneWay+late)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -89,6 +89,8 @@ type Request struct {
 	Remaining uint32 `protobuf:"varint,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// The offered state that Compare or Get is about. A Get without it is about the donor's head.
 	State *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// How many pages have arrived from this donor since the last request.
+	Arrived uint32 `protobuf:"varint,8,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Open
@@ -149,6 +151,13 @@ func (x *Request) GetState() *State {
 		return x.State
 	}
 	return nil
+}
+
+func (x *Request) GetArrived() uint32 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -541,9 +550,6 @@ type Reply struct {
 	//	*Reply_Pages
 	//	*Reply_Piece
 	Kind isReply_Kind `protobuf_oneof:"kind"`
-	// How many seats the donor has ever given out. When it changes, receivers let their queues drain for a moment,
-	// so that the newcomer can measure the empty path.
-	Seatings uint32 `protobuf:"varint,5,opt,name=seatings,proto3" json:"seatings,omitempty"`
 	// In answer to an Open for a large transfer: some devices that are up to date.
 	Peers         [][]byte `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -630,13 +636,6 @@ func (x *Reply) GetPiece() *Piece {
 		}
 	}
 	return nil
-}
-
-func (x *Reply) GetSeatings() uint32 {
-	if x != nil {
-		return x.Seatings
-	}
-	return 0
 }
 
 func (x *Reply) GetPeers() [][]byte {
@@ -991,11 +990,12 @@ var File_catchup_proto protoreflect.FileDescriptor
 
 const file_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\rcatchup.proto\x12\x12strandline.catchup\"\xc0\x02\n" +
+	"\rcatchup.proto\x12\x12strandline.catchup\"\xda\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tremaining\x18\x02 \x01(\rR\tremaining\x12/\n" +
-	"\x05state\x18\x03 \x01(\v2\x19.strandline.catchup.StateR\x05state\x12.\n" +
+	"\x05state\x18\x03 \x01(\v2\x19.strandline.catchup.StateR\x05state\x12\x18\n" +
+	"\aarrived\x18\b \x01(\rR\aarrived\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x18.strandline.catchup.OpenH\x00R\x04open\x127\n" +
 	"\acompare\x18\x05 \x01(\v2\x1b.strandline.catchup.CompareH\x00R\acompare\x12+\n" +
 	"\x03get\x18\x06 \x01(\v2\x17.strandline.catchup.GetH\x00R\x03get\x12.\n" +
@@ -1021,14 +1021,13 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04Tail\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\xd8\x02\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xbc\x02\n" +
 	"\x05Reply\x127\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.strandline.catchup.RefusalH\x00R\arefusal\x121\n" +
 	"\x05offer\x18\x02 \x01(\v2\x19.strandline.catchup.OfferH\x00R\x05offer\x12C\n" +
 	"\vdifferences\x18\x03 \x01(\v2\x1f.strandline.catchup.DifferencesH\x00R\vdifferences\x121\n" +
 	"\x05pages\x18\x04 \x01(\v2\x19.strandline.catchup.PagesH\x00R\x05pages\x121\n" +
-	"\x05piece\x18\x06 \x01(\v2\x19.strandline.catchup.PieceH\x00R\x05piece\x12\x1a\n" +
-	"\bseatings\x18\x05 \x01(\rR\bseatings\x12\x14\n" +
+	"\x05piece\x18\x06 \x01(\v2\x19.strandline.catchup.PieceH\x00R\x05piece\x12\x14\n" +
 	"\x05peers\x18\a \x03(\fR\x05peersB\x06\n" +
 	"\x04kind\"\xc6\x01\n" +
 	"\aRefusal\x12:\n" +

@@ -1,0 +1,40 @@
+package catchup
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// Credit is in pages. The most bounds the receiver's memory, and allows 100 MB/s at 150 ms.
+	minCredit, firstCredit, maxCredit = 4, 32, 4096
+	// askAhead is about how much work a receiver keeps waiting at its donor.
+	askAhead = 400 * time.Millisecond
+	// Credit is spent in about so many requests, so that replies come steadily.
+	requestsInFlight = 8
+)
+
+// credit bounds the pages that have been asked of one donor and have not come. It is no congestion control: replies
+// wait in the donor's bulk lane, which the network sends only as fast as live traffic allows. It only has to keep that
+// lane from running dry, without asking for minutes of work that a stall or a new donor would waste.
+type credit struct {
+	size, inFlight int
+	// fastest is the shortest round trip so far, and latest the last one.
+	fastest, latest time.Duration
+}
+
+// chunk is the number of pages that one request should ask for.
+func (c *credit) chunk() int { return min(maxGet, max(2, c.size/requestsInFlight)) }
+
+func (c *credit) hasRoom() bool { return c.inFlight < c.size }
+
+// answered moves the credit towards what would make a round trip askAhead longer than the fastest, and at most
+// doubles or halves it in one. ahead is how much was in flight once the request had been sent.
+func (c *credit) answered(pages, ahead int, roundTrip time.Duration) {
+	c.latest, c.fastest = roundTrip, min(roundTrip, cmp.Or(c.fastest, roundTrip))
+	wanted := float64(ahead) * float64(c.fastest+askAhead) / float64(roundTrip)
+	if roundTrip <= c.fastest+askAhead {
+		wanted = max(wanted, float64(c.size))
+	}
+	c.size = int(max(min(wanted, float64(c.size+pages), maxCredit), float64(c.size-(pages+1)/2), minCredit))
+}

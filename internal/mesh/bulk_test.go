@@ -1,0 +1,58 @@
+package mesh
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/link"
+)
+
+// Catch-up keeps its donor's bulk lane full and leaves the rest to the network, which nobody has told the link's rate.
+func TestBulkYieldsOnUnknownLinks(t *testing.T) {
+	for _, l := range []struct {
+		megabits, flows, bytes int
+		roundTrip, delay       time.Duration
+	}{
+		{2, 1, 8e6, 60 * time.Millisecond, 45 * time.Millisecond},
+		{10, 1, 17e6, 200 * time.Millisecond, 30 * time.Millisecond},
+		{10, 1, 17e6, 2 * time.Millisecond, 25 * time.Millisecond},
+		{100, 1, 42e6, 60 * time.Millisecond, 25 * time.Millisecond},
+		{16, 3, 24e6, 60 * time.Millisecond, 45 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprintf("%d Mbit, %v", l.megabits, l.roundTrip), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const piece = 50_000
+				uplink, names := l.megabits*125_000, numberedNames(l.flows)
+				wires, addresses := startWires(t, 1)
+				wires[0].set(func(w *wire) { w.delay = l.roundTrip / 4 })
+				storage := startDevice(t, "storage", onOwnHost).join(addresses, true, append(names, "busy")...).awaitHomes(t, 1)
+				busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
+				var behind []*device
+				for _, name := range names {
+					behind = append(behind, startDevice(t, name, relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1))
+				}
+				capUplink(t, ownHost, uplink)
+				calm, period := busy.waits(t, storage, time.Second)[0], time.Duration(l.bytes)*time.Second/time.Duration(uplink)
+				var waits []time.Duration
+				for end := time.Now().Add(period); time.Now().Before(end); {
+					for _, d := range behind {
+						for storage.Unsent(d.id, link.Bulk) < uplink {
+							storage.Send(d.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
+						}
+					}
+					waits = append(waits, busy.waits(t, storage, 100*time.Millisecond)...)
+				}
+				slices.Sort(waits)
+				queued, used := waits[len(waits)*95/100]-calm, 0.0
+				for _, d := range behind {
+					used += float64(len(d.inbox)) * piece / float64(l.bytes)
+				}
+				if t.Logf("one echo in twenty queued over %v, and bulk had %.2f of the link", queued, used); queued > l.delay || used < 0.8 {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
