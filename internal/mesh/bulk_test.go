@@ -56,3 +56,25 @@ func TestBulkYieldsOnUnknownLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestLongTransfersWithAHubSpreadOverTheRelays(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 4)
+		names, used := numberedNames(12), map[string]bool{}
+		hub := startHub(t, "hub", addresses, names...)
+		for _, name := range names {
+			phone := startDevice(t, name, relayedOnly).join(addresses, false, "hub")
+			for range 2 * longTransfer {
+				phone.Send(hub.id, link.Message{Lane: link.Bulk, Data: []byte("more pages")})
+				time.Sleep(100 * time.Millisecond)
+			}
+			if via, home := hub.Path(phone.id).Via, phone.Relays(testStrand)[0].Address; via != home {
+				t.Errorf("%s is served through %s, and its home is %s", name, via, home)
+			}
+			used[hub.Path(phone.id).Via] = true
+		}
+		if len(used) < 3 || len(hub.inbox) != len(names)*2*longTransfer {
+			t.Errorf("%d relays carried %d requests", len(used), len(hub.inbox))
+		}
+	})
+}

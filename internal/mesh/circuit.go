@@ -60,6 +60,9 @@ type circuit struct {
 	// judgeAt is when the relay will have answered or missed the ping that a timeout caused.
 	judgeAt time.Time
 	punch   punch
+	// bulkPackets counts those sent, and spread says that they have had their chance to move the route.
+	bulkPackets int
+	spread      bool
 }
 
 func (c *circuit) idle(now time.Time) time.Duration { return now.Sub(c.activeAt).Abs() }
@@ -163,6 +166,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 		}
 		c.setRoute(now, way, true)
 	}
+	c.spreadBulk(now)
 	judge := !c.judgeAt.IsZero() && !now.Before(c.judgeAt)
 	if judge {
 		c.judgeAt = time.Time{}
@@ -190,6 +194,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 			way.conn = 0 // a callee must be told who is calling
 		case channel == session.Bulk:
 			class = hop.Bulk
+			c.bulkPackets++
 		case m.flags()&p.flags&session.Storage != 0:
 			class = hop.Quorum
 		case channel == session.Steady && m.directory.storesFor(p.id):
