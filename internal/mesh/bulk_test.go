@@ -23,7 +23,8 @@ func TestBulkYieldsOnUnknownLinks(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%d Mbit, %v", l.megabits, l.roundTrip), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				const piece = 50_000
+				// The shares are of what the link carries beside the packets' headers.
+				const piece, payloadShare = 50_000, 0.92
 				uplink, names := l.megabits*125_000, numberedNames(l.flows)
 				wires, addresses := startWires(t, 1)
 				wires[0].set(func(w *wire) { w.delay = l.roundTrip / 4 })
@@ -47,7 +48,7 @@ func TestBulkYieldsOnUnknownLinks(t *testing.T) {
 				slices.Sort(waits)
 				queued, used := waits[len(waits)*95/100]-calm, 0.0
 				for _, d := range behind {
-					used += float64(len(d.inbox)) * piece / float64(l.bytes)
+					used += float64(len(d.inbox)) * piece / float64(l.bytes) / payloadShare
 				}
 				if t.Logf("one echo in twenty queued over %v, and bulk had %.2f of the link", queued, used); queued > l.delay || used < 0.8 {
 					t.Fail()
