@@ -63,3 +63,19 @@ func TestVotersWhoseDisksAreNearlyFullRefuseOnlyGrowth(t *testing.T) {
 		member.mustExec(grow(500 << 10))
 	})
 }
+
+func TestAStrandThatDoesNotFitIsNotJoinedAndTheLinkStaysGood(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		founder, phone := c.devices[0], c.newDevice()
+		founder.mustExec(grow(10*megabyte), grow(10*megabyte))
+		phone.leaveFree(140 * megabyte)
+		link := founder.invite("write")
+		if _, err := phone.node.Join(c.Context(), link, "phone"); !errors.Is(err, failure.DiskFull) || len(phone.node.Strands()) > 0 {
+			c.Fatal("joining gave", err)
+		}
+		phone.leaveFree(160 * megabyte)
+		s, err := phone.node.Join(c.Context(), link, "phone")
+		c.must(err)
+		c.must(s.WaitReady(c.Context()))
+	})
+}

@@ -272,7 +272,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	var done roster.Outcome
 	err := h.writer.System(func(s engine.System) (err error) {
 		done, err = h.roster.Apply(s, context, j.tx.GetOp())
-		return err
+		return cmp.Or(err, h.checkJoinersRoom(j, done))
 	})
 	if h.open.uncertain = true; err == nil {
 		h.changeRoster(done)

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -35,4 +36,15 @@ func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
 		"Delete something to make room, or have an admin replace them with larger hosts", float64(h.Room.MaxPages())*pages.Size/1e6), j)
 	return nil, errNoVerdict
+}
+
+// checkJoinersRoom undoes a redemption by a device that the strand doesn't fit. Only the holder of a good invitation
+// gets so far as to learn the size, and the repeat of a redemption that has committed changes nothing and still succeeds.
+func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {
+	room, size := j.tx.GetRoomPages(), h.writer.Size()
+	if room == 0 || size <= room || len(done.Touched) == 0 {
+		return nil
+	}
+	return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device has room for %.1f MB. The invitation is not used up: "+
+		"free some space, or join with --no-copy", float64(size)*pages.Size/1e6, float64(room)*pages.Size/1e6)
 }

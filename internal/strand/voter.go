@@ -228,7 +228,10 @@ func (v *voter) Yield() {
 }
 
 // Lonely implements [consensus.Host]. The group may have moved on without this seat.
-func (v *voter) Lonely() { go v.probeSoon() }
+func (v *voter) Lonely() {
+	v.leaderless.Store(true)
+	go v.probeSoon()
+}
 
 // Distance implements [consensus.Host].
 func (v *voter) Distance() time.Duration {
