@@ -33,7 +33,7 @@ The tests marked * were run before the fix, and failed. The others were written 
 ## Choices
 
 - **Why not a new key for each waking?** It would remove the whole first group, but a key that the relay contributes to costs a round trip or public-key work, and the first packet is the point.
-  The challenge already proves liveness one round trip later, so whatever isn't safe to repeat now waits for it. The price is that a new connection's first filing is sent twice.
+  The challenge already proves liveness one round trip later, so whatever isn't safe to repeat now waits for it. The price is a round trip before a new connection's first filing.
 - **Holding a filing until the proof** was the first idea, and is wrong: the real device's proof would release a replay that had come just before.
 - **"Only the newest packet may change a reservation"** was the second, and would ignore a ping that a data packet had overtaken, leaving the device unreachable for 15 s. Pings are ordered among themselves.
 - **Calling again when an answered session stays silent for a second** would also cure the replay after a restart. But every server would then call every slow phone, just when it is overloaded.

@@ -71,8 +71,12 @@ func (m *Mesh) asker(a *awake, at *relayconn.Conn) rendezvous.Ask {
 		m.records.waiting[r] = reply
 		defer delete(m.records.waiting, r)
 		frame := hop.Frame{Type: hop.TypeRequest, Body: append(binary.BigEndian.AppendUint32(nil, r.id), body...)}
+		send := at.Send
+		if rendezvous.IsPut(body) {
+			send = at.SendProven
+		}
 		for try := 0; try < requestTries && m.awake == a && ctx.Err() == nil && (at.Failures() == failures || at.Leaving()); try++ {
-			if at.Send(time.Now(), frame); try > 0 {
+			if send(time.Now(), frame); try > 0 {
 				at.Check(time.Now())
 			}
 			m.kick()

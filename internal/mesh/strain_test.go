@@ -162,3 +162,14 @@ func TestStrangersUnfinishedMessagesAreBoundedTogether(t *testing.T) {
 		startDevice(t, "member", relayedOnly).join(addresses, false, "storage").reach(t, storage.id, timing.FirstResend)
 	})
 }
+
+func TestFirstFilingFollowsTheProofOfAddress(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		addresses, secret, found := []string{startOwnRelay(t).Address()}, [32]byte{1}, false
+		startDevice(t, "a", relayedOnly).Publish(secret, addresses, []byte("here"))
+		time.Sleep(10 * time.Millisecond)
+		if err := startDevice(t, "b", relayedOnly).Lookup(t.Context(), secret, addresses, func(ids.Device, []byte) { found = true }); !found {
+			t.Errorf("it had to be sent again: %v", err)
+		}
+	})
+}

@@ -104,6 +104,10 @@ func TestRelayLearnsNothingOfAStrand(t *testing.T) {
 	must(member.Query(ctx, strandline.Statement{SQL: "SELECT * FROM confessions"}, strandline.Remote()))
 	members := must(strand.Query(ctx, strandline.Statement{SQL: "SELECT id FROM strand_members"}))
 
+	// Nothing above waits for the filing.
+	for server.RecordBytes() == 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
 	_, _ = fmt.Fprint(seen.add(), must(metrics.Gather()))
 	for _, file := range must(filepath.Glob(filepath.Join(dir, "*"))) {
 		must(seen.add().Write(must(os.ReadFile(file))))

@@ -73,6 +73,18 @@ func (c *Conn) Send(now time.Time, f hop.Frame) {
 	}
 }
 
+// SendProven is like Send, for a frame that a relay takes only once the device has proved its address. On a connection
+// that the relay may not know, it waits for the first answer, and so follows the proof.
+func (c *Conn) SendProven(now time.Time, f hop.Frame) {
+	if c.confirmed {
+		c.Send(now, f)
+		return
+	}
+	c.usedAt = now
+	c.hold(&f)
+	c.Check(now)
+}
+
 // open prepares the connection's key, and reports whether there is anywhere to send to.
 func (c *Conn) open(now time.Time) bool {
 	if !c.active {
@@ -187,13 +199,18 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	if c.enter(serial.Run) {
 		c.set.Restarted = append(c.set.Restarted, c)
 	}
-	news := c.advance(serial.Counter)
-	if news {
-		c.heardAt, c.silentSince, c.confirmed = now, time.Time{}, true
+	if serial.Counter > c.highest {
+		c.highest, c.heardAt, c.silentSince, c.confirmed = serial.Counter, now, time.Time{}, true
 	}
+	judged, news := false, false
 	for f := range hop.Frames(frames) {
-		if !news && (f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent) {
-			continue
+		if f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent {
+			if !judged {
+				judged, news = true, c.advance(serial.Counter)
+			}
+			if !news {
+				continue
+			}
 		}
 		switch f.Type {
 		case hop.TypeStatus:

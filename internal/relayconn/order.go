@@ -5,7 +5,7 @@ import "slices"
 const (
 	// rememberedRuns is how many of a relay's earlier runs are known to be over.
 	rememberedRuns = 16
-	// rememberedPackets is how far a packet may be overtaken, and still be news.
+	// rememberedPackets is by how many of the relay's own words one may be overtaken, and still be news.
 	rememberedPackets = 16
 )
 
@@ -14,7 +14,9 @@ const (
 type order struct {
 	run   uint64
 	ended []uint64
-	// latest holds the highest counters of the run, lowest first. They have gaps, since all connections share them.
+	// highest is the counter of the run's newest packet.
+	highest uint64
+	// latest holds the highest counters of the packets in which the relay itself spoke, lowest first.
 	latest [rememberedPackets]uint64
 }
 
@@ -28,7 +30,7 @@ func (o *order) enter(run uint64) bool {
 	if o.run != 0 {
 		o.ended = append(o.ended[max(0, len(o.ended)+1-rememberedRuns):], o.run)
 	}
-	o.run, o.latest = run, [rememberedPackets]uint64{}
+	o.run, o.highest, o.latest = run, 0, [rememberedPackets]uint64{}
 	return true
 }
 
