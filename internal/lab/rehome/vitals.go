@@ -123,6 +123,9 @@ func watchRelay(ctx context.Context, p *crowd.Part) error {
 	if err != nil {
 		return err
 	}
+	if err := p.TakeCores(1); err != nil {
+		return err
+	}
 	return reportVitals(ctx, p, start)
 }
 
