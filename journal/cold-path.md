@@ -1,5 +1,7 @@
 # The cold path
 
+This is about the first transport, on QUIC. [circuits.md](circuits.md) says what replaced it.
+
 Most payments come from a phone with no socket open. The target is 300 ms on broadband, of which the commit itself takes 100, and a probe of the voters must come first.
 
 An early trial counted device-to-relay round trips to a first answer, with the callee as far from the relay as the caller: 12.5 for go-libp2p, 9.4 for a bare swarm, and 4.2 for

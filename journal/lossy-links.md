@@ -1,5 +1,7 @@
 # Copying over a lossy link
 
+This is about the first transport, on QUIC. [circuits.md](circuits.md) says what replaced it.
+
 **The problem.** On the mobile profile a copy moved 100 to 250 kB/s, so a gigabyte took hours. That is what a window that takes each loss for congestion allows:
 1.22 packets of 1,245 bytes, over 80 ms and the root of 1%, is 190 kB/s. The limit is on the hop from the relay to the phone, and no change to catch-up's own window can lift it.
 

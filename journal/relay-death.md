@@ -1,5 +1,7 @@
 # A relay's death at full load
 
+This is about the first transport, on QUIC. [circuits.md](circuits.md) says what replaced it.
+
 **The problem.** With 30,407 devices and 6,000 payments a second, [`rehome` missed four of its five targets](overload.md#at-full-size): 39 s for the slowest device, 4.5 s for the busy strand,
 2.7 cores at a survivor, and 19 circuits dropped. With the relay killed, 1,451 devices were not back in a minute. There would be one more chance on real machines, so the causes had to be found at a twentieth of the size.
 

@@ -1,5 +1,7 @@
 # The transport
 
+This is about the first transport, on QUIC. [circuits.md](circuits.md) says what replaced it.
+
 Figures here come from a shared 32-core machine, often under heavy load from other work. Compare within a table.
 
 ## libp2p's wire, without its swarm

@@ -109,7 +109,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 
 // appendRepeats adds copies of urgent chunks that are still in flight, once each, to a packet that is leaving anyway.
 // On a radio that drops packets at random, a copy often arrives long before the loss could have been noticed.
-// It adds no packet, and stops when there is a queue, so it can't deepen congestion. See journal/lossy-links.md.
+// It adds no packet, and stops when there is a queue, so it can't deepen congestion. See journal/congestion.md.
 func (s *Session) appendRepeats(b []byte, now time.Time) []byte {
 	out := s.senders[Urgent]
 	if now.Sub(s.lossAt) > timing.LossMemory || out.trip.latest-out.window.base > timing.SteadyQueue {
