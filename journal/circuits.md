@@ -52,4 +52,4 @@ A socket takes trains (GRO) only after it has seen one, so a phone that only pay
 - A relay with no `--bandwidth` no longer knows that its own uplink is full, since it gets no acknowledgements. [congestion.md](congestion.md) has what stands in for that.
 - Every sparse message draws an acknowledgement, where a receiver used to stay silent for 20 s. `Unhurried` messages win most of that back.
 - Direct paths over TCP, and other libp2p clients.
-- The transport's code is about the same size as before, not the half that we hoped for. It drops 68 modules from `go.mod`.
+- The transport's code grew, from 8,000 lines to about 9,800 with the operator's tools, where we had hoped to shrink it. It drops 68 modules from `go.mod`.
