@@ -26,7 +26,8 @@ What is staged is the body of the trial's own delta, which holds exactly the byt
 If the second run differs, the delta is merely larger. SQLite reuses the freed pages, so the file grows by the write's size and under 4% more.
 
 Each chunk is one turn of the job in its member's line, so capabilities, deadlines and shares apply to it with no new code. One is in flight at a time. It doubles from 16 KiB to 1 MiB
-while it commits within 20 ms of the quickest, and halves past 40 ms. A new leader, or the next transaction after a caller has gone, deletes what is left.
+while it commits within 20 ms of the quickest, and halves when two in a row are 40 ms late, but not below 64 KiB. The first version halved for each late one, down to 16 KiB,
+and on a starved machine a write of a few megabytes then took over 30 s. A new leader, or the next transaction after a caller has gone, deletes what is left.
 
 The rows have negative ids in the table of sessions. A table of their own would have needed a migration of every stored strand.
 

@@ -105,7 +105,7 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 		case !errors.Is(err, errNoDonor):
 			problem = err
 		}
-		f.meter.waiting(f.remaining, problem)
+		f.meter.waiting(f.remaining, problem, f.noRoom)
 		f.pause(ctx, err)
 	}
 }
@@ -120,6 +120,7 @@ type fetch struct {
 	patience  time.Duration
 	fruitful  bool // the latest attempt got more than an offer
 	records   map[ids.Device]*record
+	noRoom    error // what Reserve last said
 	way       way
 	helped    bool // by a peer, when the latest attempt began
 
@@ -166,8 +167,8 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 // take acts on an offer.
 func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Offer) error {
 	if f.Reserve != nil {
-		if err := f.Reserve(int64(offer.GetCount()) * pages.Size); err != nil {
-			return &donorError{donor: anchor, err: err} // so that it is asked less and less often
+		if f.noRoom = f.Reserve(int64(offer.GetCount()) * pages.Size); f.noRoom != nil {
+			return &donorError{donor: anchor, err: f.noRoom} // so that it is asked less and less often
 		}
 	}
 	if !proto.Equal(offer.GetState(), f.unfinishedState()) {

@@ -19,6 +19,8 @@ type Progress struct {
 	// Waiting says that no donor is sending just now, and Problem says why, in plain words.
 	Waiting bool
 	Problem string
+	// NoRoom is set while the reason is that this device can't hold the strand.
+	NoRoom error
 }
 
 const (
@@ -58,10 +60,10 @@ func (m *meter) moving(remaining int, now time.Time) {
 }
 
 // waiting reports a pause, which doesn't count towards the rate.
-func (m *meter) waiting(remaining int, why error) {
+func (m *meter) waiting(remaining int, why, noRoom error) {
 	m.reported = time.Time{}
 	p := m.progress(remaining)
-	p.Waiting, p.Problem = true, why.Error()
+	p.Waiting, p.Problem, p.NoRoom = true, why.Error(), noRoom
 	m.report(p)
 }
 

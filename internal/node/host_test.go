@@ -78,8 +78,8 @@ func TestAHostCopiesNoStrandThatDoesNotFit(t *testing.T) {
 		}
 		c.must(founder.enlist(host, 1))
 		time.Sleep(time.Minute)
-		if status := host.strand().Status(); status.Bytes != 0 {
-			c.Fatal("the host holds", status.Bytes)
+		if status := host.strand().Status(); status.Bytes != 0 || !strings.Contains(strings.Join(status.Warnings, " "), "the host is full") {
+			c.Fatal("the host holds", status.Bytes, "and warns", status.Warnings)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -137,6 +138,19 @@ func TestTheChunksOfARemovedMembersWriteAreFreed(t *testing.T) {
 		admin.mustExec(increment)
 		if rows, chunks := admin.number("SELECT count(*) FROM t"), admin.number(stagedChunks); rows != 1 || chunks != 0 {
 			c.Error(rows, "rows and", chunks, "chunks are left")
+		}
+	})
+}
+
+func TestJitterDoesNotHoldALargeWriteToItsSmallestChunks(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		random := rand.New(rand.NewPCG(1, 0))
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return oneWay + time.Duration(random.Int64N(int64(100*time.Millisecond))), false
+		})
+		began := time.Now()
+		if c.devices[3].mustExec(noise(6)); time.Since(began) > 15*time.Second {
+			c.Error("the write took", time.Since(began))
 		}
 	})
 }

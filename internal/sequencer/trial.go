@@ -126,7 +126,7 @@ func (s *Sequencer) try(j *job, env engine.Env, inline int) {
 	}
 	if totalBytes(blocks) > inline {
 		// The write's batch changes the staged pages too, and both together must fit in one delta.
-		result.stage = &stage{job: j, blocks: blocks, maxBytes: (MaxDirtyPages - written) * pages.Size, pacer: pacer{size: minChunk}}
+		result.stage = &stage{job: j, blocks: blocks, maxBytes: (MaxDirtyPages - written) * pages.Size, pacer: pacer{size: firstChunk}}
 	}
 }
 

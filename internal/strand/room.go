@@ -99,11 +99,14 @@ func (v *voter) Refresh(ctx context.Context, wanted uint32) {
 	v.rooms.Await(ctx, voters, asked, wanted)
 }
 
-// roomWarnings names the voters that have lately said that they have little or no room left.
+// roomWarnings tells of a copy that doesn't fit here, and of voters that have lately said that they have little or no room left.
 func (s *Strand) roomWarnings() (warnings []string) {
+	if copying := s.copying.Load(); copying != nil && copying.NoRoom != nil {
+		warnings = append(warnings, fmt.Sprintf("this device's copy can't be brought up to date: %v. Make room, or go on without a copy", copying.NoRoom))
+	}
 	head, err := s.replica.Head()
 	if err != nil {
-		return nil
+		return warnings
 	}
 	defer head.Release()
 	size, answers := head.Count(), s.courier.Vouched()
