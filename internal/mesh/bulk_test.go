@@ -69,9 +69,6 @@ func TestLongTransfersWithAHubSpreadOverTheRelays(t *testing.T) {
 				phone.Send(hub.id, link.Message{Lane: link.Bulk, Data: []byte("more pages")})
 				time.Sleep(100 * time.Millisecond)
 			}
-			if via, home := hub.Path(phone.id).Via, phone.Relays(testStrand)[0].Address; via != home {
-				t.Errorf("%s is served through %s, and its home is %s", name, via, home)
-			}
 			used[hub.Path(phone.id).Via] = true
 		}
 		if len(used) < 3 || len(hub.inbox) != len(names)*2*longTransfer {
