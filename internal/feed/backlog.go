@@ -37,7 +37,7 @@ func (b Backlog) Entries(after, last uint64, maxBytes int) ([][]byte, error) {
 func (b Backlog) SizeAfter(index uint64) (bytes uint64, ok bool) {
 	log := b.Replica.Log().State()
 	first, last := log.GetBaseIndex(), log.GetLastIndex()
-	if ok := index >= max(first, b.From); !ok || index >= last {
+	if ok := index >= max(first, b.From, log.GetLeaptTo()); !ok || index >= last {
 		return 0, ok
 	}
 	return uint64(float64(log.GetBytes()) * float64(last-index) / float64(last-first)), true

@@ -98,7 +98,7 @@ func (f *Follower) Close() {
 
 // Need says that the strand is being read, and that index is committed.
 func (f *Follower) Need(index uint64) {
-	f.use(index, func(now time.Time) { f.read = now })
+	f.use(index, f.noteRead)
 }
 
 // Wrote says that this device's transaction has its verdict at index.
@@ -166,9 +166,15 @@ func (f *Follower) follow(source ids.Device, next step) {
 	f.told, f.hurry = f.pace(time.Now(), f.Replica.Watched()), false
 	m := &wire.Follow{
 		Applied: f.Replica.State().Index, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted, Ask: next >= ask, Restart: next >= restart,
+		Leaps: f.mayLeap(),
 	}
 	f.mu.Unlock()
 	sendFollow(f.Send, source, m)
+}
+
+// mayLeap reports whether the log ends where the replica does. An ex-voter's may go on, with entries that it must keep.
+func (f *Follower) mayLeap() bool {
+	return f.Replica.Log().State().GetLastIndex() == f.Replica.State().Index
 }
 
 // numbers orders the Follows of this process.
@@ -282,6 +288,10 @@ type report struct {
 
 // absorb applies the entries of a run of messages together.
 func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
+	// A passing error may have left entries stored but not applied. They could overlap a leap.
+	if f.Replica.ApplyLog(f.Replica.Log().State().GetCommit()) != nil {
+		return r
+	}
 	next := f.Replica.State().Index + 1
 	var entries []*raftpb.Entry
 	for _, m := range inbox {
@@ -289,9 +299,10 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
 		r.gap = r.gap || m.GetSent() >= next
 		for _, e := range m.GetEntries() {
-			if r.gap = e.GetIndex() > next; e.GetIndex() == next {
-				entries = append(entries, raftEntry(e))
-				next++
+			// A leap is of use only from its very start.
+			fits := e.GetIndex()-e.GetSkipped() == next && (e.GetSkipped() == 0 || f.mayLeap())
+			if r.gap = !fits && e.GetIndex() >= next; fits {
+				entries, next = append(entries, raftEntry(e)), e.GetIndex()+1
 			}
 		}
 	}

@@ -1,6 +1,9 @@
 package feed
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
 // and most subscribers are not looking.
@@ -8,9 +11,11 @@ const (
 	// promptPace is for a device whose transactions have suffered from old snapshots.
 	promptPace = 2 * time.Millisecond
 	// readerPace is for a strand that is being read or watched.
-	// A read counts for readerFor. The next one asks for this pace again along with its read index, so it waits no longer.
-	readerPace, readerFor = 10 * time.Millisecond, 2 * time.Second
-	// writerPace is for one that was read a while ago, or is written to again and again.
+	// A read counts for loneReadFor, or up to readerFor in a spell of them. The next one asks for this pace again along
+	// with its read index, so it waits no longer.
+	readerPace             = 10 * time.Millisecond
+	loneReadFor, readerFor = 300 * time.Millisecond, 2 * time.Second
+	// writerPace is for one that is read or written to again and again.
 	// It keeps the news that spares each write a probe.
 	writerPace = newsFor
 	idlePace   = 2 * time.Second
@@ -18,21 +23,34 @@ const (
 
 // interest is what an application has lately done with a strand.
 type interest struct {
-	read, pressed       time.Time
-	wrote, wroteEarlier time.Time
+	// read is the latest read, and readSince the first of those that followed one another within livelyFor.
+	read, readSince, pressed time.Time
+	wrote, wroteEarlier      time.Time
 }
 
-func (i interest) lively(now time.Time) bool {
+func (i *interest) noteRead(now time.Time) {
+	if now.Sub(i.read) >= livelyFor || i.readSince.IsZero() {
+		i.readSince = now
+	}
+	i.read = now
+}
+
+func (i *interest) lively(now time.Time) bool {
 	return now.Sub(i.read) < livelyFor || now.Sub(i.wrote) < livelyFor
 }
 
-func (i interest) pace(now time.Time, watched bool) time.Duration {
-	switch {
+func (i *interest) pace(now time.Time, watched bool) time.Duration {
+	// A phone that wakes for one payment reads once, and is not worth feeding after that.
+	var reading time.Duration
+	if !i.readSince.IsZero() {
+		reading = i.read.Sub(i.readSince)
+	}
+	switch sinceRead := now.Sub(i.read); {
 	case now.Sub(i.pressed) < livelyFor:
 		return promptPace
-	case watched || now.Sub(i.read) < readerFor:
+	case watched || sinceRead < min(loneReadFor+reading, readerFor):
 		return readerPace
-	case now.Sub(i.read) < livelyFor || now.Sub(i.wroteEarlier) < livelyFor:
+	case sinceRead < livelyFor && reading > readerFor || now.Sub(i.wroteEarlier) < livelyFor:
 		return writerPace
 	default:
 		return idlePace
@@ -48,11 +66,14 @@ func nextSlot(born, now time.Time, pace time.Duration) time.Time {
 // sharedSlotBytes is the largest message that gains from sharing a packet.
 const sharedSlotBytes = 1200
 
+// slotGroups is how many slots a period has for large messages. Each has its own leap to encode.
+const slotGroups = 8
+
 // offset moves a subscriber's slots away from the others' once its messages are large. A busy strand's would
 // otherwise leave as one burst, and the commits of the next 80 ms would queue behind it.
 func (s *Source) offset(sub *subscriber, bytes int) time.Duration {
 	if sub.phase == 0 && sub.pace > readerPace && bytes > sharedSlotBytes {
-		sub.phase = s.phases.Next()
+		sub.phase = math.Ceil(s.phases.Next()*slotGroups) / slotGroups
 	}
 	return time.Duration(sub.phase * float64(sub.pace))
 }

@@ -5,6 +5,7 @@
 package feed
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -47,8 +48,8 @@ type Paths interface {
 type SourceOptions struct {
 	Replica *replica.Replica
 	Paths   Paths
-	// Encode returns a function that sends a message, whose bytes all its receivers share.
-	Encode func(*wire.Envelope) func(to ids.Device, lane link.Lane)
+	// Encode returns a function that sends a message, whose bytes all its receivers share. It fills in m's Data.
+	Encode func(*wire.Envelope) func(to ids.Device, m link.Message)
 	// Current reports whether Raft keeps the replica current. Subscribers are declined otherwise:
 	// they can't tell an ex-voter that hears nothing from a strand in which nothing happens.
 	Current func() bool
@@ -73,7 +74,8 @@ type Source struct {
 	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
 	pushing     sync.Mutex
 	subscribers map[ids.Device]*subscriber
-	messages    map[uint64]*message // by the index before them
+	messages    map[origin]*message
+	trails      trails
 	phases      task.Spread
 }
 
@@ -105,7 +107,7 @@ func (h *horizon) observe(index uint64, now time.Time) {
 
 // NewSource returns a Source with no subscribers.
 func NewSource(o SourceOptions) *Source {
-	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
+	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[origin]*message{}, trails: trails{}}
 	s.horizon.last = o.Replica.State().Index
 	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
 	s.pump = task.NewWorker(s.push)
@@ -118,6 +120,7 @@ func NewSource(o SourceOptions) *Source {
 func (s *Source) Close() {
 	s.pump.Close()
 	s.slot.Stop()
+	s.trails.prune(nil, time.Now(), time.Time{})
 }
 
 // Follow starts, changes or ends a member's subscription.
@@ -219,6 +222,7 @@ func (s *Source) push() {
 		}
 	}
 	s.forgetMessages()
+	unfinished = earlier(unfinished, s.pruneTrails(t, never))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -228,7 +232,7 @@ func (s *Source) push() {
 	case !s.Current() || s.Replica.State().Roster != t.Roster:
 		s.pump.Kick()
 	case s.Replica.State().Index > t.Index: // Applied went by the last turn's time
-		s.wakeAt(due, time.Now())
+		s.wakeAt(earlier(due, unfinished), time.Now())
 	case unfinished != never:
 		s.wakeAt(unfinished, time.Now())
 	}
@@ -274,12 +278,17 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 	if s.Paths.Unsent(device, link.Steady) >= messageBytes {
 		return nextSlot(s.born, t.now, readerPace)
 	}
-	m := s.messageFor(sub, t)
+	// A storage device's log is for others too.
+	merges := sub.leaps && sub.pace > readerPace && !t.Roster.Devices[device].Storage
+	m := s.messageFor(sub, merges, t)
 	if m == nil || sub.sent < t.LogFrom(device) || !sub.suits(m, t.horizon.index) {
 		s.drop(device, &wire.Feed{TooFarBehind: true, Applied: t.Index})
 		return t.now
 	}
-	m.send(device, link.Steady)
+	m.send(device, link.Message{Lane: link.Steady, Unhurried: sub.pace > readerPace && !sub.dueAt().IsZero()})
+	if _, held := s.trails[m.last]; merges && !held && m.last > sub.sent+1 { // the strand is busy enough
+		s.trails.keep(m.last, s.Replica.Trail(m.last), t.now)
+	}
 	sub.sent, sub.sentAt, sub.owed, sub.admitted = m.last, t.now, false, true
 	if sub.sent >= t.Index && m.bytes > 0 {
 		sub.notBefore = nextSlot(s.born.Add(-s.offset(sub, m.bytes)), t.now, max(sub.pace, promptPace))
@@ -303,12 +312,12 @@ func (s *Source) drop(device ids.Device, notice *wire.Feed) {
 }
 
 func (s *Source) notify(device ids.Device, notice *wire.Feed) {
-	s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})(device, link.Urgent)
+	s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})(device, link.Message{Lane: link.Urgent})
 }
 
 // message is the entries after some index, encoded once for all the subscribers who have got that far.
 type message struct {
-	send func(to ids.Device, lane link.Lane)
+	send func(to ids.Device, m link.Message)
 	// last is the index of the last entry, and bytes the size of them all.
 	last  uint64
 	bytes int
@@ -316,13 +325,27 @@ type message struct {
 
 func (m *message) isLarge() bool { return m.bytes > messageBytes }
 
+// origin names a message by the index before it, and by whether it may be a leap.
+type origin struct {
+	after  uint64
+	merges bool
+}
+
 // messageFor returns nil if the feed can't carry the subscriber's next entries.
-func (s *Source) messageFor(sub *subscriber, t turn) *message {
-	if m := s.messages[sub.sent]; m != nil {
+func (s *Source) messageFor(sub *subscriber, merges bool, t turn) *message {
+	_, hasTrail := s.trails[sub.sent]
+	from := origin{sub.sent, merges && hasTrail}
+	if m := s.messages[from]; m != nil {
 		return m
 	}
+	var leap *wire.Entry
+	if from.merges {
+		leap = s.trails.leap(sub.sent, t)
+	}
 	m, feed := &message{last: sub.sent}, &wire.Feed{Applied: t.Index}
-	if sub.sent >= t.Index {
+	if leap != nil {
+		feed.Entries, feed.Applied, m.last = []*wire.Entry{leap}, leap.GetIndex(), leap.GetIndex()
+	} else if sub.sent >= t.Index {
 		feed.Sent = sub.sent
 	} else if entries, ok := s.read(sub, t); ok {
 		feed.Entries, m.last = entries, entries[len(entries)-1].GetIndex()
@@ -335,9 +358,9 @@ func (s *Source) messageFor(sub *subscriber, t turn) *message {
 	if m.bytes > largeEntry {
 		return nil
 	}
-	feed.News = m.bytes > 0 && !m.isLarge() && m.last == t.Index && t.now.Sub(t.horizon.advanced) < newsFor
+	feed.News = m.bytes > 0 && !m.isLarge() && m.last >= t.Index && t.now.Sub(t.horizon.advanced) < newsFor
 	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
-	s.messages[sub.sent] = m
+	s.messages[from] = m
 	return m
 }
 
@@ -355,7 +378,7 @@ func (s *Source) read(sub *subscriber, t turn) (entries []*wire.Entry, ok bool) 
 // forgetMessages keeps only a few large ones that subscribers have yet to be sent. Otherwise each subscriber's queue
 // would hold a copy of its own.
 func (s *Source) forgetMessages() {
-	maps.DeleteFunc(s.messages, func(_ uint64, m *message) bool { return !m.isLarge() })
+	maps.DeleteFunc(s.messages, func(from origin, m *message) bool { return !m.isLarge() || from.merges })
 	if len(s.messages) == 0 {
 		return
 	}
@@ -363,9 +386,21 @@ func (s *Source) forgetMessages() {
 	for _, sub := range s.subscribers {
 		hindmost = min(hindmost, sub.sent)
 	}
-	for i, after := range slices.Sorted(maps.Keys(s.messages)) {
-		if after < hindmost || i >= maxShared {
-			delete(s.messages, after)
+	for i, from := range slices.SortedFunc(maps.Keys(s.messages), func(a, b origin) int { return cmp.Compare(a.after, b.after) }) {
+		if from.after < hindmost || i >= maxShared {
+			delete(s.messages, from)
 		}
 	}
+}
+
+// pruneTrails returns when the pump must run to let go of those that remain, or never.
+func (s *Source) pruneTrails(t turn, never time.Time) time.Time {
+	if len(s.trails) == 0 {
+		return never
+	}
+	needed := map[uint64]bool{}
+	for _, sub := range s.subscribers {
+		needed[sub.sent] = needed[sub.sent] || sub.pace > readerPace
+	}
+	return s.trails.prune(needed, t.now, never)
 }

@@ -54,9 +54,7 @@ func TestOnlySmallMessagesShareASlot(t *testing.T) {
 		offsets = append(offsets, source.offset(sub, large))
 	}
 	slices.Sort(offsets)
-	for i := range offsets[1:] {
-		if gap := offsets[i+1] - offsets[i]; gap < writerPace/13/2 {
-			t.Errorf("two of 13 large messages leave %v apart", gap)
-		}
+	if slots := len(slices.Compact(offsets)); slots != slotGroups {
+		t.Errorf("13 large messages leave in %d slots", slots)
 	}
 }

@@ -11,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -119,6 +121,49 @@ func TestTheFeedEndsForADeviceThatHasGoneOrHasAnotherSource(t *testing.T) {
 		fed := slices.DeleteFunc(c.overhear(nil, commit), func(e *wire.Envelope) bool { return e.GetFeed() == nil })
 		if moved.wantCount(strand.Stale, 3); len(fed) != 1 {
 			c.Fatal("a commit drew", len(fed), "messages")
+		}
+	})
+}
+
+func TestADeviceThatIsNotLookingGetsLeapsAndCanStillBecomeAVoter(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		admin, phone, commits := c.devices[0], c.devices[1], int64(0)
+		pay := func() {
+			for range 400 {
+				admin.mustExec(increment)
+				commits++
+				time.Sleep(50 * time.Millisecond)
+			}
+		}
+		time.Sleep(time.Minute)
+		pay()
+		entries := 0
+		for _, e := range c.overhear(nil, pay) {
+			entries += len(e.GetFeed().GetEntries())
+		}
+		if entries > 11 {
+			c.Fatal("400 commits in 20 s came as", entries, "entries")
+		}
+		phone.wantCount(strand.Fresh, commits)
+		phone.crash()
+		c.isolate(phone)
+		phone.start()
+		phone.wantCount(strand.Stale, commits)
+		c.net.SetFate(healthy)
+
+		// A device that is in the middle of one of the phone's leaps must then follow the phone.
+		late := c.join("write")
+		time.Sleep(time.Minute)
+		pay()
+		late.wantCount(strand.Fresh, commits)
+		late.stop()
+		pay()
+		c.must(admin.op(roster.Grant(phone.id.String(), caps.MustParse("admin,storage"))))
+		c.awaitVoters(2, phone)
+		phone.remove(admin)
+		late.start()
+		if late.awaitFresh(commits); len(late.abandoned())+len(phone.abandoned()) > 0 {
+			c.Fatal("a replica diverged")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,8 +84,9 @@ const maxStepPages = 4096
 type step struct {
 	pages.Overlay
 	state  State
-	sums   []pages.Checksum // after each entry
-	tables []string
+	points []point // after each entry
+	// tables are those that commits have changed, and named also those that a later batch may refer back to.
+	tables, named []string
 	// borrowed says that the pages are the sequencer's too, so that they can't be used again.
 	borrowed bool
 }
@@ -124,19 +126,15 @@ func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (appli
 
 // effect is what one entry does.
 type effect struct {
-	state    State
-	changes  pages.Changes
-	tables   []string
-	borrowed bool
+	state         State
+	changes       pages.Changes
+	tables, named []string
+	borrowed      bool
 }
 
 func (s *step) add(e effect) {
-	s.state, s.sums, s.borrowed = e.state, append(s.sums, e.state.Checksum), e.borrowed
-	for _, table := range e.tables {
-		if !slices.Contains(s.tables, table) {
-			s.tables = append(s.tables, table)
-		}
-	}
+	s.state, s.points, s.borrowed = e.state, append(s.points, point{e.state.Index, e.state.Checksum}), e.borrowed
+	s.tables, s.named = union(s.tables, e.tables), union(s.named, e.named)
 	if len(s.Changes.Pages) == 0 {
 		s.Changes = e.changes
 	} else {
@@ -144,8 +142,21 @@ func (s *step) add(e effect) {
 	}
 }
 
+func union(names, more []string) []string {
+	for _, name := range more {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (r *Replica) effectOf(s *step, e *raftpb.Entry) (next effect, err error) {
-	if e.GetIndex() != s.state.Index+1 {
+	batch, err := batchOf(e)
+	if err != nil {
+		return next, err
+	}
+	if !follows(e, batch, s.state.Index) {
 		return next, fmt.Errorf("it doesn't follow entry %d", s.state.Index)
 	}
 	next = effect{state: s.state, changes: pages.Changes{Count: s.Count()}}
@@ -153,16 +164,28 @@ func (r *Replica) effectOf(s *step, e *raftpb.Entry) (next effect, err error) {
 	switch {
 	case e.GetType() == raftpb.EntryConfChange:
 		err = changeSeats(&next.state, e.GetData())
-	case len(e.GetData()) > 0:
-		err = r.applyBatch(&next, &s.Overlay, e.GetData())
+	case batch != nil:
+		err = r.applyBatch(&next, &s.Overlay, batch)
 	}
 	return next, err
 }
 
-func (r *Replica) applyBatch(next *effect, before pages.Source, data []byte) error {
-	batch, err := wire.BatchOf(data)
-	if err != nil || batch.GetBefore() != uint64(next.state.Checksum) {
-		return err // every replica skips a batch that was built on other pages
+// batchOf returns nil for an entry that has no batch.
+func batchOf(e *raftpb.Entry) (*wire.Batch, error) {
+	if e.GetType() == raftpb.EntryConfChange || len(e.GetData()) == 0 {
+		return nil, nil //nolint:nilnil // most callers treat it as an empty one
+	}
+	return wire.BatchOf(e.GetData())
+}
+
+// follows reports whether an entry, with its batch if it has one, comes straight after an index or leaps from there.
+func follows(e *raftpb.Entry, batch *wire.Batch, index uint64) bool {
+	return cmp.Or(batch.GetLeapsFrom(), e.GetIndex()-1) == index && e.GetIndex() > index
+}
+
+func (r *Replica) applyBatch(next *effect, before pages.Source, batch *wire.Batch) (err error) {
+	if batch.GetBefore() != uint64(next.state.Checksum) {
+		return nil // every replica skips a batch that was built on other pages
 	}
 	if next.changes, next.borrowed = r.takePrepared(batch); !next.borrowed {
 		if next.changes, err = decodeBatch(before, batch); err != nil {
@@ -174,7 +197,7 @@ func (r *Replica) applyBatch(next *effect, before pages.Source, data []byte) err
 	if len(batch.GetTables()) > 0 {
 		r.tables = batch.GetTables()
 	}
-	if batch.GetCommits() > 0 {
+	if next.named = r.tables; batch.GetCommits() > 0 {
 		next.tables = r.tables
 	}
 	if batch.GetRosterChanged() {
@@ -224,8 +247,11 @@ func (r *Replica) publish(s *step) (divergence error) {
 	next, prev := new(s.state), r.State()
 	// Either may have been found while the entries were being applied.
 	next.Damaged, next.Diverged = prev.Damaged, prev.Diverged
-	for i, sum := range s.sums {
-		if err := r.record(point{prev.Index + 1 + uint64(i), sum}); err != nil && !next.Diverged {
+	for _, t := range r.trails {
+		t.note(s)
+	}
+	for _, p := range s.points {
+		if err := r.record(p); err != nil && !next.Diverged {
 			divergence, next.Diverged = err, true
 			next.lineage.abandoned.Store(true)
 		}
@@ -255,7 +281,7 @@ func (r *Replica) NextHandOver() (index uint64) {
 // ApplyLog applies the stored entries up to last, which the caller knows to be committed.
 func (r *Replica) ApplyLog(last uint64) error {
 	for r.State().Index < last {
-		entries, err := r.log.Entries(r.State().Index+1, last+1, tailBytes)
+		entries, err := r.log.toApply(r.State().Index, last)
 		if err == nil {
 			err = r.Apply(entries)
 		}

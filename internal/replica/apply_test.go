@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
@@ -144,6 +146,62 @@ func TestAReplicaDivergesFromAChecksumInTheMiddleOfARun(t *testing.T) {
 	}
 }
 
+// leapsOf applies a history to a new replica, and returns each run of entries as one leap.
+func (h *history) leapsOf(t testing.TB, size int) (leaps []*raftpb.Entry) {
+	source := h.open(t, vfs.NewMem(), "/data")
+	trail := source.Trail(1)
+	for entries := range slices.Chunk(h.entries, size) {
+		follow(source, entries)
+		leap, next := trail.Leap(new(pages.Encoder), source.State())
+		if leap == nil {
+			t.Fatal("no leap to", source.State().Index)
+		}
+		trail.Close()
+		trail, leaps = next, append(leaps, leap)
+	}
+	trail.Close()
+	return leaps
+}
+
+func TestLeapsLeadToTheSamePagesThroughCheckpointsAndCrashes(t *testing.T) {
+	const size = 5
+	h := newHistory(t)
+	h.scribble(rand.New(rand.NewPCG(3, 3)), 100)
+	leaps, fs := h.leapsOf(t, size), vfs.NewCrashableMem()
+	r := h.open(t, fs, "/data")
+	for i, leap := range leaps {
+		if i%3 == 2 {
+			follow(r, h.entries[i*size:][:size])
+		} else {
+			follow(r, []*raftpb.Entry{leap})
+		}
+		if i%7 == 0 {
+			check(r.pages.Checkpoint()) // without the trimming that usually follows
+		}
+		shown := check(r.Show(t.Context(), leap.GetIndex()))
+		shown.Release()
+		disk := check(store.Open("/data", store.Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}))
+		options := r.Options
+		options.Disk = disk
+		again := check(Open(options))
+		head := check(again.Head())
+		if head.Index != leap.GetIndex() || head.Position != shown.Position || check(pages.Sum(head)) != h.sums[leap.GetIndex()-2] {
+			t.Fatalf("after a crash at %d, the replica is at %+v", leap.GetIndex(), head.State)
+		}
+		head.Release()
+		check(0, errors.Join(again.Close(), disk.Close()))
+	}
+	// Nobody else may be given a leap for an entry.
+	for index := uint64(2); index <= r.State().Index; index++ {
+		entries, _ := r.Log().Entries(index, r.State().Index+1, 1<<20)
+		for i, e := range entries {
+			if !proto.Equal(e, h.entries[int(index)-2+i]) {
+				t.Fatalf("the log gives %v for entry %d", e, int(index)+i)
+			}
+		}
+	}
+}
+
 // BenchmarkFollow gives what one payment costs a device, by how many come in one message of its feed.
 func BenchmarkFollow(b *testing.B) {
 	const payments = 20_000
@@ -154,23 +212,34 @@ func BenchmarkFollow(b *testing.B) {
 		payer, payee := random.IntN(40), random.IntN(40)
 		check(0, w.System(func(s engine.System) error {
 			check(0, s.Exec(`UPDATE accounts SET balance = balance + iif(id = ?1, -1, 1) WHERE id IN (?1, ?2)`, payer, payee))
-			return s.Exec(`INSERT INTO payments(payer, payee, memo) VALUES (?, ?, randomblob(48))`, payer, payee)
+			return s.Exec(`INSERT INTO payments(payer, payee, memo) VALUES (?, ?, ?)`, payer, payee, fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()))
 		}))
 		changes, tables := w.Cut()
 		h.add(changes, tables...)
 	}
-	for _, size := range []int{1, 4, 100} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			b.ReportAllocs()
-			for range b.N {
-				b.StopTimer()
-				r := h.open(b, nil, b.TempDir())
-				b.StartTimer()
-				for entries := range slices.Chunk(h.entries, size) {
-					follow(r, entries)
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*payments), "µs/payment")
-		})
+	for _, size := range []int{1, 4, 20, 100, 800} {
+		b.Run(fmt.Sprint(size, " entries"), func(b *testing.B) { h.time(b, h.entries, size) })
+		if size > 1 {
+			b.Run(fmt.Sprint(size, " in a leap"), func(b *testing.B) { h.time(b, h.leapsOf(b, size), 1) })
+		}
 	}
+}
+
+func (h *history) time(b *testing.B, entries []*raftpb.Entry, atOnce int) {
+	b.ReportAllocs()
+	b.ResetTimer()
+	for range b.N {
+		b.StopTimer()
+		r := h.open(b, nil, b.TempDir())
+		b.StartTimer()
+		for message := range slices.Chunk(entries, atOnce) {
+			follow(r, message)
+		}
+	}
+	bytes := 0
+	for _, e := range entries {
+		bytes += len(e.GetData())
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(h.entries)), "µs/payment")
+	b.ReportMetric(float64(bytes)/float64(len(h.entries)), "B/payment")
 }

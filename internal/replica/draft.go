@@ -41,25 +41,27 @@ func (r *Replica) Draft() (*Draft, error) {
 func (d *Draft) Release() { d.head.Release() }
 
 // Add takes the next entry.
-func (d *Draft) Add(e *raftpb.Entry) (err error) {
+func (d *Draft) Add(e *raftpb.Entry) error {
+	batch, err := batchOf(e)
 	switch {
-	case e.GetIndex() != d.Index+1:
+	case err != nil:
+		return err
+	case !follows(e, batch, d.Index):
 		return fmt.Errorf("entry %d doesn't follow entry %d", e.GetIndex(), d.Index)
 	case e.GetType() == raftpb.EntryConfChange:
 		next := State{Config: d.Config}
 		err = changeSeats(&next, e.GetData())
 		d.Config = next.Config
-	case len(e.GetData()) > 0:
-		err = d.addBatch(e.GetData())
+	case batch != nil:
+		err = d.addBatch(batch)
 	}
 	d.Index, d.Term = e.GetIndex(), e.GetTerm()
 	return err
 }
 
-func (d *Draft) addBatch(data []byte) error {
-	batch, err := wire.BatchOf(data)
-	if err != nil || batch.GetBefore() != uint64(d.checksum) {
-		return err // every replica skips a batch that was built on other pages
+func (d *Draft) addBatch(batch *wire.Batch) error {
+	if batch.GetBefore() != uint64(d.checksum) {
+		return nil // every replica skips a batch that was built on other pages
 	}
 	changes, err := decodeBatch(d, batch)
 	if err != nil {

@@ -65,11 +65,14 @@ func (r *Replica) ChecksumAt(index uint64) (sum pages.Checksum, known bool) {
 }
 
 func (r *Replica) checksumAt(index uint64) (sum pages.Checksum, known bool) {
-	last := r.State().Index
-	if index > last || last-index >= uint64(len(r.recent)) {
-		return 0, false
+	if i, found := find(r.recent, index); found {
+		return r.recent[i].checksum, true
 	}
-	return r.recent[len(r.recent)-1-int(last-index)], true
+	return 0, false
+}
+
+func find(points []point, index uint64) (int, bool) {
+	return slices.BinarySearchFunc(points, index, func(p point, index uint64) int { return cmp.Compare(p.index, index) })
 }
 
 // Expect takes a voter's word for the checksum at a committed index. If the replica has another there, now or when it
@@ -79,18 +82,19 @@ func (r *Replica) Expect(index uint64, sum pages.Checksum) bool {
 	own, known := r.checksumAt(index)
 	ahead := index > r.State().Index
 	if ahead && len(r.expected) < maxExpected {
-		i, found := slices.BinarySearchFunc(r.expected, index, func(p point, index uint64) int { return cmp.Compare(p.index, index) })
-		if !found {
+		if i, found := find(r.expected, index); !found {
 			r.expected = slices.Insert(r.expected, i, point{index, sum})
 		}
 	}
+	// A leap over the index shows as much as its checksum would: it fits only the pages that it was made from.
+	isRecent := len(r.recent) > 0 && index >= r.recent[0].index
 	var err error
 	if known && own != sum {
 		err = r.markDiverged(errOtherChecksum(index))
 	}
 	r.mu.Unlock()
 	r.announceDivergence(err)
-	return known || ahead
+	return isRecent || ahead
 }
 
 func errOtherChecksum(index uint64) error {
@@ -115,7 +119,7 @@ func (r *Replica) record(next point) error {
 	if len(r.recent) >= 2*maxRecent {
 		r.recent = append(r.recent[:0], r.recent[maxRecent:]...)
 	}
-	r.recent = append(r.recent, next.checksum)
+	r.recent = append(r.recent, next)
 	for len(r.expected) > 0 && r.expected[0].index <= next.index {
 		p := r.expected[0]
 		if p.index == next.index && p.checksum != next.checksum {

@@ -22,6 +22,7 @@ import (
 const tailBytes = 1 << 20
 
 // Log is a strand's entries on disk. A voter's is its Raft log; any other device's holds only committed entries.
+// A leap is filed under the first index that it stands for, and to all but [Log.toApply] its entries are as if trimmed.
 type Log struct {
 	disk   *store.Store
 	strand ids.Strand
@@ -71,6 +72,9 @@ func (l *Log) update(added []*raftpb.Entry, change func(*wire.LogState, *store.B
 	if len(added) > 0 && added[0].GetIndex() != l.state.GetLastIndex()+1 || len(added) == 0 && next.GetLastIndex() != l.state.GetLastIndex() {
 		l.tail, l.cached = nil, 0
 	}
+	if next.GetLeaptTo() != l.state.GetLeaptTo() {
+		l.tail, l.cached, added = nil, 0, nil
+	}
 	l.state, l.tail = next, append(l.tail, added...)
 	for _, e := range added {
 		l.cached += entrySize(e)
@@ -95,7 +99,10 @@ func (l *Log) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
 			batch.DeleteRange(entryKey(l.strand, entries[0].GetIndex()), entryKey(l.strand, s.GetLastIndex()+1))
 		}
 		for _, e := range entries {
-			batch.Set(entryKey(l.strand, e.GetIndex()), wire.Marshal(e))
+			batch.Set(entryKey(l.strand, min(e.GetIndex(), s.GetLastIndex()+1)), wire.Marshal(e))
+			if e.GetIndex() > s.GetLastIndex()+1 {
+				s.LeaptTo = e.GetIndex()
+			}
 			s.LastIndex, s.LastTerm = e.GetIndex(), e.GetTerm()
 			s.Bytes += uint64(entrySize(e))
 		}
@@ -142,6 +149,9 @@ func (l *Log) SyncWithin(d time.Duration) error { return l.disk.SyncWithin(d) }
 // restartAt makes the log continue from a state of the pages. It keeps later entries if they follow from that state,
 // since a voter may have acknowledged them.
 func (l *Log) restartAt(index, term uint64) error {
+	if s := l.State(); index > s.GetBaseIndex() && index <= s.GetLeaptTo() {
+		return nil // the pages were saved before the last leap, or at its end
+	}
 	if have, err := l.Term(index); err == nil && have == term {
 		if l.State().GetCommit() >= index {
 			return nil
@@ -154,6 +164,7 @@ func (l *Log) restartAt(index, term uint64) error {
 func (l *Log) empty(s *wire.LogState, batch *store.Batch, index, term uint64) {
 	batch.DeleteRange(entryKey(l.strand, 0), entryKey(l.strand, s.GetLastIndex()+1))
 	s.BaseIndex, s.BaseTerm, s.LastIndex, s.LastTerm, s.Commit, s.Bytes = index, term, index, term, index, 0
+	s.LeaptTo = 0
 }
 
 // startOver durably drops the entries of an abandoned history. A voter's term and vote still bind it, unless they are
@@ -225,7 +236,7 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	take := func(e *raftpb.Entry) bool {
-		if size += uint64(entrySize(e)); size > maxBytes && len(entries) > 0 {
+		if size += uint64(entrySize(e)); size > maxBytes && len(entries) > 0 || e.GetIndex() != lo+uint64(len(entries)) {
 			return false
 		}
 		entries = append(entries, e)
@@ -237,10 +248,23 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if err := l.scan(lo, hi, take); err != nil {
 		return nil, err
 	}
-	if len(entries) == 0 || entries[0].GetIndex() != lo {
-		return nil, raft.ErrCompacted // trimmed meanwhile
+	if len(entries) == 0 {
+		return nil, raft.ErrCompacted // trimmed meanwhile, or leapt over
 	}
 	return slices.Clip(entries), nil
+}
+
+// toApply returns some of the entries after an index and up to last, leaps among them.
+func (l *Log) toApply(after, last uint64) (entries []*raftpb.Entry, err error) {
+	size := 0
+	err = l.scan(after+1, last+1, func(e *raftpb.Entry) bool {
+		entries, size = append(entries, e), size+entrySize(e)
+		return size < tailBytes
+	})
+	if err == nil && len(entries) == 0 {
+		err = raft.ErrUnavailable
+	}
+	return entries, err
 }
 
 func (l *Log) fromTail(lo, hi uint64, take func(*raftpb.Entry) bool) (done bool, err error) {

@@ -111,8 +111,9 @@ type Replica struct {
 	tables   []string // changed by the last batch that named any
 	advanced task.Signal
 	// recent holds the checksums of the latest states, ending with the head's, and expected those of some to come.
-	recent   []pages.Checksum
+	recent   []point
 	expected []point
+	trails   []*Trail
 
 	// safe is the newest snapshot that a restart is sure to reach. Guarded by mu.
 	safe     Snapshot
@@ -184,7 +185,7 @@ func (r *Replica) reload() error {
 	r.tables = []string{engine.AnyTable}
 	r.begin(next)
 	for r.State().Index < commit {
-		entries, err := r.log.Entries(r.State().Index+1, commit+1, tailBytes)
+		entries, err := r.log.toApply(r.State().Index, commit)
 		if err == nil {
 			err = r.applyAll(entries)
 		}
@@ -220,7 +221,7 @@ func (r *Replica) begin(first *State) {
 	if old := r.State(); old.Diverged || old.History() != first.History() {
 		r.expected = nil
 	}
-	r.recent = []pages.Checksum{first.Checksum}
+	r.recent = []point{{first.Index, first.Checksum}}
 	r.state.Store(first)
 	for w := range r.watchers {
 		w.note(r.tables)
@@ -315,6 +316,10 @@ func (r *Replica) head() (Snapshot, error) { return r.headIf((*State).Usable) }
 func (r *Replica) headIf(fit func(*State) bool) (Snapshot, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.lockedHead(fit)
+}
+
+func (r *Replica) lockedHead(fit func(*State) bool) (Snapshot, error) {
 	state, head := r.State(), r.pages.Head()
 	if !fit(state) || head.Mark().Index != state.Index {
 		head.Release()

@@ -309,13 +309,14 @@ func (s *Strand) transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 }
 
 // encode is send for a message that may go to many other devices.
-func (s *Strand) encode(e *wire.Envelope) func(to ids.Device, lane link.Lane) {
+func (s *Strand) encode(e *wire.Envelope) func(to ids.Device, m link.Message) {
 	s.stamp(e)
 	e.Strand = s.id[:]
 	data := wire.Marshal(e)
-	return func(to ids.Device, lane link.Lane) {
+	return func(to ids.Device, m link.Message) {
 		s.device.Metrics.Sent(e)
-		s.device.Network.Send(to, link.Message{Lane: lane, Data: data})
+		m.Data = data
+		s.device.Network.Send(to, m)
 	}
 }
 

@@ -1476,7 +1476,9 @@ type Follow struct {
 	// The subscriber wants an answer, even if there is nothing new.
 	Ask bool `protobuf:"varint,8,opt,name=ask,proto3" json:"ask,omitempty"`
 	// Rises with each Follow that a node sends, from a random start.
-	Number        uint64 `protobuf:"fixed64,9,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"fixed64,9,opt,name=number,proto3" json:"number,omitempty"`
+	// The subscriber stores no log for others, so one leap may stand for a run of entries.
+	Leaps         bool `protobuf:"varint,10,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1560,13 @@ func (x *Follow) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Follow) GetLeaps() bool {
+	if x != nil {
+		return x.Leaps
+	}
+	return false
 }
 
 // Feed carries committed entries.
@@ -1660,11 +1669,13 @@ func (x *Feed) GetSending() bool {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Type          int32                  `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Type  int32                  `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	Data  []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// In a leap: how many entries before this index it also stands for.
+	Skipped       uint64 `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1736,13 @@ func (x *Entry) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Entry) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
 }
 
 // Peer is a message between storage members.
@@ -2976,7 +2994,7 @@ const file_messages_proto_rawDesc = "" +
 	"\rTransactionId\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xab\x01\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xc1\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
@@ -2984,7 +3002,9 @@ const file_messages_proto_rawDesc = "" +
 	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x16\n" +
 	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\x12\x10\n" +
 	"\x03ask\x18\b \x01(\bR\x03ask\x12\x16\n" +
-	"\x06number\x18\t \x01(\x06R\x06number\"\xd6\x01\n" +
+	"\x06number\x18\t \x01(\x06R\x06number\x12\x14\n" +
+	"\x05leaps\x18\n" +
+	" \x01(\bR\x05leaps\"\xd6\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12$\n" +
@@ -2992,12 +3012,13 @@ const file_messages_proto_rawDesc = "" +
 	"\bdeclined\x18\x05 \x01(\bR\bdeclined\x12\x12\n" +
 	"\x04news\x18\x06 \x01(\bR\x04news\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x18\n" +
-	"\asending\x18\t \x01(\bR\asending\"Y\n" +
+	"\asending\x18\t \x01(\bR\asending\"s\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xea\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xea\x02\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +

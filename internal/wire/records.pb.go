@@ -85,7 +85,9 @@ type Batch struct {
 	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	RosterChanged bool     `protobuf:"varint,6,opt,name=roster_changed,json=rosterChanged,proto3" json:"roster_changed,omitempty"`
 	// The members, devices and invitations that changed. With none, the whole roster is read again.
-	RosterIds     []string `protobuf:"bytes,7,rep,name=roster_ids,json=rosterIds,proto3" json:"roster_ids,omitempty"`
+	RosterIds []string `protobuf:"bytes,7,rep,name=roster_ids,json=rosterIds,proto3" json:"roster_ids,omitempty"`
+	// If set, the batch stands for all the entries after this index. Only devices that store no log for others get such leaps.
+	LeapsFrom     uint64 `protobuf:"varint,30,opt,name=leaps_from,json=leapsFrom,proto3" json:"leaps_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *Batch) GetRosterIds() []string {
 		return x.RosterIds
 	}
 	return nil
+}
+
+func (x *Batch) GetLeapsFrom() uint64 {
+	if x != nil {
+		return x.LeapsFrom
+	}
+	return 0
 }
 
 // Results is the part of a log entry that only voters get, so that a new leader can answer a repeated transaction.
@@ -396,12 +405,14 @@ type LogState struct {
 	Vote   uint64                 `protobuf:"fixed64,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The entry before the first that is kept, and the last.
-	BaseIndex     uint64              `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	BaseTerm      uint64              `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
-	LastIndex     uint64              `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64              `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Bytes         uint64              `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Divergence    LogState_Divergence `protobuf:"varint,30,opt,name=divergence,proto3,enum=strandline.wire.LogState_Divergence" json:"divergence,omitempty"`
+	BaseIndex  uint64              `protobuf:"varint,4,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseTerm   uint64              `protobuf:"varint,5,opt,name=base_term,json=baseTerm,proto3" json:"base_term,omitempty"`
+	LastIndex  uint64              `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm   uint64              `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Bytes      uint64              `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Divergence LogState_Divergence `protobuf:"varint,30,opt,name=divergence,proto3,enum=strandline.wire.LogState_Divergence" json:"divergence,omitempty"`
+	// The index of the last leap. Nobody can be given the entries up to there.
+	LeaptTo       uint64 `protobuf:"varint,31,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +508,13 @@ func (x *LogState) GetDivergence() LogState_Divergence {
 		return x.Divergence
 	}
 	return LogState_NONE
+}
+
+func (x *LogState) GetLeaptTo() uint64 {
+	if x != nil {
+		return x.LeaptTo
+	}
+	return 0
 }
 
 // Membership is what a node knows of a strand without opening it.
@@ -1075,7 +1093,7 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"\xc3\x01\n" +
+	"\rrecords.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"\xe2\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x18\n" +
@@ -1084,7 +1102,9 @@ const file_records_proto_rawDesc = "" +
 	"\x06tables\x18\x05 \x03(\tR\x06tables\x12%\n" +
 	"\x0eroster_changed\x18\x06 \x01(\bR\rrosterChanged\x12\x1d\n" +
 	"\n" +
-	"roster_ids\x18\a \x03(\tR\trosterIds\"A\n" +
+	"roster_ids\x18\a \x03(\tR\trosterIds\x12\x1d\n" +
+	"\n" +
+	"leaps_from\x18\x1e \x01(\x04R\tleapsFrom\"A\n" +
 	"\aResults\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\"k\n" +
@@ -1098,7 +1118,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"SeatChange\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x122\n" +
-	"\acouncil\x18\x02 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\"\xcb\x02\n" +
+	"\acouncil\x18\x02 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\"\xe6\x02\n" +
 	"\bLogState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x06R\x04vote\x12\x16\n" +
@@ -1112,7 +1132,8 @@ const file_records_proto_rawDesc = "" +
 	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12D\n" +
 	"\n" +
 	"divergence\x18\x1e \x01(\x0e2$.strandline.wire.LogState.DivergenceR\n" +
-	"divergence\"+\n" +
+	"divergence\x12\x19\n" +
+	"\bleapt_to\x18\x1f \x01(\x04R\aleaptTo\"+\n" +
 	"\n" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
