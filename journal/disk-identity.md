@@ -8,6 +8,8 @@ A voter restored from a backup has forgotten votes and entries that it acknowled
 Treating every start as suspect is no answer: an ordinary restart must need only a majority. So a false alarm after a power cut is as bad as a miss,
 because a power cut can hit all voters at once.
 
+A changed seal no longer costs the seat by itself, and relays now witness rollbacks: see [voters-in-doubt.md](voters-in-doubt.md).
+
 ## Options
 
 | Idea | What gets past it |

@@ -5,6 +5,8 @@
 A server stores 10,000 strands in 2% of a core with no consensus traffic. At 13 heartbeats a second to each of two
 followers, ordinary Raft would send 270,000 messages a second.
 
+The clocks described here have since gone: see [liveness.md](liveness.md). An idle strand still has no timer, and keeps its leader.
+
 ## Options
 
 | Option | Idle cost | Weakness |

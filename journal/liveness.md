@@ -41,6 +41,8 @@ A server with 2,500 of 3,333 strands dies, and all 834 that it led are wanted at
 
 The pace had undone the order: both survivors queued the same strands, reached them at the same moment, granted each other's pre-votes and split the vote.
 
+On real processes and broadband, commits resumed 714 to 805 ms after the leader of a busy strand was killed or went silent, in eight trials of `strandlab faults`. At ae54dc6 the worst was 980.
+
 ## Other options
 
 | Option | Why not |
