@@ -41,6 +41,10 @@ A server with 2,500 of 3,333 strands dies, and all 834 that it led are wanted at
 
 The pace had undone the order: both survivors queued the same strands, reached them at the same moment, granted each other's pre-votes and split the vote.
 
+At full size, 20 to 36 strands a second still changed their leaders for half a minute after an overload, with every server alive. Packets had really been lost, so followers had rightly given their leaders up.
+But once the network was back they went on to elect each other, which was quicker than the leader's answer. A follower now asks a lost leader whose node is heard again before it stands or votes.
+After a blackout of 4 s, 181 of 400 strands had changed their leaders, and now none does. It has not been run at full size since.
+
 On real processes and broadband, commits resumed 714 to 805 ms after the leader of a busy strand was killed or went silent, in eight trials of `strandlab faults`. At ae54dc6 the worst was 980.
 
 ## Other options

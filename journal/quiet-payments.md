@@ -38,8 +38,6 @@ Broadband, 200 strands, side by side. Each row adds to the last.
 | A commit index wakes no writer, finished work stops the leader's timer, and counters are looked up once (846573a) | 7.54 | 87 |
 | The leader's own write, and the witness's, wait to share a sync (793c9ca) | 7.13 | 78 |
 
-BENCH
-
 The second row was expected to cut the wakings, and didn't. Its timers had already been sharing a grid, and a hand-off just after another finds a thread still awake.
 
 The leader can afford to wait because its copy is not needed until a follower has answered. It waits a quarter of the round trip, less what the last sync took, and not at all on a quick network.

@@ -56,7 +56,7 @@ func (g *Group) seekLeader() {
 
 // mayStand reports whether an election could be won now. If that may soon change, it sets the timer.
 func (g *Group) mayStand() bool {
-	if !g.votes(g.Seat) {
+	if g.awaitsSuspect() || !g.votes(g.Seat) {
 		return false
 	}
 	// Raft counts a vote only once it is on disk, so on a slow one standing again would only start over.
@@ -90,10 +90,10 @@ func (g *Group) majorityLives() bool {
 func (g *Group) takeTurn() {
 	ran := g.do(func() {
 		g.queued, g.standing = false, true
-		if g.role.Lead == none && !g.standAt.IsZero() && !time.Now().Before(g.standAt) {
+		if g.role.Lead == none && !g.standAt.IsZero() && !time.Now().Before(g.standAt) && !g.awaitsSuspect() {
 			g.stand()
 		} else {
-			g.leaveElections() // someone else has stood meanwhile
+			g.leaveElections() // someone else has stood meanwhile, or the leader is back
 		}
 	})
 	if !ran {
@@ -162,7 +162,12 @@ func (g *Group) precedes(other uint64) bool {
 // vetoes reports whether a request for a pre-vote is to be ignored, because the leader's node is heard,
 // or because this member is standing too and has the better right.
 func (g *Group) vetoes(m *raftpb.Message) bool {
+	if m.GetFrom() == g.suspect {
+		g.suspect = none
+	}
 	switch leader := g.role.Lead; {
+	case leader == none && g.awaitsSuspect():
+		return true
 	case leader == none:
 		return g.standing && g.role.RaftState == raft.StatePreCandidate && m.GetTerm() == g.term+1 &&
 			g.claim == Position{m.GetLogTerm(), m.GetIndex()} && !g.precedes(m.GetFrom())
@@ -175,7 +180,7 @@ func (g *Group) vetoes(m *raftpb.Message) bool {
 		g.ping(leader) // the candidate may know that it no longer leads
 		return true
 	default:
-		g.loseLeader()
+		g.suspectLeader()
 	}
 	return false
 }

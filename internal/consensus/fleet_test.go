@@ -359,6 +359,35 @@ func TestAServerThatIsCutOffCallsNoElections(t *testing.T) {
 	})
 }
 
+func TestLeadersThatReturnAfterABlackoutAreKept(t *testing.T) {
+	runFleet(t, 400, func(t *testing.T, f *fleet) {
+		setCut := func(cut func(_, _ *server) bool) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.cut = cut
+		}
+		setCut(func(_, _ *server) bool { return true })
+		for i := range 16 {
+			if i == 8 {
+				setCut(nil)
+			}
+			for _, s := range f.strands {
+				s.tell((*Group).Wake)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		elections := 0
+		for _, s := range f.strands {
+			if s.leader() != s.voters[0] {
+				elections++
+			}
+		}
+		if sent := f.takeSent(); elections > 0 {
+			t.Errorf("%d strands changed their leaders, with %v", elections, sent)
+		}
+	})
+}
+
 func TestAMemberThatIsAwayCostsLittleAndIsFoundWhenNeeded(t *testing.T) {
 	runFleet(t, 1, func(t *testing.T, f *fleet) {
 		const payments = 20

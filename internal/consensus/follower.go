@@ -29,6 +29,9 @@ type following struct {
 	// questions counts those that the leader has not answered, of which the last was at questioned.
 	questions  int
 	questioned time.Time
+	// suspect is a leader that was given up only because its node was dead, at suspected.
+	suspect   uint64
+	suspected time.Time
 	// watching says that appends have been coming so quickly that a pause is worth a ping.
 	watching bool
 	// heat counts appends, each of which fades within a few seconds. It was last brought up to date at heated.
@@ -47,7 +50,7 @@ func (g *Group) heardLeader(m *raftpb.Message) {
 	if len(m.GetEntries()) == 0 && m.GetType() == raftpb.MsgApp && g.commit == g.last {
 		g.Liveness.answered(g.devices[m.GetFrom()], g.heated) // the news of the commit answers the acknowledgement
 	}
-	g.word, g.questions = now, 0
+	g.word, g.questions, g.suspect = now, 0, none
 	g.endCandidacy()
 	if len(m.GetEntries()) > 0 {
 		g.heat, g.heated, g.active = g.heatNow()+1, now, now
@@ -82,7 +85,7 @@ func (g *Group) watchLeader() {
 	}
 	node := g.check(leader, beat)
 	if node.dead {
-		g.loseLeader()
+		g.suspectLeader()
 		return
 	}
 	g.lookAt(node.next)
@@ -130,12 +133,43 @@ func (g *Group) question(leader uint64, justPinged bool) {
 	}
 }
 
+// suspectLeader gives up a leader whose node is silent, but keeps its place in case that returns.
+func (g *Group) suspectLeader() {
+	leader := g.role.Lead
+	g.loseLeader()
+	g.suspect, g.suspected = leader, time.Now()
+}
+
+// awaitsSuspect reports whether the lost leader's node is back, and has yet to say whether it still leads.
+// After an outage both its followers have given it up, and would otherwise elect each other.
+func (g *Group) awaitsSuspect() bool {
+	if g.suspect == none || !g.Liveness.paths.Heard(g.devices[g.suspect]).After(g.suspected) {
+		return false
+	}
+	node := g.check(g.suspect, beat)
+	if time.Since(g.questioned) >= g.overdueFrom(g.suspect) {
+		g.questions, g.questioned = g.questions+1, time.Now()
+		if !node.ping {
+			g.ping(g.suspect)
+		}
+	}
+	if node.dead || g.questions > missedQuestions {
+		g.suspected, g.questions = time.Now(), 0
+		if !node.dead {
+			g.suspect = none
+		}
+		return false
+	}
+	g.lookAt(node.next)
+	return true
+}
+
 // loseLeader forgets the leader, and wants another if anyone was relying on this one.
 func (g *Group) loseLeader() {
 	if g.watching || g.commit < g.last {
 		g.wanted = time.Now()
 	}
-	g.former, g.watching, g.questions = g.role.Lead, false, 0
+	g.former, g.watching, g.questions, g.suspect = g.role.Lead, false, 0, none
 	_ = g.node.ForgetLeader() // it can't fail
 	g.flush()
 }

@@ -215,6 +215,7 @@ func (g *Group) changeRole(role raft.SoftState) {
 	g.endTenure()
 	switch {
 	case g.isLeader():
+		g.suspect = none
 		g.endCandidacy()
 		g.stir()
 	case led && g.awake():
@@ -300,6 +301,9 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 			g.pinged(from)
 		case m.GetNotLeading() && g.role.Lead != none && from == g.devices[g.role.Lead]:
 			g.loseLeader()
+			g.look()
+		case m.GetNotLeading() && g.suspect != none && from == g.devices[g.suspect]:
+			g.suspect = none
 			g.look()
 		}
 		if g.isLeader() && !g.halted {
