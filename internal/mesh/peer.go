@@ -40,7 +40,6 @@ type peer struct {
 	circuits []*circuit
 	turn     turn
 	search   search
-	tunnel   *tunnel
 
 	// flags is what the peer last said of itself, and stamp the highest in its handshakes.
 	flags session.Flags

@@ -72,8 +72,6 @@ func (c *circuit) signalled(now time.Time, from route, signal []byte) {
 	case kind == signalProbe && len(body) == tokenSize:
 		c.signal(now, from, append([]byte{signalEcho}, body...))
 		c.probeBack(now, from)
-	case kind >= signalWhole && kind <= signalSecondHalf && len(body) > 0 && c.peer.tunnel != nil:
-		c.peer.tunnel.take(kind, body)
 	case kind == signalEcho && bytes.Equal(body, c.token(from)):
 		c.echoed(now, from)
 	case (kind == signalOffer || kind == signalCounterOffer) && c.mayGoDirect() && now.Sub(c.punch.offeredAt) >= timing.PunchGap/2:
