@@ -164,6 +164,7 @@ func TestFirewallThatPassesOnlyTCP(t *testing.T) {
 		t.Errorf("got %d bytes", len(got.message))
 	}
 	relays[0].Close()
+	time.Sleep(2 * timing.PingGap) // so that the device dials while nothing listens
 	startRelay(t, relays[0].config)
 	b.reach(t, a.id, 5*time.Second)
 }

@@ -170,6 +170,8 @@ func passOnlyTCP(t testing.TB, r *testRelay) *wire {
 			if relay, err := net.Dial("tcp", w.behind.String()); err == nil {
 				go pipe(relay, caller)
 				go pipe(caller, relay)
+			} else {
+				caller.Close() // a firewall passes the refusal on
 			}
 		}
 	}()
