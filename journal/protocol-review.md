@@ -2,7 +2,7 @@
 
 The transport was read, by someone who hadn't written it, against three sources: the Noise specification (revision 34: payload properties in 7.7, invalid keys in 12.1, out-of-order
 messages in 11.4), WireGuard's paper (timestamps against replayed initiations, the counter window, no work for strangers) and RFC 9000 (sections 8, 9.3 and 10.3). The sources were used from
-memory of them, except that the Noise library's own code was read. The review was a model's, and is no audit.
+memory, but for section 12.1 and the Noise library's code, which were read. The review was a model's, and is no audit.
 
 The cryptography held. Nearly everything that was wrong had one cause: **a connection's key outlives the relay's memory of it.** That is what makes waking free, and it means that the counter window starts
 empty while old packets are still valid. WireGuard never has this problem, since it makes new keys whenever it has lost state. The old transport had it solved by QUIC.
@@ -52,3 +52,9 @@ The tests marked * were run before the fix, and failed. The others were written 
 ## Fuzzing
 
 Eight targets cover hop packets and frames, a relay with a guest, session frames and handshakes, a whole device's packets, frames and signals, the rendezvous exchange, and streams.
+Each ran for 45 to 90 s after the fixes, and found nothing. That is about a million inputs for the plain parsers, but under 100,000 for those that need keys, and far fewer for the whole device.
+
+## Small MTUs
+
+Packets never exceed 1,232 bytes, so there is nothing to discover and nothing to shrink. With real processes, all 17 statements of a run, 8 KB writes among them, were answered within a second in each of five settings: no limit,
+an interface of 1,280, a hop that silently drops larger packets, and each of those two imposed midway. `TestPathWhoseMTUIsOrBecomes1280` repeats the silent kind under IPv4 and IPv6.
