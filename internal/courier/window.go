@@ -104,7 +104,7 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
 	if limiting && !w.congestedSince.IsZero() && now.Sub(w.sentAt) <= freeEvery { // after a longer rest, it knows of no queue
 		w.measuring = true
-		pause := min(w.newest, freshFor)
+		pause := min(w.newest-w.base, freshFor/2)
 		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)
 	}
 }

@@ -25,6 +25,7 @@ import (
 type tally struct {
 	mu                                      sync.Mutex
 	offered, committed, good, shed, unknown int
+	goodAt []time.Time
 }
 
 // offer has the devices pay at a rate, whatever the answers. Each payer waits 2 s at most.
@@ -50,13 +51,26 @@ func (t *tally) note(err error, took time.Duration) {
 	switch {
 	case err == nil:
 		if t.committed++; took <= time.Second {
-			t.good++
+			t.good, t.goodAt = t.good+1, append(t.goodAt, time.Now())
 		}
 	case errors.Is(err, failure.UnknownOutcome):
 		t.unknown++
 	case errors.Is(err, failure.Overloaded) && failure.From(err).RetryAfter > 0 && took <= 500*time.Millisecond:
 		t.shed++
 	}
+}
+
+// goodput counts the good payments that ended within a time. Counting by their start would add whatever the queue
+// happened to gain in it, or take off what it lost.
+func goodput(from time.Time, length time.Duration, tallies ...*tally) (n int) {
+	for _, t := range tallies {
+		for _, at := range t.goodAt {
+			if !at.Before(from) && at.Sub(from) < length {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // permanentRows counts the outcomes that the strand keeps for ever.
@@ -110,13 +124,15 @@ func overloadALink(t *testing.T, count, times int) {
 		var running sync.WaitGroup
 		calm := c.offer(phones, capacity/2, 3*time.Second, &running)
 		onset := c.offer(phones, times*capacity, 10*time.Second, &running)
+		judged := time.Now()
 		flood := c.offer(phones, times*capacity, pulse, &running)
 		easing := c.offer(phones, capacity/2, 3*time.Second, &running)
 		after := c.offer(phones, capacity/2, 3*time.Second, &running)
 		running.Wait()
 
-		if flood.good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 {
-			t.Errorf("of %d payments, %d were good and %d refused promptly", flood.offered, flood.good, flood.shed)
+		good := goodput(judged, pulse, onset, flood)
+		if good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 {
+			t.Errorf("of %d payments, %d were good and %d refused promptly", flood.offered, good, flood.shed)
 		}
 		if after.good != after.offered {
 			t.Errorf("afterwards %d of %d were good", after.good, after.offered)
