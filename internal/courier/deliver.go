@@ -178,7 +178,7 @@ func (m *machine) dispatch(now time.Time) {
 	})
 	for m.line.Len() > 0 && m.proven(now, deliveryAt(m.line.Front()).began) {
 		m.expireOrphans(now)
-		m.window.strict = m.window.strict && now.Before(m.standingUntil.Add(strictAfter))
+		m.window.strict = m.window.strict && now.Before(m.standingUntil.Add(GiveUpAfter))
 		d := deliveryAt(m.line.Front())
 		m.window.drain(now, m.clocks.ticks.msAt(now), m.stands(now) || m.line.Len() >= freeBurst)
 		room, next := m.window.room(now)

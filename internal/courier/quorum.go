@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -135,7 +136,8 @@ func (m *machine) elect(now time.Time) {
 	m.clocks.read(claim.at, claim.GetTimeMs(), claim.GetClockMs())
 	if confirmed > m.confirmed {
 		m.confirmed, m.quickest = confirmed, m.majorityWith(best.leader, confirmed)
-		if now.Sub(m.timeOf(confirmed)) < GiveUpAfter {
+		if took := max(now.Sub(m.timeOf(confirmed)), 1); took < GiveUpAfter {
+			m.window.quickestRound = min(cmp.Or(m.window.quickestRound, took), took)
 			// The proof dates from the arrival of its first part, so that on a slow link it isn't stale before it is whole.
 			first := slices.MinFunc(m.quickest, func(a, b ids.Device) int { return m.answers[a].at.Compare(m.answers[b].at) })
 			m.provenAt, m.progressAt = latest(m.provenAt, m.answers[first].at), now

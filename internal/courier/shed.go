@@ -15,7 +15,7 @@ const (
 	burstWait, standingWait = 400 * time.Millisecond, 50 * time.Millisecond
 	// patientLine is how many patient callers may wait, however their line grows.
 	patientLine = 128
-	// After a line has stood for strictAfter, the window aims at a shorter queue.
+	// After a line has stood for strictAfter, or at once behind a very long queue, the window aims at a shorter queue.
 	strictAfter = 1500 * time.Millisecond
 )
 
@@ -66,7 +66,8 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		m.standingSince = now
 	}
 	m.most = 0
-	m.standingUntil, m.window.strict = now.Add(freshFor), now.Sub(m.standingSince) > strictAfter
+	m.standingUntil = now.Add(freshFor)
+	m.window.strict = m.window.strict || now.Sub(m.standingSince) > strictAfter || m.window.newest-m.window.base > freshFor
 	m.end(now, d, m.withRetryAfter(failure.New(failure.Overloaded,
 		"this device is sending transactions faster than the strand can commit them; this one was not sent")))
 	return true
@@ -75,7 +76,7 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 // longestWait is how long the oldest in a congested line may wait before the line counts as a standing one.
 func (m *machine) longestWait(d *delivery) time.Duration {
 	switch {
-	case m.growing && (!d.isPatient() || m.line.Len() > patientLine):
+	case m.window.strict, m.growing && (!d.isPatient() || m.line.Len() > patientLine):
 		return burstWait
 	case d.isPatient():
 		return wire.PatientFor

@@ -29,6 +29,8 @@ type window struct {
 	used int
 	// base is the wait when there is no queue, or 0 if unknown, and newest is the latest wait.
 	base, newest time.Duration
+	// quickestRound is the shortest time in which a round has ever been confirmed.
+	quickestRound time.Duration
 	// span counts the leader's clock in units of drainEvery. The window is shut until drainedAt at the start of one,
 	// and spanShortest is the shortest wait since.
 	span         int64
@@ -50,7 +52,7 @@ type window struct {
 	mostUsed    int
 	refused     bool
 
-	// strict says that the line has stood for strictAfter.
+	// strict says that the line has stood for long, and not long ago.
 	strict bool
 	// congestedSince is zero unless the latest period had a queue.
 	congestedSince time.Time
@@ -135,6 +137,11 @@ func (w *window) goal() time.Duration {
 // answered takes the wait for a verdict.
 func (w *window) answered(now, sent time.Time) {
 	w.newest = max(now.Sub(sent), 1)
+	if w.base == 0 && w.quickestRound > 0 {
+		// The first verdict may have queued. Without a queue it takes the way to the leader and a quorum's, which is at most
+		// the way back to the device and on to a follower, and a little work.
+		w.base = 3*w.quickestRound + queueTarget/2
+	}
 	w.base, w.spanShortest = min(cmp.Or(w.base, w.newest), w.newest), min(cmp.Or(w.spanShortest, w.newest), w.newest)
 	w.measuring = w.measuring && sent.Before(w.drainedAt)
 	if w.answers++; w.answers == 1 || w.newest < w.shortest {
