@@ -25,7 +25,7 @@ import (
 type tally struct {
 	mu                                      sync.Mutex
 	offered, committed, good, shed, unknown int
-	goodAt []time.Time
+	goodAt                                  []time.Time
 }
 
 // offer has the devices pay at a rate, whatever the answers. Each payer waits 2 s at most.
