@@ -107,6 +107,8 @@ A client that discards that error can't be helped after the fact, since it alrea
 starting fresh adds a round trip to every payment, and showing only committed rows is the baseline above. It would also not be enough to stop chaining for clients that roll back, since their snapshots would still be old.
 libSQL's TypeScript client throws from `rollback()`, and Go's sends a plain `BEGIN`.
 
+We judged that wrongly: its `close()` drops the error. The default URL now [shows only committed data](committed-reads.md), and this section describes `/optimistic/`.
+
 Guards that flip are [another matter](guards.md).
 
 ## A trace of every round

@@ -1,0 +1,53 @@
+# Paying from far behind
+
+**The problem.** A phone that reads its balance before it pays needed a current replica. Of 40 phones that woke 100 MB behind a busy strand, 33 to 39% were answered within 5 s. The target is a p99 of 300 ms from 1 GB behind.
+On broadband a read index takes 60 ms, a query on a voter 60, and a commit 100. That leaves room for one more round trip, and a payment has four statements.
+
+## Where the statements run
+
+| Option | Why not, or why |
+|---|---|
+| Fetch pages on demand | A round trip for each level of each B-tree |
+| Send all the statements so far each time, as remote views did | The voter keeps nothing, but the cost is quadratic, and in a busy strand the earlier answers keep changing |
+| Guess the writes' row counts on the old replica | It shows a stale answer to a client that may then roll back |
+| **A session on the voter, and the record on the device** | One snapshot, and linear cost |
+
+Since the device holds the record, the commit is the usual one, and a session is only a cache. If it is evicted, expires or dies with its voter, any voter replays the record and goes on. So its limits can be tight: 128 a node, 8 MB each, 10 s.
+The same replay lets a local transaction [move to a later chain](committed-reads.md).
+
+The device's read index goes only to the leader that its voters named. Any other voter gets its own, since an index alone doesn't prove that a replica is on the same history.
+
+## Saving the writes' round trips
+
+A recorded program may now end in *open* steps, which the leader runs as in a one-shot program. A Hrana batch that ends in `COMMIT` sends its writes so. `Update` goes further, and tells its function that a write with no `RETURNING` has succeeded
+before it has run. Asking for its row count, or running a query, sends it first. If it fails, the function runs again with nothing deferred. That is sound only because `Update` repeats, and it is off under a key, which would keep the first rejection.
+
+Our first plan was to record such a write with the digest of a success. That needs no new format, but a row count asked for after the commit would have had no value.
+
+## When to leave the replica
+
+A woken phone doesn't know how far behind it is until the read index comes. With over 256 entries missing it waits 12 ms, for entries that may be arriving already, and otherwise one commit's time.
+`Update` starts on the old replica meanwhile. If it read only guards it is sent as it is, and usually commits in 160 ms. If it read a value, it is dropped unsent when the index comes.
+
+That last rule failed at first: Go's median was 432 ms against 320 to 331 for the others. The lab's phones had a balance of 0, which looked like a guard's "no". A table's column now always counts as a value.
+
+## Results
+
+`strandlab cold behind --phones 50`, with 1 GB missed and 400 payments a second beside it, on 32 quiet cores at `bbfe3d9`. With 50 phones for each interface, the p99 is the slowest.
+
+| Seed | Go | `mobile` | HTTP | The busy members' p99 |
+|---|---|---|---|---|
+| 1 | 245 ms | 246 | 246 | 110 |
+| 2 | 250 | 251 | 251 | 113 |
+| 3 | 249 | 248 | 249 | 111 |
+
+The floor is 220. Two things are not in that figure, and follow from the round trips, not from a run:
+
+- **A client that sends each write by itself pays 60 ms for each,** as `database/sql` does, and libSQL's `execute()`. Its reply must hold the row count. One write then takes about 305 ms, and three 425.
+  Sending the first query beside the read index would save 70, but before the voters have answered a phone can't know that it needs to.
+- **Nobody pays these phones while they pay.** A credit in the 100 ms between the voter's snapshot and the commit costs a retry of 160 to 220 ms. An account that gets more than one credit in 10 s has that in its p99, however current its replica.
+
+## No copy at all
+
+The same path serves a device with no replica. What it lacked was the roster, for its relays, its discovery keys and the admins who may recover the strand. It keeps an outline of just those, and renews that when it is talking to the voters anyway.
+Dropping a copy closes the strand and opens it again, with a mark that has the opening finish the deletion. Emptying a live replica in place would have raced with every open snapshot.
