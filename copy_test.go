@@ -133,6 +133,20 @@ func TestADeviceWithNoCopyFollowsTheStrandThroughARecovery(t *testing.T) {
 	})
 }
 
+func TestAFetchedCopyCanBeReadAsSoonAsItIsWhole(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		must(0, errors.Join(device.DropCopy(b.Context()), device.FetchCopy()))
+		for must(device.Status(b.Context())).Position == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		b.silenced.Store(new(must(device.Status(b.Context())).Device))
+		defer b.silenced.Store(nil)
+		if _, err := device.Query(b.Context(), strandline.SQL("SELECT n FROM flag"), strandline.Stale()); err != nil {
+			b.Error(err)
+		}
+	})
+}
+
 func TestADeviceWithNoCopyLearnsOfNewRelaysAndVoters(t *testing.T) {
 	n := newNetwork(t)
 	ada, heir := n.joinWithoutCopy("ada", "write"), n.join("heir", "admin,storage")

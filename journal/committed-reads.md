@@ -42,7 +42,17 @@ Weighed and not built: ids handed out by the leader in advance. Commits would ha
 
 ## On real processes
 
-FIGURES
+`strandlab hammer --via http --duration 15s` on broadband and 32 quiet cores, at `213e657`, with seeds 1 to 3. No run had a violation.
+
+| Shape | Commits a second | Aborts a commit | Worst member's share | Waits |
+|---|---|---|---|---|
+| `payer` | 239, 248, 241 | 0.25 | 0.63 | A median of 0.5 s; 27 to 29% give up after 5 s |
+| `rowid` | 228, 240, 235 | 0.47 | 0.58 | A median of 3.9 s; 34 to 36% give up |
+| `both` | 101, 101, 98 | 2.3 | 0.63 | 69% give up, and 87% of those who pay the worst-served payee |
+| `guarded` | 389, 389, 381 | 0.01 | 0.61 | A median of 174 ms, and a p99 of 235, 191 and 232 |
+
+Before the rests, `rowid` gave 228 to 232 with 2.0 aborts, and just after them 227 to 244 with 0.5.
+`guarded` misses its 190 ms: about 1% of payments conflict, and then need another read index.
 
 ## What bounds it
 

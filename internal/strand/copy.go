@@ -39,10 +39,15 @@ func (s *Strand) copyPages(ctx context.Context) error {
 		_ = s.replica.Advanced().Until(ctx, func() bool { return s.Removed() || s.replica.MustAbandon() }) // either way the copy is over
 		cancel()
 	}()
+	floor, err := s.floorAfterNoCopy(ctx)
+	if err != nil {
+		return err
+	}
 	s.copying.Store(new(catchup.Progress))
 	defer s.copying.Store(nil)
-	err := s.fetch(ctx, catchup.Options{
-		Trusted: s.donors, Failed: s.probeSoon, Lag: s.courier.Lag, AtLeast: s.lowestAcceptable(), Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
+	err = s.fetch(ctx, catchup.Options{
+		Trusted: s.donors, Failed: s.probeSoon, Lag: s.courier.Lag, AtLeast: max(floor, s.lowestAcceptable()),
+		Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
 	})
 	if err == nil {
 		s.mustReach.Store(0)

@@ -78,9 +78,8 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	case s.replica.MustAbandon():
 		return failure.New(failure.CatchingUp, "this device holds commits that the strand lacks, and has yet to save them to a file")
 	}
-	// A later copy must be verified before it is read, since this one may have shown more than its donor has.
 	return s.remember(func(m *wire.Membership) {
-		m.NoCopy, m.EraseCopy, m.Outline, m.VerifiedDisk, m.Link = true, true, encoded, 0, ""
+		m.NoCopy, m.EraseCopy, m.Outline, m.Link = true, true, encoded, ""
 	})
 }
 
@@ -93,6 +92,20 @@ func (s *Strand) FetchCopy() error {
 		return errRemoved
 	}
 	return s.remember(func(m *wire.Membership) { m.NoCopy = false })
+}
+
+// floorAfterNoCopy returns the least log index for the first copy of a device that has kept none, and otherwise 0.
+// That is a read index, so the copy is no older than any that the device once showed, and can be read once it is whole.
+func (s *Strand) floorAfterNoCopy(ctx context.Context) (uint64, error) {
+	if s.replica.State().Roster != nil || s.outline.roster.Load() == nil {
+		return 0, nil
+	}
+	disk := s.device.Witness.Disk()
+	index, err := s.readIndex(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return index, s.remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
 }
 
 // WholeRoster asks a voter for the present roster.
