@@ -52,7 +52,7 @@ The tests marked * were run before the fix, and failed. The others were written 
 ## Fuzzing
 
 Eight targets cover hop packets and frames, a relay with a guest, session frames and handshakes, a whole device's packets, frames and signals, the rendezvous exchange, and streams.
-Each ran for 45 to 90 s after the fixes, and found nothing. That is about a million inputs for the plain parsers, but under 100,000 for those that need keys, and far fewer for the whole device.
+Each ran for 45 to 90 s after the fixes, and found nothing. That is about a million inputs for the plain parsers, but 20,000 to 100,000 for those that need keys, and 10,000 for the whole device.
 
 ## Small MTUs
 

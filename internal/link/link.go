@@ -12,8 +12,8 @@ import (
 // MaxMessage is the size of the largest message in bytes.
 const MaxMessage = 72 << 20
 
-// Lane says how a message travels. Messages of one lane keep their order unless the path changes,
-// or a lossy link has small Early and Urgent ones sent by two paths.
+// Lane says how a message travels. Steady and Bulk each keep their order. A small Early or Urgent message doesn't wait
+// for one that was lost.
 type Lane uint8
 
 const (
@@ -23,7 +23,7 @@ const (
 	Urgent
 	// Steady is for log entries and other live messages that may be large.
 	Steady
-	// Bulk is for catch-up. It has its own circuit and yields to everything else.
+	// Bulk is for catch-up. It yields to everything else.
 	Bulk
 )
 
