@@ -45,7 +45,8 @@ At full size, 20 to 36 strands a second still changed their leaders for half a m
 But once the network was back they went on to elect each other, which was quicker than the leader's answer. A follower now asks a lost leader whose node is heard again before it stands or votes.
 After a blackout of 4 s, 181 of 400 strands had changed their leaders, and now none does. It has not been run at full size since.
 
-On real processes and broadband, commits resumed 714 to 805 ms after the leader of a busy strand was killed or went silent, in eight trials of `strandlab faults`. At ae54dc6 the worst was 980.
+On real processes and broadband, commits resumed 714 to 840 ms after the leader of a busy strand was killed or went silent, in 16 trials of `strandlab faults`.
+In another run on the same busy machine, three silent leaders took 925 to 1,006 ms, and the cause was not found. At ae54dc6 the worst was 980.
 
 ## Other options
 

@@ -38,7 +38,17 @@ Broadband, 200 strands, side by side. Each row adds to the last.
 | A commit index wakes no writer, finished work stops the leader's timer, and counters are looked up once (846573a) | 7.54 | 87 |
 | The leader's own write, and the witness's, wait to share a sync (793c9ca) | 7.13 | 78 |
 
-The second row was expected to cut the wakings, and didn't. Its timers had already been sharing a grid, and a hand-off just after another finds a thread still awake.
+All of them together, on three seeds, each pair side by side, at load averages of 60 to 140:
+
+| Payments a second | a2a1e43 | abdd320 | Threads put to sleep, at abdd320 |
+|---|---|---|---|
+| 200 | 5.70, 4.99, 5.14 ms | 5.02, 4.32, 4.58 ms | 53 to 58 |
+| 2,000 | | 1.70, 1.39, 1.34 ms | 4 to 6 |
+
+The last row shows what sharing does, and is not the target met: each strand took ten payments a second, and the starved machine's p99 was 330 to 690 ms. At full size, before these changes and with feeds and catch-up, servers spent 6.9 ms.
+Three servers with 10,000 idle strands still took at most 428 MB and 0.6% of a core each, in one run.
+
+The second change was expected to cut the wakings, and didn't. Its timers had already been sharing a grid, and a hand-off just after another finds a thread still awake.
 
 The leader can afford to wait because its copy is not needed until a follower has answered. It waits a quarter of the round trip, less what the last sync took, and not at all on a quick network.
 
