@@ -27,10 +27,13 @@ The argument, through changes of leader and of voters, is at the top of `interna
 A device that can reach the leader but no other voter gets no fresh read. Before, it did for up to a minute. And heartbeats carried stamps, by which a leader could refuse a rolled-back follower's word for a read.
 That now rests on the follower's own check of its mark at the relays, before it answers as a voter.
 
+Heartbeats had another use that nobody had written down: they are how a voter with an emptied disk hears of its strand. The simulation found a strand that was only read and so stayed
+at two copies. A leader that is read now sends one round of heartbeats a minute.
+
 ## Planted bugs
 
 | Bug | Caught by |
 |---|---|
 | `read-without-quorum`: the leader's answer alone ends a read | 12 of 100 seeds of the simulation, as `fresh_read` and `no_quorum` |
-| `read-of-an-earlier-round`: a read uses a round that left before it began | Over 40 of 100, which is where the count was cut off |
+| `read-of-an-earlier-round`: a read uses a round that was already on its way | 34 of 100, as `fresh_read`, and as `stale_works` where the low index made a replica think that it had diverged |
 | A follower in a later term counts towards the old leader | **None of 100.** The simulation's deposed leaders are cut off from devices too. A transcript catches it, and `TestAFreshReadOutvotesALeaderThatWasReplacedInItsSleep` did in 3 runs of 10 |

@@ -32,6 +32,8 @@ type clock struct {
 	due   time.Time // zero unless the timer runs
 	// active is when the group last had work, or was asked for a leader.
 	active time.Time
+	// reminded is when the leader last had a write to send its followers, or else sent them heartbeats for a read.
+	reminded time.Time
 }
 
 // lookAt has the group look at its state no later than t.

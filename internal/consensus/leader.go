@@ -81,12 +81,29 @@ func (g *Group) prepare(writing bool) {
 		g.look()
 	}
 	if !writing {
+		g.remind()
 		return
 	}
+	g.reminded = g.active // the write will do that
 	// A ping opens the path to a follower and fetches its clock, unless other strands' work has.
 	for _, seat := range g.Config.GetSeats() {
 		if seat.GetId() != g.Seat && !g.absent(seat.GetId()) {
 			g.check(seat.GetId(), overdue)
+		}
+	}
+}
+
+// remind sends each follower a heartbeat now and then while the strand is only read. One that has lost its disk
+// learns of the strand only by being sent something.
+func (g *Group) remind() {
+	const remindEvery = time.Minute
+	if time.Since(g.reminded) < remindEvery {
+		return
+	}
+	g.reminded = time.Now()
+	for _, seat := range g.Config.GetSeats() {
+		if seat.GetId() != g.Seat && !g.absent(seat.GetId()) {
+			g.heartbeat(seat.GetId())
 		}
 	}
 }

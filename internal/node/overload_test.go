@@ -338,3 +338,22 @@ func TestAResultThatTakesAMinuteToArriveIsSentOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsAloneBringAnEmptiedVoterBack(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, leader := c.devices[3], c.leader()
+		emptied := c.devices[(slices.Index(c.devices, leader)+1)%3]
+		c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay, to == emptied.id && envelopeOf(message).GetProbe() != nil // so that it is none of the quickest
+		})
+		time.Sleep(2 * time.Minute)
+		emptied.empty()
+		emptied.start()
+		c.eventually("the strand's return", func() bool {
+			phone.wantCount(strand.Fresh, 0)
+			time.Sleep(5 * time.Second)
+			_, err := emptied.node.Strand("s")
+			return err == nil
+		})
+	})
+}
