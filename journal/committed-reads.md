@@ -52,7 +52,8 @@ Weighed and not built: ids handed out by the leader in advance. Commits would ha
 | `guarded` | 389, 389, 381 | 0.01 | 0.61 | A median of 174 ms, and a p99 of 235, 191 and 232 |
 
 Before the rests, `rowid` gave 228 to 232 with 2.0 aborts, and just after them 227 to 244 with 0.5.
-`guarded` misses its 190 ms: about 1% of payments conflict, and then need another read index.
+`guarded` misses its 190 ms: about 1% of payments conflict, and then need another read index. Nearly all are guards that the device's own payment in flight had flipped.
+Since that run a fresh transaction [waits for such a payment](guards.md#over-http), as an optimistic one does. On the virtual clock its aborts fell from 0.007–0.011 a commit to 0.001 at most, in three runs each.
 
 ## What bounds it
 

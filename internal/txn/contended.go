@@ -27,6 +27,8 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 			if err := t.lineUp(ctx, t.local.Record, contention.Claim{Topic: topicOf(s), Alone: alone}); err != nil {
 				return nil, err
 			}
+		} else if err := t.foreseeFresh(ctx, s); err != nil {
+			return nil, err
 		}
 	}
 	if t.ran = true; t.speculation == nil {

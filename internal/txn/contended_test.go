@@ -3,7 +3,9 @@ package txn_test
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/txn"
@@ -105,5 +107,27 @@ func TestOtherTransactionsOfAContendedDeviceDoNotLineUp(t *testing.T) {
 			w.within(commitTrip, func() { must(w.run(w.begin(txn.Options{}), balance)) })
 		}
 		busy.Wait()
+	})
+}
+
+func TestAFreshGuardWaitsForTheDevicesPaymentThatWouldFlipIt(t *testing.T) {
+	simulate(t, func(w *world) {
+		// race spends the whole balance twice, the second time while the first payment is in flight.
+		race := func() (conflicts int) {
+			w.exec("UPDATE account SET balance = 10 WHERE id = 1")
+			var started atomic.Int32
+			return w.together(2, func(tx *txn.Tx) {
+				if started.Add(1) == 2 {
+					time.Sleep(trip / 2)
+				}
+				if must(w.run(tx, "SELECT balance >= 10 FROM account WHERE id = 1")).Rows[0][0] == int64(1) {
+					must(w.run(tx, debit))
+				}
+			})
+		}
+		if first, second := race(), race(); first != 1 || second != 0 {
+			w.Errorf("%d conflicts, and then %d; want 1, which teaches the device, and then none", first, second)
+		}
+		w.want(balance, "[[0]]")
 	})
 }

@@ -33,7 +33,27 @@ func (t *Tx) foresee(ctx context.Context) bool {
 	if !m.conflicted.Load() && (!eager || m.replica.State().Index >= m.host.Acknowledged()) {
 		return false
 	}
-	return t.awaitFlip(ctx) == steady && eager
+	ask := func() {
+		if t.asked == nil {
+			t.asked = m.ask()
+		}
+	}
+	return m.awaitFlip(ctx, t.options.First, ask) == steady && eager
+}
+
+// foreseeFresh is foresee for a Fresh transaction, which has begun by the time that its first statement is known.
+// After a wait it moves to the replica's present state. An error has ended it.
+func (t *Tx) foreseeFresh(ctx context.Context, first engine.Statement) error {
+	m := t.manager
+	if !m.conflicted.Load() || m.misread.Load() || engine.Writes(first.SQL) || m.outlook(ctx, first) != flips {
+		return nil
+	}
+	m.awaitFlip(ctx, first, func() {})
+	t.leaveSnapshot()
+	if err := t.resumeAlone(ctx, t.local.Record); err != nil {
+		return t.local.End(err)
+	}
+	return nil
 }
 
 // outlook is what the device's pending writes will do to a guard.
@@ -45,19 +65,16 @@ const (
 	flips
 )
 
-// awaitFlip asks for a read index if it has to wait. If the wait runs out, the transaction takes its chance.
-func (t *Tx) awaitFlip(ctx context.Context) outlook {
-	m := t.manager
+// awaitFlip calls waiting each time that it has to wait. If the wait runs out, the transaction takes its chance.
+func (m *Manager) awaitFlip(ctx context.Context, guard engine.Statement, waiting func()) outlook {
 	ctx, cancel := context.WithTimeout(ctx, OwnWritesWait)
 	defer cancel()
 	for ctx.Err() == nil {
 		advanced, answered := m.replica.Advanced().Next(), m.pending.answered.Next()
-		if o := m.outlook(ctx, t.options.First); o != flips {
+		if o := m.outlook(ctx, guard); o != flips {
 			return o
 		}
-		if t.asked == nil {
-			t.asked = m.ask()
-		}
+		waiting()
 		select {
 		case <-advanced:
 		case <-answered:
