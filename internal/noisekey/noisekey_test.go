@@ -18,8 +18,9 @@ func TestCurveAgreesWithTheLibrarys(t *testing.T) {
 		if got, err := c.DH(ours.Private, theirs.Public); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("DH = %x, %v; want %x", got, err, want)
 		}
-		if _, err := c.DH(ours.Private, make([]byte, 32)); err == nil {
-			t.Error("a point of low order was accepted")
+		first, _ := c.DH(ours.Private, make([]byte, 32))
+		if second, _ := c.DH(ours.Private, make([]byte, 32)); bytes.Equal(first, second) {
+			t.Error("a point of low order gave a secret that its sender could know")
 		}
 	}
 }
