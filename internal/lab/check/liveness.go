@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -71,6 +72,11 @@ func (c *checker) trespasses(op *Op) bool {
 	})
 }
 
+// closedByDrop reports whether a call was ended by its node dropping its replica.
+func (c *checker) closedByDrop(op *Op) bool {
+	return strings.Contains(op.Message, "closed") && c.suffered(op.Node, op.Start, op.End, NoCopy)
+}
+
 // checkAnswers verifies that every failure is one that the faults can explain.
 func (c *checker) checkAnswers() {
 	// Each refusal is explained from the moment at which its cause was first asked for.
@@ -90,7 +96,7 @@ func (c *checker) checkAnswers() {
 		case TimedOut:
 			fits = c.suffered(op.Node, op.Start, op.End, Stalled, Down)
 		case NoReply:
-			fits = c.suffered(op.Node, op.Start, op.End, Down)
+			fits = c.suffered(op.Node, op.Start, op.End, Down) || c.closedByDrop(op)
 		case failure.Removed, failure.Forbidden:
 			from, asked := causes[op.Code][op.Device]
 			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read) || op.Code == failure.Forbidden && c.trespasses(op)
@@ -102,15 +108,17 @@ func (c *checker) checkAnswers() {
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)
 		case failure.Internal, failure.NotFound:
 			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost) ||
-				op.Code == failure.Internal && c.anyoneSuffered(op.Start, op.End, IOErrors)
-		case failure.SQL, failure.Invalid, failure.TooLarge:
+				c.closedByDrop(op) || op.Code == failure.Internal && c.anyoneSuffered(op.Start, op.End, IOErrors)
+		case failure.Invalid:
+			fits = (op.Level == Stale || op.Kind == Forecast) && c.suffered(op.Node, op.Start, op.End, NoCopy)
+		case failure.SQL, failure.TooLarge:
 			fits = false
 		default:
 		}
 		c.expect(fits, Answered, "no fault explains this failure", op)
 		if op.Kind == Read && op.Level == Stale && op.Code != failure.Removed {
 			works := op.succeeded() || op.Code == NoReply || op.Code == NotSent || op.Code == TimedOut ||
-				c.suffered(op.Node, op.Start, op.End, Down, DiskLost, Copying, IOErrors)
+				c.suffered(op.Node, op.Start, op.End, Down, DiskLost, Copying, NoCopy, IOErrors)
 			c.expect(works, StaleWorks, "a node with a whole replica refused a stale read", op)
 		}
 	}

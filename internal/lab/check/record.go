@@ -162,6 +162,8 @@ const (
 	DiskLost Effect = "disk_lost"
 	// Copying: the node had no replica that it could trust yet, as when it has just joined.
 	Copying Effect = "copying"
+	// NoCopy: the node had dropped its replica, and so had no stale reads. End is when it had one again.
+	NoCopy Effect = "no_copy"
 	// DiskFull: the node had no space.
 	DiskFull Effect = "disk_full"
 	// IOErrors: some of the node's system calls failed, though its disk lost nothing. End is when it had recovered.

@@ -156,6 +156,20 @@ func (p *phone) queuedIn(s *session) (ids []string) {
 	return ids
 }
 
+// dropCopy has a phone work without its replica for a while, and fetch it again. Its positions must not go back.
+func (f *fault) dropCopy() error {
+	p := f.pickPhone()
+	defer f.suffer(f.name, p.node, check.NoCopy)()
+	if err := p.embedded.DropCopy(f.ctx); err != nil {
+		f.note("%v", err)
+	}
+	f.wait(0, longestFault)
+	f.await(f.ctx, check.Converges, p.name+" to have a copy again", func(context.Context) error {
+		return errors.Join(p.embedded.FetchCopy(), failureOf(f.read(p.node, check.Stale)))
+	})
+	return nil
+}
+
 // roam takes the phones off the network, and brings them back at another address. They may be told.
 func (f *fault) roam() error {
 	host := f.phones[0].host

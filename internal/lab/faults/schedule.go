@@ -93,6 +93,7 @@ var kinds = []kind{
 	{"suspend", phoneLane, false, (*fault).suspend},
 	{"flap", phoneLane, false, (*fault).flap},
 	{"background-sync", phoneLane, false, (*fault).syncInBackground},
+	{"drop-copy", phoneLane, false, (*fault).dropCopy},
 	{"roam", phoneLane, true, (*fault).roam},
 	{"recover-again", historyLane, false, (*fault).recoverAgain},
 	{"outlast", outlastLane, false, (*fault).outlast},
