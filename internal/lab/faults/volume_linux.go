@@ -52,7 +52,17 @@ func (v *volume) losePower() error {
 	if err := v.ioctl(ioctlShutdown, noLogFlush); err != nil {
 		return err
 	}
-	return v.offline(func() error { return nil })
+	if err := v.offline(func() error { return nil }); err != nil {
+		return err
+	}
+	// A mount namespace that was made meanwhile has its own mount of the dead file system, which then comes back as it was.
+	probe, err := os.CreateTemp(v.dir, "probe")
+	if errors.Is(err, unix.EIO) {
+		return fmt.Errorf("%w; does another mount namespace hold the volume?", err)
+	} else if err != nil {
+		return nil //nolint:nilerr // a full disk is another fault's doing
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
 }
 
 // saveBlocks and restoreBlocks copy the whole device, as a virtual machine's snapshot does. Files keep their identities,
