@@ -24,7 +24,7 @@ const (
 func (w *world) injectFaults() {
 	kinds := []func(){
 		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
-		w.depose, w.depose, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
+		w.depose, w.depose, w.deposeInPublic, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
 	}
 	if slowDisks {
 		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk, w.failReads)
@@ -82,8 +82,27 @@ func (w *world) depose() {
 	out.from, in.to = leader, leader
 	defer w.network.raise(oneOf(w.dice, []*barrier{&out, &in}, []*barrier{&out})...)()
 	for other := w.memberBut(leader[0]); other != nil && time.Now().Before(late) && w.wait(0, 300*time.Millisecond); {
-		if l := oneOf(w.dice, leader[0], other).life.Load(); l != nil {
-			task.Notify(l.urge)
+		oneOf(w.dice, leader[0], other).request(oneOf(w.dice, requests...))
+	}
+}
+
+// deposeInPublic cuts the leader off from the other voters only. One device reads on, and hears from both it and them,
+// while the others pay and hear only from them.
+func (w *world) deposeInPublic() {
+	leader := w.victim().leader()
+	reader := oneOf(w.dice, w.all(isMember, func(m *machine) bool { return !isStorage(m) })...)
+	others := w.all(isMember, func(m *machine) bool { return m != leader && m != reader })
+	if reader == nil || len(others) == 0 {
+		return
+	}
+	w.note(leader.name, "fault: leader deposed in public")
+	alone := []*machine{leader}
+	defer w.network.raise(&barrier{from: alone, to: others, lossOdds: 1}, &barrier{from: others, to: alone, lossOdds: 1})()
+	for range 12 {
+		oneOf(w.dice, others...).request(client.pay)
+		reader.request(func(c client) { c.read(check.Fresh) })
+		if !w.wait(100*time.Millisecond, 400*time.Millisecond) {
+			return
 		}
 	}
 }

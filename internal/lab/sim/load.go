@@ -33,19 +33,30 @@ var requests = []func(client){
 // offerLoad starts requests without waiting for earlier ones.
 func (l *life) offerLoad() {
 	for l.world.faulting.Err() == nil {
+		var request func(client)
 		select {
 		case <-l.ctx.Done():
 			return
-		case <-l.urge:
+		case request = <-l.urge:
 		case <-time.After(l.world.between(0, l.pause)):
 			if l.world.idle.Load() {
 				task.Sleep(l.ctx, time.Second)
 				continue
 			}
+			request = oneOf(l.world.dice, requests...)
 		}
 		if s, err := l.node.Strand(strandName); err == nil && l.life.Load() == l && (l.member.Load() || l.removed.Load()) {
-			request := oneOf(l.world.dice, requests...)
 			l.requests.Go(func() { request(client{l, s}) })
+		}
+	}
+}
+
+// request has a running machine's client make a request now, unless it is about to make another.
+func (m *machine) request(request func(client)) {
+	if l := m.life.Load(); l != nil {
+		select {
+		case l.urge <- request:
+		default:
 		}
 	}
 }

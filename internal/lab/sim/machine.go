@@ -61,7 +61,7 @@ type life struct {
 	crashed  atomic.Bool
 	requests sync.WaitGroup
 	// urge has a client make a request now.
-	urge chan struct{}
+	urge chan func(client)
 	// seen holds the tickets whose verdicts have been recorded.
 	seen sync.Map
 
@@ -94,7 +94,7 @@ func (w *world) newMachine() *machine {
 }
 
 func (m *machine) start() {
-	l := &life{machine: m, urge: make(chan struct{}, 1)}
+	l := &life{machine: m, urge: make(chan func(client), 1)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	var err error
 	l.node, err = node.Open(node.Config{

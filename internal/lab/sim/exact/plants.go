@@ -10,6 +10,7 @@ var plants = map[string][]edit{
 	"unsynced-log":             {{"internal/consensus/storage.go", "return g.Log.Sync()", "return nil"}},
 	"read-without-quorum":      {{"internal/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
 	"read-of-an-earlier-round": {{"internal/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
+	"read-past-a-later-term":   {{"internal/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
 	"verdict-before-commit":    {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
 	"forgotten-verdicts":       {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
 	"doubt-as-refusal":         {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
