@@ -37,6 +37,7 @@ The tests marked * were run before the fix, and failed. The others were written 
 - **Holding a filing until the proof** was the first idea, and is wrong: the real device's proof would release a replay that had come just before.
 - **"Only the newest packet may change a reservation"** was the second, and would ignore a ping that a data packet had overtaken, leaving the device unreachable for 15 s. Pings are ordered among themselves.
 - **Calling again when an answered session stays silent for a second** would also cure the replay after a restart. But every server would then call every slow phone, just when it is overloaded.
+- **A table with one place for each hello** was the first memory of outcomes. Two hellos that share a place would evict each other for ever, and about 75 copied ones hold such a pair. The test met that in 3 runs of 12,000, and in none since it became two generations of a map.
 - **WireGuard drops an initiation with an old timestamp.** Here it is answered but not trusted, because phones' clocks do go back, and the review left that as it was.
 
 ## Looked at and left

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/datagram"
@@ -16,29 +15,7 @@ const (
 	helloQueue = 512
 	// hellosTogether is how many are checked between two chances for the forwarding to run.
 	hellosTogether = 8
-	// rememberedHellos is how many outcomes of that work are kept.
-	rememberedHellos = 4096
 )
-
-// openedHello is the outcome of a hello's public-key work. Anyone on the path can copy a hello, and with it the sign
-// of the pass. Remembering the outcome keeps copies out of the queue, in which they would crowd out real callers.
-type openedHello struct {
-	conn hop.ConnID
-	hop.Identity
-	err error
-}
-
-func (s *Server) placeOf(conn hop.ConnID) *atomic.Pointer[openedHello] {
-	return &s.opened[conn>>1%rememberedHellos]
-}
-
-// remembered returns nil for a hello that has yet to be opened, or was long ago.
-func (s *Server) remembered(conn hop.ConnID) *openedHello {
-	if h := s.placeOf(conn).Load(); h != nil && h.conn == conn {
-		return h
-	}
-	return nil
-}
 
 var reasonNames = map[hop.Reason]string{
 	hop.OtherVersion: "version", hop.Unknown: "unknown", hop.BadTicket: "ticket", hop.WrongPass: "pass",
@@ -59,7 +36,7 @@ func (t *turn) admit(up hop.Up, p *datagram.Packet) bool {
 	case !t.checker.HasPass(up):
 		t.refuse(p, up.Conn, hop.WrongPass)
 	default:
-		if h := t.remembered(up.Conn); h != nil {
+		if h := t.opened.find(up.Conn); h != nil {
 			return t.welcome(h, up, p)
 		}
 		select {
@@ -134,11 +111,11 @@ func (t *turn) checkHello(p *datagram.Packet) {
 		t.take(p)
 		return
 	}
-	h := t.remembered(up.Conn)
+	h := t.opened.find(up.Conn)
 	if h == nil {
 		h = &openedHello{conn: up.Conn}
 		h.Identity, h.err = t.checker.OpenHello(up)
-		t.placeOf(up.Conn).Store(h)
+		t.opened.add(h)
 		t.metrics.hellos.Inc()
 	}
 	t.welcome(h, up, p)

@@ -69,7 +69,7 @@ type Server struct {
 	checker  *hop.Checker
 	run      *hop.Run
 	hellos   chan datagram.Packet
-	opened   [rememberedHellos]atomic.Pointer[openedHello]
+	opened   openedHellos
 	registry *registry
 	board    rendezvous.Board
 	shaper   *shaper

@@ -172,3 +172,16 @@ func TestPacketOfAnotherVersionIsToldThisOne(t *testing.T) {
 		}
 	})
 }
+
+func TestLatestHellosAreAllRememberedAndNoMore(t *testing.T) {
+	var o openedHellos
+	const total = 5*rememberedHellos + 1
+	for i := range hop.ConnID(total) {
+		o.add(&openedHello{conn: i << 32})
+	}
+	for i := range hop.ConnID(total) {
+		if kept := o.find(i<<32) != nil; !kept && i >= total-rememberedHellos || kept && i < total-2*rememberedHellos {
+			t.Fatalf("hello %d of %d: kept = %v", i, total, kept)
+		}
+	}
+}
