@@ -244,7 +244,8 @@ func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) 
 		if p != nil && p.tx.GetCancel() && !v.GetCancel() {
 			p = p.original
 		}
-		if p == nil || p.Verdict != nil {
+		// The refusal of a cancellation says nothing of the transaction itself, whose copies may yet commit.
+		if p == nil || p.Verdict != nil || v.GetCancel() && v.GetRefused() && !p.tx.GetCancel() {
 			continue
 		}
 		m.note(now, from, p, v, list.GetIndex())
