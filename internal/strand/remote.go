@@ -41,8 +41,9 @@ func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
 	return receiptOf(reply.GetPosition(), reply.GetIndex(), reply.GetBody(), err)
 }
 
-func (h txnHost) AskAny(ctx context.Context, step *wire.Step) (*wire.Reply, ids.Device, error) {
-	return h.stepCaller(step).askAny(ctx)
+func (h txnHost) AskAny(ctx context.Context, step *wire.Step) (*wire.Reply, ids.Device, uint64, error) {
+	reply, answered, err := h.stepCaller(step).askAny(ctx)
+	return reply, answered.voter, answered.call.GetStep().GetSession(), err
 }
 
 func (h txnHost) AskVoter(ctx context.Context, voter ids.Device, step *wire.Step) (*wire.Reply, error) {
@@ -56,11 +57,15 @@ func (h txnHost) AskVoter(ctx context.Context, voter ids.Device, step *wire.Step
 }
 
 // stepCaller gives a read index only to the leader. An index alone doesn't prove that any other voter is current.
+// Each call opens a session of its own: a voter that is asked twice pins two snapshots, and only one is the answer's.
 func (h txnHost) stepCaller(step *wire.Step) remoteCaller {
 	return remoteCaller{h.s, func(to ids.Device) *wire.Call {
 		own := proto.CloneOf(step)
 		if own.History = h.s.history(); to != h.s.courier.Leader() {
 			own.Needs = 0
+		}
+		if own.GetOpen() {
+			own.Session = ids.Nonce()
 		}
 		return &wire.Call{Request: &wire.Call_Step{Step: own}}
 	}}
@@ -72,20 +77,26 @@ type remoteCaller struct {
 	call   func(to ids.Device) *wire.Call
 }
 
+// attempt is one call to one voter.
+type attempt struct {
+	voter ids.Device
+	call  *wire.Call
+}
+
 // askAny calls the leader, and the other voters in turn if it fails or falls silent, until one gives a real answer.
-func (c remoteCaller) askAny(ctx context.Context) (_ *wire.Reply, voter ids.Device, _ error) {
+func (c remoteCaller) askAny(ctx context.Context) (_ *wire.Reply, answered attempt, _ error) {
 	s := c.strand
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
-		return nil, voter, err
+		return nil, answered, err
 	}
 	defer done()
 	if s.Removed() {
-		return nil, voter, errRemoved
+		return nil, answered, errRemoved
 	}
 	began := time.Now()
 	if err := s.courier.Find(ctx); err != nil {
-		return nil, voter, err
+		return nil, answered, err
 	}
 	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -99,20 +110,20 @@ func (c remoteCaller) askAny(ctx context.Context) (_ *wire.Reply, voter ids.Devi
 	// The leader is asked again last, in case only a message was lost.
 	leader := s.courier.Leader()
 	others := slices.DeleteFunc(s.sources(false), func(d ids.Device) bool { return d == leader })
-	reply, voter, err := c.ask(ctx, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
+	reply, answered, err := c.ask(ctx, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
 	if errors.Is(err, failure.Removed) { // the voter has said so of a fresh state
 		s.NoteRemoval()
 	}
-	return reply, voter, err
+	return reply, answered, err
 }
 
 // ask calls each target when the one before has failed or fallen silent. It gives up at the first silence after patience.
-func (c remoteCaller) ask(ctx context.Context, targets []ids.Device, patience time.Duration) (*wire.Reply, ids.Device, error) {
+func (c remoteCaller) ask(ctx context.Context, targets []ids.Device, patience time.Duration) (*wire.Reply, attempt, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
 		reply *wire.Reply
-		from  ids.Device
+		to    attempt
 		err   error
 	}
 	s := c.strand
@@ -125,8 +136,9 @@ func (c remoteCaller) ask(ctx context.Context, targets []ids.Device, patience ti
 		if len(targets) > 0 {
 			silence.Reset(hedgeAfter)
 			go func(to ids.Device) {
-				reply, err := s.device.Call(ctx, to, link.Steady, s.id, c.call(to), promised)
-				results <- result{reply, to, err}
+				call := c.call(to)
+				reply, err := s.device.Call(ctx, to, link.Steady, s.id, call, promised)
+				results <- result{reply, attempt{to, call}, err}
 			}(targets[0])
 			targets, waiting = targets[1:], waiting+1
 		}
@@ -134,16 +146,16 @@ func (c remoteCaller) ask(ctx context.Context, targets []ids.Device, patience ti
 		case last = <-results:
 			waiting--
 			if !txn.Passing(last.err) || ctx.Err() != nil {
-				return last.reply, last.from, last.err
+				return last.reply, last.to, last.err
 			}
 		case <-silence.C:
 			if time.Now().After(giveUp) {
-				return nil, last.from, failure.New(failure.NoQuorum, "no storage member answered the read")
+				return nil, last.to, failure.New(failure.NoQuorum, "no storage member answered the read")
 			}
 			silence.Reset(hedgeAfter)
 		}
 	}
-	return last.reply, last.from, last.err
+	return last.reply, last.to, last.err
 }
 
 // NewRemoteReads bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.

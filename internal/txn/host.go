@@ -50,8 +50,9 @@ type Host interface {
 	Submit(ctx context.Context, tx *wire.Transaction, writes bool) (Receipt, error)
 	PrepareChain(txs []*wire.Transaction) (Delivery, error)
 
-	// AskAny puts a step to the voters until one answers, and AskVoter to one alone.
-	AskAny(ctx context.Context, step *wire.Step) (*wire.Reply, ids.Device, error)
+	// AskAny has the voters open a session with a step until one answers, and returns the session that did.
+	AskAny(ctx context.Context, step *wire.Step) (_ *wire.Reply, voter ids.Device, session uint64, _ error)
+	// AskVoter puts a step to a session that is open.
 	AskVoter(ctx context.Context, voter ids.Device, step *wire.Step) (*wire.Reply, error)
 }
 

@@ -62,6 +62,7 @@ type device struct {
 // world is three voters and a phone, as real nodes on a virtual clock.
 type world struct {
 	*testing.T
+	net    *simnet.Net
 	voters []device
 	phone  device
 	// starved keeps commits and pages from the phone, and cut names a device whose messages are all lost.
@@ -93,6 +94,7 @@ func simulate(t *testing.T, test func(*world)) {
 		w.voters = []device{admin}
 		w.exec(must(engine.Split(schema))...)
 		w.voters, w.phone = append(w.voters, join("storage,write"), join("storage,write")), join("write")
+		w.net = net
 		net.SetFate(w.fate)
 		time.Sleep(5 * time.Second)
 		test(w)

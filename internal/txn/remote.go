@@ -119,12 +119,10 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 		}
 		r.hangUp()
 	}
-	step := &wire.Step{
-		Session: ids.Nonce(), Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe),
-	}
-	reply, voter, err := r.manager.host.AskAny(ctx, step)
+	step := &wire.Step{Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe)}
+	reply, voter, session, err := r.manager.host.AskAny(ctx, step)
 	if err == nil {
-		r.voter, r.session, r.position, r.needs = voter, step.GetSession(), reply.GetPosition(), max(r.needs, reply.GetIndex())
+		r.voter, r.session, r.position, r.needs = voter, session, reply.GetPosition(), max(r.needs, reply.GetIndex())
 	}
 	return reply, err
 }

@@ -55,7 +55,6 @@ func (t *Sessions) Serve(ctx context.Context, pool *engine.Pool, from Caller, st
 	if reading == nil {
 		s = t.take(named(from, step.GetSession()))
 	} else {
-		t.End(from, step.GetSession()) // the step may be a repeat
 		tx, err := pool.BeginFor(step.GetProgram(), reading.Base, reading.Env, !step.GetReadOnly())
 		if err != nil {
 			return nil, err
