@@ -14,9 +14,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/engine"
@@ -34,7 +31,7 @@ func clean(text string) string {
 // readText reads UTF-8, or the UTF-16 that a byte order mark announces.
 func readText(ctx context.Context, r io.Reader) (string, error) {
 	data, err := interruptibly(ctx, func() ([]byte, error) {
-		return io.ReadAll(io.LimitReader(transform.NewReader(r, textunicode.BOMOverride(transform.Nop)), maxInput+1))
+		return io.ReadAll(io.LimitReader(engine.DecodeText(r), maxInput+1))
 	})
 	if err != nil {
 		return "", err

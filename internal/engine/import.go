@@ -13,8 +13,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -107,10 +105,10 @@ func (f *plainFile) runScript(script io.Reader) error {
 	if err := errors.Join(f.exec(settings), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
 		return err
 	}
-	chunks := bufio.NewScanner(transform.NewReader(script, unicode.BOMOverride(transform.Nop)))
+	chunks := bufio.NewScanner(DecodeText(script))
 	chunks.Buffer(make([]byte, 1<<20), math.MaxInt32)
 	chunks.Split(splitWholeStatements)
-	for line := 1; chunks.Scan(); {
+	for line := 1; chunks.Scan() && chunks.Err() == nil; { // after an error, the last chunk is cut short
 		rest := AsTyped(chunks.Text())
 		if err := checkScript(rest); err != nil {
 			return err
