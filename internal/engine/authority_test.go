@@ -228,3 +228,25 @@ func TestSystemTablesAreUntouchable(t *testing.T) {
 	s.want(`SELECT 'strand_private_marks' IN ('x', 'strand_private_marks')`, "1") // as data it is only text
 	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_members SET name = id`) }))
 }
+
+func TestAStoredDefinitionCannotReachAPrivateTable(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, seq INT); CREATE TABLE u(v); INSERT INTO t VALUES(1, 1)`)
+	must(t, s.writer.System(func(sys System) error {
+		return sys.Exec(`CREATE VIEW spy AS SELECT t.id FROM t, 'Strand_Private_marks' USING(seq); CREATE VIEW outer_spy AS SELECT * FROM spy;
+			CREATE TRIGGER g AFTER INSERT ON u BEGIN SELECT RAISE(ABORT, 'hit') FROM t, 'strand_private_marks' USING(seq); END`)
+	}))
+	s.cut()
+	s = openStrand(t, s.head)
+	for _, sql := range []string{
+		`SELECT * FROM spy`, `SELECT count(*) FROM outer_spy`, `INSERT INTO u VALUES(1)`, `DELETE FROM t WHERE id IN spy`,
+		`CREATE TABLE copied AS SELECT * FROM spy`, `CREATE TEMP TABLE copied AS SELECT * FROM spy; SELECT 1`,
+	} {
+		wantFailure(t, s.try(admin, sql), failure.Forbidden, "private")
+		if _, err := s.begin(admin).Run(background, stmt(sql)); err == nil {
+			t.Errorf("%s ran on a replica", sql)
+		}
+	}
+	s.exec(`UPDATE t SET seq = 2; CREATE INDEX i ON t(seq); CREATE TABLE more(v UNIQUE); CREATE VIRTUAL TABLE f USING fts5(v); ANALYZE; REINDEX`)
+	s.exec(`DROP VIEW outer_spy; DROP VIEW spy; DROP TRIGGER g; INSERT INTO u VALUES(1)`)
+	s.want(`SELECT count(*) FROM u`, "1")
+}

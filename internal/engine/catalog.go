@@ -88,11 +88,10 @@ func (c *conn) lastRowID(t *table) (int64, error) {
 // tablesScanned names the stored tables that a query opens. The authorizer alone would miss one that is only
 // joined with USING, and a live query would then miss its changes.
 func (c *conn) tablesScanned(p *prepared) ([]string, error) {
-	const opcode, rootPage = 1, 3
 	if p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.pragma != "" || p.stmt == nil {
 		return p.scanned, nil
 	}
-	code, err := c.query("EXPLAIN "+p.text[cutStatement(p.text).start:], make([]any, p.params)...)
+	names, err := c.tablesOpened(p)
 	if err != nil {
 		return nil, err
 	}
@@ -101,12 +100,23 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	names := []string{}
 	if slices.ContainsFunc(vocabularies, func(v []any) bool { return slices.Contains(p.reads, text(v[0])) }) {
 		names = append(names, AnyTable)
 	}
+	p.scanned = names
+	return names, nil
+}
+
+// tablesOpened names the tables of the main database that a statement's code reads, through views and triggers too.
+func (c *conn) tablesOpened(p *prepared) ([]string, error) {
+	const opcode, rootPage, database = 1, 3, 4
+	code, err := c.query("EXPLAIN "+p.text[cutStatement(p.text).start:], make([]any, p.params)...)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
 	for _, op := range code {
-		if op[opcode] != "OpenRead" && op[opcode] != "ReopenIdx" {
+		if op[opcode] != "OpenRead" && op[opcode] != "ReopenIdx" || op[database] != int64(0) {
 			continue
 		}
 		owners, err := c.query(`SELECT lower(tbl_name) FROM sqlite_schema WHERE rootpage = ?`, op[rootPage])
@@ -117,6 +127,5 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 			names = addName(names, text(owner[0]))
 		}
 	}
-	p.scanned = names
 	return names, nil
 }

@@ -41,6 +41,8 @@ type conn struct {
 	members, system statementCache
 	tables          map[string]*table
 	schema          schemaPages
+	// namesPrivate says whether any view or trigger names a private table. It is nil until that has been looked up.
+	namesPrivate *bool
 
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool

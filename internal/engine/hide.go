@@ -91,3 +91,26 @@ func (c *conn) screenPrivateStrings(sql string) error {
 	}
 	return err
 }
+
+// screenStoredNames refuses a statement that reads a private table through a view or trigger. No such definition can be
+// made now, but the first release let some through, so a strand may hold one. It can still be dropped.
+func (c *conn) screenStoredNames(p *prepared) error {
+	if p.stmt == nil || p.explain || p.pragma != "" || p.class == classSchema && p.action != "create" {
+		return nil
+	}
+	if c.namesPrivate == nil {
+		found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(lower(sql), ?)`, privatePrefix)
+		if err != nil {
+			return err
+		}
+		c.namesPrivate = new(len(found) > 0)
+	}
+	if !*c.namesPrivate {
+		return nil
+	}
+	tables, err := c.tablesOpened(p)
+	if i := slices.IndexFunc(tables, IsPrivate); i >= 0 {
+		return errPrivate(tables[i])
+	}
+	return err
+}

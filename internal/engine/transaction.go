@@ -98,7 +98,10 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	if err != nil {
 		return nil, err
 	}
-	if err := p.screenCompiled(tail); err != nil {
+	if err = p.screenCompiled(tail); err == nil {
+		err = c.screenStoredNames(p)
+	}
+	if err != nil {
 		p.release()
 		return nil, err
 	}
