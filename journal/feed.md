@@ -51,4 +51,8 @@ The targets are missed. After these changes the bytes of a steady run were:
 | 6% | Single entries and short runs at the slow paces |
 
 Most of a payment is its random id and its places in indexes, which no merging removes. At 45 deliveries of 275 bytes, the floor for this design is about 12 kB before any header.
-Going below it means not sending every payment to every replica: a phone that wakes only to pay would stay behind until it is read, or keep no copy.
+Going below it means not sending every payment to every replica.
+
+So a phone that wakes, makes one write and reads nothing no longer subscribes at once. It stays behind until it is read, stays awake for 5 to 10 s, or is due its check, every 20 minutes.
+That puts bytes off more than it saves them, and a run of a few minutes overstates the gain. The saving comes only when the longer gap is filled by pages, which merge it.
+The price is that such a phone, read offline afterwards, lacks its own payment, and says so.

@@ -24,7 +24,7 @@ const (
 	// For livelyFor after a use, a source that fails is soon replaced.
 	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
 	// A device wakes for one strand, and often only for a moment. The others subscribe between dozeFor and twice that later,
-	// unless they are used first or are due their idle check.
+	// unless they are read, written to twice, or due their idle check.
 	dozeFor = 5 * time.Second
 	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
 	IdleCheck = 20 * time.Minute
@@ -98,12 +98,20 @@ func (f *Follower) Close() {
 
 // Need says that the strand is being read, and that index is committed.
 func (f *Follower) Need(index uint64) {
-	f.use(index, f.noteRead)
+	f.use(index, func(now time.Time) {
+		f.noteRead(now)
+		f.dozing = time.Time{}
+	})
 }
 
 // Wrote says that this device's transaction has its verdict at index.
 func (f *Follower) Wrote(index uint64) {
-	f.use(index, func(now time.Time) { f.wrote, f.wroteEarlier = now, f.wrote })
+	f.use(index, func(now time.Time) {
+		// A phone that woke for one payment may never look at the strand, and its backlog can be far larger than that.
+		if f.wrote, f.wroteEarlier = now, f.wrote; !f.wroteEarlier.IsZero() {
+			f.dozing = time.Time{}
+		}
+	})
 }
 
 func (f *Follower) use(index uint64, note func(now time.Time)) {
@@ -112,7 +120,7 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	now, applied := time.Now(), f.Replica.State().Index
 	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || now.Before(f.dozing)
 	note(now)
-	f.wanted, f.dozing = max(f.wanted, index), time.Time{}
+	f.wanted = max(f.wanted, index)
 	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
 	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wroteEarlier) >= livelyFor
 	if fallsBehind {
@@ -357,7 +365,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		return wait
 	}
 	watched, due := f.Replica.Watched(), f.heard.Truncate(IdleCheck).Add(IdleCheck)
-	if f.source.IsZero() && now.Before(f.dozing) && now.Before(due) && !watched && f.wanted <= applied {
+	if f.source.IsZero() && now.Before(f.dozing) && now.Before(due) && !watched {
 		f.timer.Reset(f.dozing.Sub(now))
 		return wait
 	}

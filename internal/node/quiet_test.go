@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -210,6 +211,28 @@ func TestAPhoneThatWakesForItsIdleCheckStaysSubscribed(t *testing.T) {
 		}
 		if time.Sleep(3 * time.Second); phone.strand().Status().Position != position {
 			c.Fatal("the feed stopped at", phone.strand().Status().Position)
+		}
+	})
+}
+
+func TestAPhoneThatWakesOnlyToPayIsFedWhenItReads(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.wantCount(strand.Fresh, 0)
+		for i, then := range []func(){
+			func() {},
+			func() { time.Sleep(11 * time.Second); c.isolate(phone) },
+		} {
+			phone.node.Suspend()
+			c.devices[0].mustExec(increment)
+			time.Sleep(time.Minute)
+			phone.node.Resume()
+			sent := c.overhear(nil, func() { phone.mustExec(increment); time.Sleep(3 * time.Second) })
+			if slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetFeed() != nil || e.GetFollow() != nil }) {
+				c.Fatal("the phone subscribed")
+			}
+			then()
+			phone.wantCount(strand.Stale, int64(2*i+2))
 		}
 	})
 }
