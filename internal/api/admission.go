@@ -21,6 +21,8 @@ const (
 	// A refusal costs about a quarter of a payment, so a flood could take all the time just by being refused.
 	// A round therefore answers only so many, and a client that keeps on sending waits ever longer to be told.
 	refusalsPerCore = 16
+	// While more than heldPerCore requests wait to start or to be refused, a connection is accepted only every few rounds.
+	heldPerCore, roundsPerAccept = 512, 16
 	// comeBackAfter is the least time that a refused client is told to stay away. Jitter adds up to as much again.
 	comeBackAfter = 500 * time.Millisecond
 )
@@ -73,23 +75,28 @@ func (a *admission) close() (err error) {
 	return err
 }
 
-// pacedListener takes one connection a round while refusals wait. Clients that get no answer open more connections,
-// and each costs more than a payment.
+// pacedListener leaves new connections with the kernel while many requests are held. Clients that get no answer open
+// more connections, and each costs more than a payment.
 type pacedListener struct {
 	net.Listener
 	admission *admission
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {
-	a := l.admission
-	ended := a.ended.Next()
-	a.mu.Lock()
-	behind := len(a.refused) > 0
-	a.mu.Unlock()
-	if behind {
+	for range roundsPerAccept {
+		ended := l.admission.ended.Next()
+		if !l.admission.isCrowded() {
+			break
+		}
 		<-ended
 	}
 	return l.Listener.Accept()
+}
+
+func (a *admission) isCrowded() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.waiting)+len(a.refused) > heldPerCore*a.cores
 }
 
 // admit returns nil once a request may start, or else an overloaded error.
