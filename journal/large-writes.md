@@ -49,3 +49,5 @@ succeeds holds everyone for 4 s. Adopting the trial's pages would avoid that, bu
 - The JSON API read a body through a decoder that doubles its buffer, and decoded each blob twice. It now reads once into a buffer of the stated length. Twenty million `{}` in 60 MB took 8 GB, so statements and values are counted.
 
 The last two together took the sending device from 254 MB to 168 for a write of 30 MB, and the leader from 271 to 197.
+That still misses four times the write plus 50 MB, at the leader and the sender. One write of 10 MB raises the leader's peak by 140 MB, of which much is two SQLite modules that each hold the value twice, and a follower's by 58.
+One of 60 MB raises the leader's by 273 and a follower's by 190, which is within it. A queued write of 32 MB took its own device to 754 MB, since Pebble copies the outbox's row several times over.

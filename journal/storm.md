@@ -156,3 +156,35 @@ One run at e133e1a was a whole gigabyte behind; [performance.md](../docs/perform
 Next to try: a queue target of 2 ms on quiet machines, which has 9 points of spare bandwidth to spend after the first minute but none before; and moving a transfer off a full relay, which would allow fewer seats.
 
 The first form of favouring one transfer let a second share the lead by drawing level. Two that kept in step then both stayed favoured, and finished together. The race detector's scheduling showed it in one run of ten.
+
+## On datagrams
+
+The session now resends, paces and yields, so catch-up's own window, its loss recovery and the donor's shaper are gone (cd6ebda). A receiver only keeps about 400 ms of work waiting at its donor.
+
+These runs are **scaled down**: 500 or 600 phones with 5 queued writes, 100 or 150 MB behind, for 40 or 60 s, on 16 cores of a quiet machine. The caps are the full 100 Mbit/s, and the busy strands take 300 payments a second.
+Busy strands kept all their rate, and every phone had paid within 0.6 s, in all but the run noted below.
+
+| Version | Runs | Spare used | Busy p99 ratio | Share that ended in finished phones |
+|---|---|---|---|---|
+| The old window on top of the session's | 1 | 53% | 1.20 | |
+| Credit only | 1 | 39% | 1.14 | |
+| And the session's bulk queue at 6 and at 10 ms, not 3 | 1 each | 30%, 57% | 45, 1.11 | |
+| Credit, and transfers move to the phone's home relay (9b85951) | 2 | 66–74% | 1.15–1.18 | 38–55% |
+| The same with a bulk queue of 5 ms | 2 | 74% | 1.24–1.28 | 48–54% |
+| **Credit, and transfers move to a relay that follows from both ids** | 3 | 63–75% | 1.17–1.24 | 38–66% |
+| The same with four fixed seats, and no trials | 1 | 62%, against 63% on that seed | 1.12 | 39% |
+
+The first three rows measure luck. Storage's uplinks sat at 106, 130 or 180–190 Mbit/s, about one or two relays' caps, because each phone stayed on the relay at which it had first found a server.
+We had expected to be tuning the queue. The ratio of 45 was 20 s in which some busy members' payments timed out. It came before the fix to sessions that swap relays for ever, and has not come again, but we didn't prove that to be the cause.
+
+The phone's home looked like a fair sample and wasn't: in one run three relays were full and the fourth carried a quarter of that. Our explanation is that phones which share a server's first relay arrive first, and so get the seats.
+The second way of spreading is no better in these few runs, though it can't have that bias.
+
+**Spare bandwidth and finished phones still miss,** at 63% against 80% and 38% against half on the worst seed. From 20 s on, storage sends 240–280 Mbit/s of 300 on the two better seeds. The first 20 s run at 100–230, which is a third of
+these short windows, and we didn't find out why. Nothing favours the transfer that is furthest on any more, since that was the shaper's work.
+
+**The trial of more seats stays,** as the one controller left. Fixed seats did as well in the storm, but then four slow phones keep a fast server from serving anyone else for hours. A floor on a seat's rate doesn't replace it,
+because on a slow donor everyone is under the floor. With work waiting at the donor, requests no longer measure what the link carries: counted that way, a full link was given 12 seats. Receivers now report what has arrived.
+
+Credit that doubled or halved against a target of 700 ms swung up to 1.4 s. Steering it by Little's law holds it at the target.
+A join of 1 GB over loopback ran at 209 MB/s in 123 MB of memory, in one run on a crowded machine.

@@ -18,7 +18,7 @@ const (
 	startsPerCore = 48
 	// maxWait is how long a request may wait to start before it is refused.
 	maxWait = 200 * time.Millisecond
-	// A refusal costs about a quarter of a payment, so a flood could take all the time just by being refused.
+	// A refusal costs up to half as much as a payment, so a flood could take all the time just by being refused.
 	// A round therefore answers only so many, and a client that keeps on sending waits ever longer to be told.
 	refusalsPerCore = 16
 	// While more than heldPerCore requests wait to start or to be refused, a connection is accepted only every few rounds.

@@ -1,0 +1,36 @@
+# Admission at a device's own API
+
+A device on one core, offered twice what it could do over HTTP, fell to 4% of its capacity. And 16,384 idle connections, which a client's pool leaves after such a burst, locked everyone out.
+
+## Where the queue is
+
+Not in any handler. Go reads ready sockets in turn, so with 19,000 of them a turn takes seconds, and the node's own socket, on which verdicts arrive, gets one turn like any other.
+The commit client then sees seconds of delay, shrinks its window, and refuses nearly everything, after the request has been parsed and encoded. A limit on requests in flight can't tell that from a slow network.
+
+What does show it is a byte sent through a pipe, which waits in the same queue.
+
+The runs are open loop: JSON payments from up to 19,000 connections that ignore `Retry-After`, on a quiet 32-core machine with the device pinned to one core. Capacity, with 400 in flight, was 7,400 to 10,100 a second.
+The figures are payments a second over 4 s, once the overload had lasted 4 or 8.
+
+| Version | Twice the load | Ten times |
+|---|---|---|
+| No admission | 140–450 | 280–2,300 |
+| Refuse while the byte has been out for 100 ms (681febf) | 13–1,270 | 80–1,750 |
+| Rounds that each start 48 requests, as first written | 60–500 | 360–610 |
+| The same, with two pipes (df670f5), and refusals answered at once | 400 | 80–490 |
+| **The same, with 16 refusals a round** | 4,900–7,100, or 52–80% | 5,200–7,700, or 52–76% |
+
+- The first design let the turn grow to 100 ms and more, so verdicts still came late.
+- The second did nothing at all, and we lost a run to that. The goroutine that wrote the byte read it straight back, without ever waiting in the poller, so a round took no time. Two pipes now take turns.
+- **Refusing is what costs.** With every refusal answered at once, the core did 16,000 to 20,000 of them a second and almost nothing else. We had guessed a quarter of a payment for each; it is nearer a half.
+
+So goodput and prompt refusals can't both be had from a client that won't hold back. Nine refusals for each payment would have to cost 3% of one each, which is less than the two system calls. We chose goodput:
+those that are served have a median wait of 20 to 120 ms, and the rest wait seconds for their refusal, or time out.
+
+**The targets of 90% and 75% are missed.** About a seventh of each round goes to refusals. We believe that the rest of the loss is connections that time out and are opened again, and the collector's work on 16,000 stacks; memory reaches 650 MB.
+Accepting more slowly once 512 requests are held gave 2,700–4,000 payments a second against 2,400–2,700, side by side on a crowded machine, and no less memory. It was not measured on a quiet one.
+The next thing to try is a refusal written by the listener, before package http has seen the request.
+
+## Idle connections
+
+Closing the longest idle from 8,192 open was wrong: under overload a connection that has a request waiting still looks idle, and up to 40,000 requests in 4 s were cut off. They are now closed only within 64 of the limit.
