@@ -41,7 +41,8 @@ const (
 // FollowerOptions configure a Follower.
 type FollowerOptions struct {
 	Replica *replica.Replica
-	Send    wire.Sender
+	// Send comes from [Numbered].
+	Send wire.Sender
 	// Sources returns the voters that can be trusted to feed this device now, best first. If there are none,
 	// or the present one has failed, it starts looking, and Poke is called when it has found some.
 	Sources func(failed bool) []ids.Device
@@ -185,15 +186,18 @@ func (f *Follower) mayLeap() bool {
 	return f.Replica.Log().State().GetLastIndex() == f.Replica.State().Index
 }
 
-// numbers orders the Follows of this process.
-var numbers = func() *atomic.Uint64 {
-	n := new(atomic.Uint64)
-	n.Store(ids.Nonce())
-	return n
-}()
+// Numbered returns the Sender through which all of a strand's Follows must go, whichever follower sends them.
+// It numbers them in order, from a random start.
+func Numbered(send wire.Sender) wire.Sender {
+	var last atomic.Uint64
+	last.Store(ids.Nonce())
+	return func(to ids.Device, lane link.Lane, e *wire.Envelope) {
+		e.GetFollow().Number = last.Add(1)
+		send(to, lane, e)
+	}
+}
 
 func sendFollow(send wire.Sender, to ids.Device, m *wire.Follow) {
-	m.Number = numbers.Add(1)
 	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: m}})
 }
 

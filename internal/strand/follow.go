@@ -16,7 +16,7 @@ import (
 
 func (s *Strand) follow() {
 	f := feed.NewFollower(feed.FollowerOptions{
-		Replica: s.replica, Send: s.send, Sources: s.sources, Lag: s.courier.Lag, Applied: s.source.Applied, TooFarBehind: s.fellBehind,
+		Replica: s.replica, Send: s.sendFollow, Sources: s.sources, Lag: s.courier.Lag, Applied: s.source.Applied, TooFarBehind: s.fellBehind,
 	})
 	s.follower.Store(f)
 	f.Pause(s.device.Suspended.Load())

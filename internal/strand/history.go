@@ -56,7 +56,7 @@ func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
 	case *wire.Envelope_Check:
 		sequencer.NotLeading(s.send, from)
 	case *wire.Envelope_Feed:
-		feed.Refuse(s.send, from, body.Feed)
+		feed.Refuse(s.sendFollow, from, body.Feed)
 		s.probeSoon()
 	case *wire.Envelope_Follow:
 		s.source.Unsubscribe(from)

@@ -33,7 +33,7 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 		s.courier.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Feed:
 		if f := s.follower.Load(); f == nil {
-			feed.Refuse(s.send, from, body.Feed)
+			feed.Refuse(s.sendFollow, from, body.Feed)
 		} else if f.Feed(from, body.Feed) && body.Feed.GetNews() {
 			s.courier.Fed()
 		}

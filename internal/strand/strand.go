@@ -103,6 +103,9 @@ type Strand struct {
 	presence *discovery.Presence
 	voting   voting
 
+	// sendFollow outlasts the followers, so that its numbers do.
+	sendFollow wire.Sender
+
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]
 	follower  atomic.Pointer[feed.Follower]
@@ -149,6 +152,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s := &Strand{device: d, id: id, log: d.Logger.With("strand", m.GetName()), askers: map[ids.Device]asker{}, direct: newNumbering()}
 	s.exclusive, s.noting = task.NewLongLock(), task.NewLongLock()
 	s.membership.Store(m)
+	s.sendFollow = feed.Numbered(s.send)
 	s.acknowledged.Store(m.GetAcknowledged())
 	s.forgetful.Store(m.GetForgetful())
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
