@@ -24,7 +24,7 @@ import (
 // usualSlowdown lowers each capacity until one machine can offer ten times as much, three times over.
 var usualSlowdown = map[string]int{Leader: 4, Relay: 16, Device: 4}
 
-const quietStrand = "quiet"
+const quietStrand, bandwidthFlag = "quiet", "--bandwidth"
 
 // network is one relay, three voters, and one device as processes, and any further devices embedded in this one.
 type network struct {
@@ -56,7 +56,7 @@ func (s *Scenario) start(ctx context.Context, env rig.Env, bottleneck string) (*
 	}
 	o.Place = func(_ string, role devnet.Role) (at devnet.Placement, _ error) {
 		if role == devnet.Relay && bottleneck == Link {
-			at.Flags = []string{"--bandwidth", fmt.Sprint(s.LinkMbit, "Mbit")}
+			at.Flags = []string{bandwidthFlag, fmt.Sprint(s.LinkMbit, "Mbit")}
 		}
 		return at, nil
 	}
@@ -105,8 +105,8 @@ func (n *network) device() *devnet.Process { return n.bed.Processes(devnet.Devic
 // constrict gives the bottleneck a core that only busy loops share with it, and everything else the other cores.
 func (n *network) constrict(ctx context.Context) (release func() error, err error) {
 	victim := map[string]*devnet.Process{Leader: n.leader, Relay: n.bed.Processes(devnet.Relay)[0], Device: n.device()}[n.bottleneck]
-	if victim == nil {
-		return func() error { return nil }, nil
+	if n.bottleneck == Link {
+		return func() error { return n.uncapRelay(ctx) }, nil
 	}
 	cores, err := rig.Cores()
 	if err != nil || len(cores) < 2 {
@@ -145,6 +145,16 @@ func (n *network) constrict(ctx context.Context) (release func() error, err erro
 	}
 	time.Sleep(1500 * time.Millisecond) // Go notices within a second that it has other cores
 	return release, nil
+}
+
+// uncapRelay is for the audit. The pulses commit more than the capped relay could bring to every device in many minutes.
+func (n *network) uncapRelay(ctx context.Context) error {
+	relay := n.bed.Processes(devnet.Relay)[0]
+	if !relay.Running() {
+		return nil // the audit reports its crash
+	}
+	relay.Command = relay.Command[:slices.Index(relay.Command, bandwidthFlag)]
+	return relay.Restart(ctx)
 }
 
 // meter returns at once. Its result gives each process's cores in each window, and the most that any grew from a moment on.
