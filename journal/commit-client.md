@@ -59,6 +59,21 @@ After those 10 s, both carry 90 to 100% of the link. Forty phones lose their fir
 | The same, and all congested devices pause together by the leader's clock | Still 0 with four phones: each measured behind the others' whole windows |
 | **The same, with one transaction each after the pause, and two measurements to raise the base** | Over 95% after three minutes, measured before the last two changes to the pause. A longer path takes up to 20 s to be accepted |
 
+## On real processes
+
+Single runs of `strandlab overload` with pulses of 6 to 8 s, on a machine with a load average near 100. They show the shape, and are no result.
+
+| Bottleneck | Commit | Goodput at 2 and 10 times | Refused in 500 ms | Recovered |
+|---|---|---|--:|---|
+| The leader's core | after 29a7bda | 1.05, 1.38 | 98% | 0.25 s |
+| A relay's core | ad00153 | 0.93, 0.94 | 86% | 1.75 s |
+| A relay's link | before a2a1e43 | 1.12, 1.12 | 99% | 0.5 s |
+| A device's core, over HTTP | ad00153 | 0.56, 0.64 | 0% | Not in 8 s |
+
+The last is a miss. Its requests timed out or lost their connections before they reached the commit client. That run's client sends no `Strandline-Timeout`, so the node takes its callers as patient.
+
+`peak` with 40 clients, alternately on a quiet machine, gave 10,593 to 11,850 commits a second at 29a7bda and 10,606 to 12,042 at ae54dc6. With 256 it was measured only on the busy one, where either commit won in turn.
+
 ## What was got wrong
 
 - **That a wait above the goal means overload.** At full size and an ordinary load, 3.5% of busy strands' payments were refused. `TestSpellsOfDelayRefuseNothingAtAnOrdinaryLoad` adds spells of up to 500 ms that have
@@ -67,6 +82,7 @@ After those 10 s, both carry 90 to 100% of the link. Forty phones lose their fir
 - **That waiting time alone says whom to refuse.** A burst of 150 writes on a busy machine was refused, and so was a lone statement while the leader opened its database. Callers that wait for their answers slow down by themselves.
   A line now stands only if the number of callers keeps reaching new heights.
 - **That equal treatment is fair.** A quiet strand on a congested path kept 62% of its goodput, since its window of two was cut as readily as the large ones. The goal now falls with the window.
+- **That a refusal names one thing.** A late refusal of a cancellation was counted against the abandoned transaction, so the outbox could call a committed payment failed. A review found it.
 - **That a device's first verdict shows the empty path.** One phone that first paid in a flood took 340 ms as its base, grew a window of 54, and took half the link. The base now starts no higher than three of the device's quickest rounds.
 
 ## Equal shares
