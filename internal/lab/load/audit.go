@@ -23,7 +23,20 @@ type Audit struct {
 }
 
 // Replicas reads every replica's ledger and checks it. It returns the first one.
+// A payment whose outcome was unknown may commit meanwhile, so it starts again if the ledger has grown.
 func (a Audit) Replicas(ctx context.Context, replicas []DB) (first Ledger, v rig.Verdict, err error) {
+	for deadline := time.Now().Add(racePatience); ; {
+		if first, v, err = a.compare(ctx, replicas); err != nil || v.Violations == 0 || time.Now().After(deadline) {
+			return first, v, err
+		}
+		rows, err := replicas[0].Query(ctx, countEntries)
+		if err != nil || rows[0][0] == int64(len(first.Entries)) {
+			return first, v, err
+		}
+	}
+}
+
+func (a Audit) compare(ctx context.Context, replicas []DB) (first Ledger, v rig.Verdict, err error) {
 	for i, db := range replicas {
 		l, err := ReadLedger(ctx, db)
 		if err != nil {

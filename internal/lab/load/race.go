@@ -80,12 +80,14 @@ func JudgeRace(records []Record) (v rig.Verdict) {
 	return v
 }
 
+var countEntries = Statement{SQL: "SELECT count(*) FROM ledger"}
+
 // settle waits until the ledger stops growing, since payments that were given up on may still commit.
 func settle(ctx context.Context, db DB) error {
 	const quiet = time.Second
 	var last any
 	for deadline := time.Now().Add(racePatience); time.Now().Before(deadline); SleepUntil(ctx, time.Now().Add(quiet)) {
-		rows, err := db.Query(ctx, Statement{SQL: "SELECT count(*) FROM ledger"})
+		rows, err := db.Query(ctx, countEntries)
 		if err != nil {
 			return fmt.Errorf("count the ledger: %w", err)
 		}
