@@ -7,7 +7,7 @@ import (
 
 // plants are bugs that the simulation must catch, as edits relative to the repository.
 var plants = map[string][]edit{
-	"unsynced-log":             {{"internal/consensus/storage.go", "return g.Log.Sync()", "return nil"}},
+	"unsynced-log":             {{"internal/consensus/storage.go", "return g.Log.SyncWithin(slack)", "return nil"}},
 	"read-without-quorum":      {{"internal/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
 	"read-of-an-earlier-round": {{"internal/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
 	"read-past-a-later-term":   {{"internal/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
@@ -16,9 +16,12 @@ var plants = map[string][]edit{
 	"doubt-as-refusal":         {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
 	"shown-before-synced":      {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
 	"unsynced-outbox":          {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
-	"feed-to-removed":          {{"internal/feed/source.go", "!state.Admits(device) || ", ""}},
-	"rollback-unwitnessed":     {{"internal/witness/witness.go", "stamp.GetStartedFrom() < p.stamp.GetCounter()", "false"}},
-	"never-rests":              {{"internal/consensus/pulse.go", "time.Since(g.wanted) > restAfter", "false"}},
+	"feed-to-removed":          {{"internal/feed/source.go", "!serving || !t.Admits(device)", "!serving"}},
+	"rollback-unwitnessed":     {{"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}},
+	"never-rests": {
+		{"internal/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
+		{"internal/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for id := range g.devices { if id != g.Seat { g.heartbeat(id) } }\n"},
+	},
 }
 
 // Plants lists the bugs that [Build] can plant.
