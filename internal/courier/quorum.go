@@ -25,6 +25,7 @@ import (
 // That is Raft's own ReadIndex, with the device counting the answers in place of the leader. It counts them by the Raft
 // ids that L lists, because an old copy of a device may still run under an id that has been replaced. It also wants
 // a majority of the council that it knows by signature, so that an ex-voter can't name itself the only voter.
+// A term does fall if a disk is rolled back, so the device also leaves out any voter whose stamp L would refuse.
 
 // answerLife is how long a voter counts as answering.
 const answerLife = 1500 * time.Millisecond
@@ -156,7 +157,8 @@ func (m *machine) confirmation(r route) round {
 	}
 	bySeat := make([]round, len(claim.GetVoters()))
 	for _, a := range m.answers {
-		if i := slices.Index(claim.GetVoters(), a.GetSeat()); i >= 0 && a.supports(r.term) {
+		rolledBack := slices.ContainsFunc(claim.GetWitnessed(), a.GetStamp().RolledBackFrom)
+		if i := slices.Index(claim.GetVoters(), a.GetSeat()); i >= 0 && a.supports(r.term) && !rolledBack {
 			bySeat[i] = max(bySeat[i], a.round)
 		}
 	}

@@ -80,6 +80,7 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 			// A host that the strand has outgrown takes no commits, so it is no part of a majority.
 			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.device.Quota.Over(s.id)
 		}
+		v.showDisks(standing, a.probe)
 	}
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
@@ -98,6 +99,19 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 		s.giveReadIndex(to, standing, index)
 		send()
 	})
+}
+
+// showDisks lets a reader refuse the word of a voter that was rolled back, as the leader itself would.
+func (v *voter) showDisks(standing *wire.Standing, p *wire.Probe) {
+	own := v.device.Witness.Stamp()
+	standing.Voting = standing.GetVoting() && own.GetDisk() == v.disk
+	switch {
+	case !p.GetReading():
+	case standing.GetLeading():
+		standing.Witnessed = v.device.Witness.Seen(v.otherVoters())
+	default:
+		standing.Stamp = &wire.Stamp{Disk: own.GetDisk(), Run: own.GetRun(), StartedFrom: own.GetStartedFrom()}
+	}
 }
 
 // standingFor returns what any device can say, voter or not.

@@ -732,6 +732,10 @@ type Standing struct {
 	Index    uint64   `protobuf:"varint,14,opt,name=index,proto3" json:"index,omitempty"`
 	Checksum *uint64  `protobuf:"fixed64,15,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	Denial   *Failure `protobuf:"bytes,16,opt,name=denial,proto3" json:"denial,omitempty"`
+	// To a probe that is reading: a follower's disk, run and started_from, or a leader's record of each other voter's
+	// disk, run and counter. A follower that the leader's record shows to have been rolled back doesn't count.
+	Stamp     *Stamp   `protobuf:"bytes,17,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Witnessed []*Stamp `protobuf:"bytes,18,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// As in Peer.
 	RoomPages     uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -869,6 +873,20 @@ func (x *Standing) GetChecksum() uint64 {
 func (x *Standing) GetDenial() *Failure {
 	if x != nil {
 		return x.Denial
+	}
+	return nil
+}
+
+func (x *Standing) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Standing) GetWitnessed() []*Stamp {
+	if x != nil {
+		return x.Witnessed
 	}
 	return nil
 }
@@ -2922,7 +2940,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xe9\x03\n" +
+	"\tINSISTENT\x10\x02\"\xcd\x04\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2941,7 +2959,9 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\r \x01(\x03R\aclockMs\x12\x14\n" +
 	"\x05index\x18\x0e \x01(\x04R\x05index\x12\x1f\n" +
 	"\bchecksum\x18\x0f \x01(\x06H\x00R\bchecksum\x88\x01\x01\x120\n" +
-	"\x06denial\x18\x10 \x01(\v2\x18.strandline.wire.FailureR\x06denial\x12\x1d\n" +
+	"\x06denial\x18\x10 \x01(\v2\x18.strandline.wire.FailureR\x06denial\x12,\n" +
+	"\x05stamp\x18\x11 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x124\n" +
+	"\twitnessed\x18\x12 \x03(\v2\x16.strandline.wire.StampR\twitnessed\x12\x1d\n" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPagesB\v\n" +
 	"\t_checksum\"\t\n" +
@@ -3170,28 +3190,30 @@ var file_messages_proto_depIdxs = []int32{
 	0,  // 15: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
 	3,  // 16: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
 	2,  // 17: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	9,  // 18: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	11, // 19: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	2,  // 20: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	13, // 21: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	16, // 22: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	18, // 23: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	3,  // 24: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	25, // 25: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	23, // 26: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	22, // 27: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	24, // 28: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	24, // 29: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	21, // 30: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	4,  // 31: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	2,  // 32: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 33: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 34: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 18: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	18, // 19: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	9,  // 20: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	11, // 21: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	2,  // 22: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	13, // 23: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	16, // 24: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	18, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	25, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	23, // 28: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	22, // 29: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	24, // 30: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	24, // 31: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	21, // 32: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	4,  // 33: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	2,  // 34: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 35: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 36: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

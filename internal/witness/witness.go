@@ -207,10 +207,10 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := w.peer(from, stamp.GetDisk())
+	if stamp.RolledBackFrom(p.stamp) {
+		return RolledBack
+	}
 	if stamp.GetRun() != p.stamp.GetRun() {
-		if stamp.GetStartedFrom() < p.stamp.GetCounter() {
-			return RolledBack
-		}
 		finding = Restarted
 	}
 	if finding == Restarted || stamp.GetCounter() > p.stamp.GetCounter() {
@@ -220,6 +220,18 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 	p.clock = time.UnixMilli(stamp.GetTimeMs())
 	p.at = time.Now()
 	return finding
+}
+
+// Seen returns the highest counts that some storage members have shown this run, for another device to check them by.
+func (w *Witness) Seen(devices []ids.Device) (seen []*wire.Stamp) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, d := range devices {
+		if p := w.peers[d]; p != nil {
+			seen = append(seen, &wire.Stamp{Disk: p.stamp.GetDisk(), Run: p.stamp.GetRun(), Counter: p.stamp.GetCounter()})
+		}
+	}
+	return seen
 }
 
 // peer returns the record of a device's disk. The caller holds w.mu, which is released while the record is read.
