@@ -37,6 +37,8 @@ Real nodes on a virtual clock, on broadband (`go test . -run WithCommittedReads 
   Now the leader tells a loser to sit out half the rounds that are ahead of it. On quiet cores the rate barely moves, but the aborts fall by three quarters and the whole run's processor time by 17%.
 - **Rivals** are further transactions on the committed state, sent in case the first loses. They find payees that nobody has touched, which is also why plain retries score 161. They cost three to four times the aborts, and take the worst member to the limit of half the mean. We kept fairness.
 - **A fresh retry needs a read index,** 60 ms, and so missed the turn that its device had waited for. Waiting for it halves the tail at a low rate. At a high one it only lengthens every round.
+- **The line starved its oldest.** After a second it serves the newest, and kept only a chain's eighth place for the oldest. Chains of one have no eighth place, so a closed loop of 16 clients left some waiting the whole 15 s.
+  Giving the oldest every eighth chain would spend those on callers who are about to give up. So whoever is still there after 6 s goes first.
 
 Weighed and not built: ids handed out by the leader in advance. Commits would have to wait for every lower id or leave gaps, and the replay would need that same missing hook.
 

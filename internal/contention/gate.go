@@ -26,6 +26,9 @@ const (
 	// Once the oldest has waited longWait, it gets one place in oldestEvery. The rest go to the newest,
 	// whose callers are least likely to give up before the verdict.
 	longWait, oldestEvery = time.Second, 8
+	// One that is still there after patientWait has a patient caller, and goes first. Otherwise it could starve
+	// where chains are too short to have a place for the oldest.
+	patientWait = 6 * time.Second
 	// Places overlap more and more until one in four conflicts for it. With no overlap, it is tried once in a while.
 	maxOverlap                 = 7
 	widenBy, narrowBy, probeBy = 1.0 / 8, 3.0 / 8, 1.0 / 128
@@ -240,7 +243,7 @@ func (g *Gate[T]) take(suits func(Claim) bool, oldest bool) (taken waiter[T], ex
 	if i < 0 {
 		return taken, g.retries > 0
 	}
-	if !oldest && time.Since(g.waiting[i].since) > longWait {
+	if waited := time.Since(g.waiting[i].since); !oldest && waited > longWait && waited < patientWait {
 		for newest, w := range slices.Backward(g.waiting) {
 			// Those that came since the last answer are mostly its losers, which would be likely to lose again.
 			if fits(w) && (g.turn || w.since.Before(g.answered)) {

@@ -31,6 +31,9 @@ type outline struct {
 func (s *Strand) KeepsNoCopy() bool { return s.membership.Load().GetNoCopy() }
 
 func (s *Strand) errNoCopy() error {
+	if s.membership.Load().GetEraseCopy() { // the call began while there was a copy, and the strand is about to be reopened
+		return ErrClosed
+	}
 	return failure.New(failure.Invalid, "this device keeps no copy of the strand, so it can make only fresh and remote reads; "+
 		"get one with `strandline copy %s fetch`", s.Name())
 }

@@ -93,8 +93,10 @@ func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 			return nil
 		}
 	}
-	if !m.host.Warm() {
-		t.asked = m.ask() // the leader must be found anyway, and its answer tells how far behind the replica is
+	// The leader must be found anyway, and its answer tells how far behind the replica is. Any transaction that
+	// isn't retried asks only as it ends, since its caller is told whether what it saw is current then.
+	if warm := m.host.Warm(); !warm && o.retried {
+		t.asked = m.ask()
 	}
 	wait := OwnWritesWait
 	switch {

@@ -131,3 +131,25 @@ func TestAFreshGuardWaitsForTheDevicesPaymentThatWouldFlipIt(t *testing.T) {
 		w.want(balance, "[[0]]")
 	})
 }
+
+func TestNewcomersDoNotStarveThoseInLine(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, opening)
+		var clients sync.WaitGroup
+		end := time.Now().Add(20 * time.Second)
+		for range 16 {
+			clients.Go(func() {
+				for time.Now().Before(end) {
+					tx := must(w.phone.Transactions().Begin(w.Context(), txn.Options{}))
+					for _, sql := range []string{opening, "SELECT balance FROM account WHERE id = 2", credit} {
+						if _, err := w.run(tx, sql); errors.Is(err, failure.Overloaded) {
+							w.Error(err)
+						}
+					}
+					_, _ = tx.Finish(w.Context(), true) // a conflict is no starvation
+				}
+			})
+		}
+		clients.Wait()
+	})
+}

@@ -62,3 +62,14 @@ func TestTheLineIsRefusedWhileItsChainIsInDoubt(t *testing.T) {
 		w.wantCode(<-done, failure.UnknownOutcome)
 	})
 }
+
+func TestAColdOptimisticTransactionIsValidatedAsItEnds(t *testing.T) {
+	simulate(t, func(w *world) {
+		time.Sleep(time.Minute)
+		tx := w.begin(optimistic)
+		w.sees(tx, balance, "[[100]]")
+		time.Sleep(2 * trip)
+		w.exec(debit)
+		w.wantCode(errOf(tx.Finish(w.Context(), false)), failure.Conflict)
+	})
+}
