@@ -32,6 +32,9 @@ func readBody(w http.ResponseWriter, r *http.Request) (*bytes.Buffer, error) {
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
 		return nil, malformed(err)
 	}
+	if err := checkEscapes(buffer.Bytes()); err != nil {
+		return nil, malformed(err)
+	}
 	return buffer, nil
 }
 
