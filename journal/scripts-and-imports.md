@@ -44,7 +44,7 @@ by a subquery changes unnamed columns' names. A common table expression named `s
 
 The authorizer isn't told of a table that is only joined with `USING`, and SQLite takes a string wherever a name belongs. The first screen guessed from the token before, and missed
 `, 'name'` and `('name')`. Now SQLite decides: the statement is compiled with those strings changed, and fails only if one was a table. Definitions are resolved later, so there the prefix is refused in any form.
-A view that used the trick before this change still works. It shows nothing that isn't on every member's disk.
+A view that used the trick before this change is [refused when it is used](second-audit.md).
 
 ## The stack
 
@@ -55,7 +55,7 @@ The first attempt crashed `integrity_check`: Go's vectorized search for a string
 
 `TestScriptsMatchTheSQLiteShell` sends each script by nine routes, and compares exports. It found that an imported script corrupted any R\*Tree, because the import ignored `PRAGMA page_size` even when R\*Tree was reading it.
 Resaving a script in 23 ways found that the shell stores a CRLF inside a string as LF, and that a pasted no-break space makes `id INTEGER` one name.
-Still open: half a surrogate pair in a UTF-16 script becomes U+FFFD without a word.
+Half a surrogate pair in a UTF-16 script became U+FFFD without a word, until [the second audit](second-audit.md).
 
 ## Cost
 
