@@ -3,6 +3,7 @@ package courier
 import (
 	"time"
 
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func (m *machine) spareCancellations(d *delivery) (until time.Time) {
 		case o.copies == 0:
 			p.Verdict = &wire.Verdict{Failure: o.refusal}
 		default:
-			until = latest(until, o.abandonedAt.Add(m.checkPatience()))
+			until = task.Later(until, o.abandonedAt.Add(m.checkPatience()))
 		}
 	}
 	return until

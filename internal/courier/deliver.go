@@ -166,7 +166,7 @@ func (m *machine) end(now time.Time, d *delivery, err error) {
 // dispatch sends what may leave, and refuses what has waited too long for room.
 func (m *machine) dispatch(now time.Time) {
 	each(&m.parked, func(d *delivery) {
-		readyAt := latest(d.notBefore, m.spareCancellations(d))
+		readyAt := task.Later(d.notBefore, m.spareCancellations(d))
 		switch {
 		case d.firstPending() == nil:
 			m.end(now, d, nil)
@@ -290,7 +290,7 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 			p.refusal = v.GetFailure()
 		}
 		if wait := time.Duration(v.GetFailure().GetRetryAfterMs()) * time.Millisecond; wait > 0 && current {
-			m.heldUntil = latest(m.heldUntil, now.Add(min(wait, freshFor)))
+			m.heldUntil = task.Later(m.heldUntil, now.Add(min(wait, freshFor)))
 			m.window.overloaded(now, d.sentAt)
 		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal() {
 			m.window.answered(now, d.sentAt) // it expired in a queue
@@ -319,7 +319,7 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 		if d.refusals++; d.refusals == 1 {
 			d.refusedAt = now
 		}
-		d.notBefore = latest(now.Add(task.Backoff(d.refusals, minRoundGap, freshFor/2)), m.heldUntil)
+		d.notBefore = task.Later(now.Add(task.Backoff(d.refusals, minRoundGap, freshFor/2)), m.heldUntil)
 		d.moveTo(&m.parked)
 	}
 }

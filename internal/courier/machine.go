@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -129,7 +130,7 @@ func (m *machine) due(now, at time.Time) bool {
 	if !now.Before(at) {
 		return true
 	}
-	m.reviewAt = earliest(m.reviewAt, latest(at, now.Add(reviewGap)))
+	m.reviewAt = earliest(m.reviewAt, task.Later(at, now.Add(reviewGap)))
 	return false
 }
 
@@ -159,7 +160,7 @@ func (m *machine) searchEnds(began time.Time) time.Time {
 	if m.crowded {
 		end = end.Add(crowdPatience)
 	}
-	return latest(end, m.expecting.Add(answerLife))
+	return task.Later(end, m.expecting.Add(answerLife))
 }
 
 func (m *machine) noQuorum(now time.Time) error {
@@ -194,13 +195,6 @@ func (m *machine) forget() {
 // earliest takes the zero time to mean never.
 func earliest(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
-}
-
-func latest(a, b time.Time) time.Time {
-	if b.After(a) {
 		return b
 	}
 	return a

@@ -215,7 +215,7 @@ func (m *machine) expectWrite(now time.Time) (proven bool) {
 
 // poll asks the voters how things stand, for no request, unless a round has just been sent.
 func (m *machine) poll(now time.Time, need wire.Probe_Need) {
-	if now.Sub(latest(m.polledAt, m.timeOf(m.asked))) < m.probePatience() {
+	if now.Sub(task.Later(m.polledAt, m.timeOf(m.asked))) < m.probePatience() {
 		return
 	}
 	m.polledAt = now

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -141,7 +142,7 @@ func (m *machine) elect(now time.Time) {
 			m.window.quickestRound = min(cmp.Or(m.window.quickestRound, took), took)
 			// The proof dates from the arrival of its first part, so that on a slow link it isn't stale before it is whole.
 			first := slices.MinFunc(m.quickest, func(a, b ids.Device) int { return m.answers[a].at.Compare(m.answers[b].at) })
-			m.provenAt, m.progressAt = latest(m.provenAt, m.answers[first].at), now
+			m.provenAt, m.progressAt = task.Later(m.provenAt, m.answers[first].at), now
 		}
 		m.measureDelay()
 		m.roundConfirmed(now)

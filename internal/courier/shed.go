@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	}
 	if !standing {
 		// After a passing stall, a prompt verdict ends the congestion within a round trip.
-		at = latest(d.began.Add(m.longestWait(d)), m.window.congestedSince.Add(m.window.base+queueTarget))
+		at = task.Later(d.began.Add(m.longestWait(d)), m.window.congestedSince.Add(m.window.base+queueTarget))
 		m.wakeBy(now.Add(burstWait / 4))
 	}
 	if now.Before(at) {

@@ -52,15 +52,15 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 	end := m.searchEnds(d.began)
 	d.sawQuorum = d.sawQuorum || d.sends > 0 || m.proven(now, d.began)
 	if d.sawQuorum {
-		end = m.searchEnds(latest(d.began, m.progressAt))
+		end = m.searchEnds(task.Later(d.began, m.progressAt))
 	}
 	if d.list == &m.flying {
-		end = latest(end, m.progressAt.Add(GiveUpAfter+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
+		end = task.Later(end, m.progressAt.Add(GiveUpAfter+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
 	}
 	switch {
 	case m.due(now, end):
 		m.end(now, d, m.noQuorum(now))
-	case m.due(now, latest(d.aliveAt, m.busyAt).Add(maxWait)):
+	case m.due(now, task.Later(d.aliveAt, m.busyAt).Add(maxWait)):
 		m.end(now, d, failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?"))
 	}
 }
@@ -77,8 +77,8 @@ func (m *machine) watchLeader(now time.Time) {
 		m.due(now, now.Add(min(patience, freshFor)))
 		return
 	}
-	since := latest(deliveryAt(oldest).sentAt, m.progressAt)
-	silent := !m.suspected && m.due(now, latest(since, m.paths.Heard(m.route.leader)).Add(patience)) && m.budget.spend(now)
+	since := task.Later(deliveryAt(oldest).sentAt, m.progressAt)
+	silent := !m.suspected && m.due(now, task.Later(since, m.paths.Heard(m.route.leader)).Add(patience)) && m.budget.spend(now)
 	if silent || m.due(now, since.Add(min(max(freshFor, patience), GiveUpAfter/2))) {
 		m.doubt, m.insist, m.suspected = m.issued+1, silent, true
 		m.due(now, now.Add(min(patience, freshFor)))

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -116,7 +118,7 @@ func (w *window) take(now time.Time) {
 		w.movedAt = now
 	}
 	w.mostUsed, w.sentAt = max(w.mostUsed, w.used), now
-	w.freeAt = earliest(latest(w.freeAt, now.Add(-(freeBurst-1)*freeEvery)), now).Add(freeEvery)
+	w.freeAt = earliest(task.Later(w.freeAt, now.Add(-(freeBurst-1)*freeEvery)), now).Add(freeEvery)
 }
 
 func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }

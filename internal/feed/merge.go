@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func (ts trails) prune(needed map[uint64]bool, now, never time.Time) (next time.
 	next = never
 	for index, t := range ts {
 		if needed[index] && now.Before(t.ends) {
-			next = earlier(next, t.ends)
+			next = task.Earlier(next, t.ends)
 		} else {
 			t.Close()
 			delete(ts, index)

@@ -215,14 +215,14 @@ func (s *Source) push() {
 		if !serving || !t.Admits(device) {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
-			due = earlier(due, next)
+			due = task.Earlier(due, next)
 			if sub.owed || sub.sent < t.Index {
-				unfinished = earlier(unfinished, next)
+				unfinished = task.Earlier(unfinished, next)
 			}
 		}
 	}
 	s.forgetMessages()
-	unfinished = earlier(unfinished, s.pruneTrails(t, never))
+	unfinished = task.Earlier(unfinished, s.pruneTrails(t, never))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -232,17 +232,10 @@ func (s *Source) push() {
 	case !s.Current() || s.Replica.State().Roster != t.Roster:
 		s.pump.Kick()
 	case s.Replica.State().Index > t.Index: // Applied went by the last turn's time
-		s.wakeAt(earlier(due, unfinished), time.Now())
+		s.wakeAt(task.Earlier(due, unfinished), time.Now())
 	case unfinished != never:
 		s.wakeAt(unfinished, time.Now())
 	}
-}
-
-func earlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
 }
 
 // take acts on a Follow.

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/task"
 )
 
 // clock is the strand's time during one tenure. It never runs backwards, so it can't return from a jump ahead, and
@@ -30,22 +32,8 @@ func (c *clock) read(earliest, latest time.Time) time.Time {
 	if c.last.IsZero() {
 		return earliest
 	}
-	return later(c.last, later(earliest, earlier(c.last.Add(time.Since(c.at)), latest)))
+	return task.Later(c.last, task.Later(earliest, task.Earlier(c.last.Add(time.Since(c.at)), latest)))
 }
 
 // Time returns the time that a transaction would see if it ran now. Devices run their own transactions by it.
 func (s *Sequencer) Time() time.Time { return s.clock.read(s.Now()) }
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func earlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
-}

@@ -41,3 +41,19 @@ func OnGrid(wait, step time.Duration) time.Duration {
 	end := time.Now().Add(wait)
 	return wait + end.Add(step-1).Truncate(step).Sub(end.Round(0))
 }
+
+// Earlier returns the earlier of two times.
+func Earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Later returns the later of two times.
+func Later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
