@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -67,4 +68,13 @@ func withTimeout(r *http.Request) (_ *http.Request, cancel func(), _ error) {
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), time.Duration(milliseconds)*time.Millisecond, errTimeout)
 	return r.WithContext(ctx), cancel, nil
+}
+
+// explainTimeout replaces an error that says only what a request was waiting for when its time ran out.
+func explainTimeout(ctx context.Context, err error) error {
+	vague := errors.Is(err, failure.CatchingUp) || errors.Is(err, context.DeadlineExceeded) && failure.From(err).Code == failure.Internal
+	if vague && errors.Is(context.Cause(ctx), errTimeout) {
+		return errTimeout
+	}
+	return err
 }

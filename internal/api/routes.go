@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"github.com/strandline/strandline"
@@ -94,11 +93,8 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 	if err == nil {
 		reply, err = h(r.Context(), c)
 	}
-	if errors.Is(err, context.DeadlineExceeded) && failure.From(err).Code == failure.Internal {
-		err = errTimeout
-	}
 	if err != nil {
-		writeFailure(w, err)
+		writeFailure(w, explainTimeout(r.Context(), err))
 	} else if source, ok := reply.(eventSource); ok {
 		s.serveEvents(w, r, source)
 	} else {

@@ -11,7 +11,7 @@ const (
 	trialTime = 2 * time.Second
 	// The pause after a trial that failed doubles with each in a row.
 	firstTrialPause, lastTrialPause = 10 * time.Second, 40 * time.Second
-	// Added seats must each carry this share of what the others did, without taking it from them.
+	// Added seats must raise the rate by this share. Arrivals are reported in lumps, so a smaller rise may be chance.
 	worthwhile = 0.1
 	// If they raise the rate by ample, the seats are doubled at once. A smaller gain may go on growing by itself.
 	ample = 1.4
@@ -32,7 +32,9 @@ type capacity struct {
 	began       time.Time
 	pages, most int
 	wanted      bool
-	rate        float64 // of the period before
+	// rate is that of the period before, and earlier that of the one before that. A trial must beat both, since the last
+	// pages of a transfer that ends are never reported, and make a period look poor.
+	rate, earlier float64
 }
 
 func (c *capacity) limit() int { return max(leastSeats, c.proven, c.trial) }
@@ -44,13 +46,14 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 	if enough = allSeats; elapsed < trialTime {
 		return enough
 	}
-	before, wanted, hungry, added := c.rate, c.wanted, false, c.most-c.taken
+	before, wanted, hungry, added := max(c.rate, c.earlier), c.wanted, false, c.most-c.taken
+	c.earlier = c.rate
 	c.began, c.rate, c.pages, c.most, c.wanted = now, float64(c.pages)/elapsed.Seconds(), 0, 0, false
 	switch {
 	case elapsed > firstTrialPause:
 		c.proven, c.failures, c.notBefore = 0, 0, now // that was another crowd
 	case c.trial == 0 || added <= 0:
-	case c.rate > before*(1+worthwhile*float64(added)/float64(c.taken)):
+	case c.rate > before*(1+worthwhile):
 		c.proven, c.failures, hungry = c.taken+added, 0, c.rate > before*ample
 	default:
 		// Fewer seats from now on, or chance would only ever add them.

@@ -10,7 +10,7 @@ const (
 	// A donor serves as few long transfers at once as fill its link, since with equal shares for all none would outrun
 	// a busy strand. With fewer than leastSeats, too often all would meet other donors' transfers at relays that are full.
 	leastSeats, allSeats = 3, 48
-	seatTimeout          = 1500 * time.Millisecond
+	seatTimeout          = 2500 * time.Millisecond
 	// Whoever had a seat this recently may take it again, so that the log can follow the pages without a second wait.
 	rejoinWithin = 30 * time.Second
 	// Short transfers have allSeats of their own, and so never wait for long ones. They are those of up to smallTransfer

@@ -195,6 +195,8 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	wait, admitted := minReturnIn, d.queued < maxQueued
 	if admitted && r.GetCompare() == nil {
 		wait, admitted = d.seats.admit(&v.ticket, j.claim, now)
+	} else if admitted && v.seatedIn != nil && !v.ticket.last.IsZero() {
+		v.ticket.last = now // comparing is part of the transfer for which it has the seat
 	}
 	switch {
 	case r.GetOpen() != nil:
