@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -123,4 +126,30 @@ func TestANewLinkBringsBackAnEmptiedPhoneAfterARecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The strand's voter has dropped its feed by then, and doesn't know the other strand.
+func TestAnyFellowMemberShowsAnEmptiedDeviceAStrandThatItOnlyFollows(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		admin, fellow, laptop := c.devices[0], c.devices[1], c.devices[2]
+		other, err := fellow.node.Create(c.Context(), "other", node.CreateOptions{})
+		c.must(err)
+		public, key, err := ed25519.GenerateKey(nil)
+		c.must(err)
+		offer := roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse("write,storage"), Lifetime: time.Hour}
+		_, err = other.Submit(c.Context(), strand.Request{Op: roster.Invite(offer)})
+		c.must(err)
+		_, err = laptop.node.Join(c.Context(), invite.Link{Strand: other.ID(), Name: "other", Key: key, View: other.View()}, "laptop")
+		c.must(err)
+		c.eventually("the laptop votes", func() bool { return len(other.Status().Storage) == 2 })
+
+		laptop.empty()
+		for range 3 {
+			admin.mustExec(increment)
+			time.Sleep(time.Minute)
+		}
+		laptop.start()
+		c.eventually("both strands", func() bool { _ = other.Reach(c.Context()); return len(laptop.node.Strands()) == 2 })
+		c.converge(3, laptop)
+	})
 }

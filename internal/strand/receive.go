@@ -147,9 +147,15 @@ func (s *Strand) checkMember(d ids.Device) error {
 	return err
 }
 
-// SendTicket shows a member that has lost its disk the way back.
+// SendTicket shows a member that has lost its disk the way back. The voters call on a storage device by themselves,
+// but they soon stop feeding any other, so every fellow member helps that. A ticket proves itself.
 func (s *Strand) SendTicket(to ids.Device) {
-	if state := s.replica.State(); state.Admits(to) && (s.voter.Load() != nil || s.inDoubt()) {
+	state := s.replica.State()
+	if !state.Admits(to) {
+		return
+	}
+	isVoter := s.voter.Load() != nil || s.inDoubt()
+	if isVoter || state.Usable() && !s.Removed() && !state.Roster.Devices[to].Storage {
 		s.source.Unsubscribe(to)
 		d := state.Roster.Devices[to]
 		s.send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
