@@ -16,8 +16,8 @@ var plants = map[string][]edit{
 	"doubt-as-refusal":         {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
 	"shown-before-synced":      {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
 	"unsynced-outbox":          {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
-	"feed-to-removed":          {{"internal/feed/source.go", "!serving || !t.Admits(device)", "!serving"}},
-	"rollback-unwitnessed":     {{"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}},
+	"feed-to-removed":          {{"internal/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
+	"rollback-unwitnessed":     {{"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/witness/marks.go", "\tif ahead {", "\tif false {"}},
 	"never-rests": {
 		{"internal/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
 		{"internal/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for id := range g.devices { if id != g.Seat { g.heartbeat(id) } }\n"},
