@@ -21,8 +21,6 @@ const (
 	// A refusal costs up to half as much as a payment, so a flood could take all the time just by being refused.
 	// A round therefore answers only so many, and a client that keeps on sending waits ever longer to be told.
 	refusalsPerCore = 16
-	// While more than heldPerCore requests wait to start or to be refused, a connection is accepted only every few rounds.
-	heldPerCore, roundsPerAccept = 512, 16
 	// comeBackAfter is the least time that a refused client is told to stay away. Jitter adds up to as much again.
 	comeBackAfter = 500 * time.Millisecond
 )
@@ -75,28 +73,23 @@ func (a *admission) close() (err error) {
 	return err
 }
 
-// pacedListener leaves new connections with the kernel while many requests are held. Clients that get no answer open
-// more connections, and each costs more than a payment.
+// pacedListener takes one connection a round while refusals wait. Clients that get no answer open more connections,
+// and each costs more than a payment.
 type pacedListener struct {
 	net.Listener
 	admission *admission
 }
 
 func (l pacedListener) Accept() (net.Conn, error) {
-	for range roundsPerAccept {
-		ended := l.admission.ended.Next()
-		if !l.admission.isCrowded() {
-			break
-		}
+	a := l.admission
+	ended := a.ended.Next()
+	a.mu.Lock()
+	behind := len(a.refused) > 0
+	a.mu.Unlock()
+	if behind {
 		<-ended
 	}
 	return l.Listener.Accept()
-}
-
-func (a *admission) isCrowded() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.waiting)+len(a.refused) > heldPerCore*a.cores
 }
 
 // admit returns nil once a request may start, or else an overloaded error.
