@@ -28,7 +28,9 @@ So goodput and prompt refusals can't both be had from a client that won't hold b
 those that are served have a median wait of 20 to 120 ms, and the rest wait seconds for their refusal, or time out.
 
 **The targets of 90% and 75% are missed.** About a seventh of each round goes to refusals. We believe that the rest of the loss is connections that time out and are opened again, and the collector's work on 16,000 stacks; memory reaches 650 MB.
-Accepting more slowly once 512 requests are held gave 2,700–4,000 payments a second against 2,400–2,700, side by side on a crowded machine, and no less memory. It was not measured on a quiet one.
+Accepting more slowly once 512 requests are held gave 2,700–4,000 payments a second against 2,400–2,700, side by side on a crowded machine, and no less memory. But `strandlab overload` then
+gave only 33% and 27% there, and it was never measured on a quiet machine, so it was taken out again. Without it, on a quiet one, that scenario gave 68% and 31%, and had not recovered after 15 s.
+Its payers hang up after 2 s, and a request that waited in the kernel's backlog is still run after its caller has gone.
 The next thing to try is a refusal written by the listener, before package http has seen the request.
 
 ## Idle connections

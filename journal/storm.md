@@ -190,4 +190,4 @@ Credit that doubled or halved against a target of 700 ms swung up to 1.4 s. Stee
 A join of 1 GB over loopback ran at 209 MB/s in 123 MB of memory, in one run on a crowded machine.
 
 Two more faults showed as a test that failed one run in six. A receiver's first `Compare` could outlast its seat, which then went to another while the first came back ahead of the queue; comparing now keeps the seat, and so does a silence of up to 2.5 s.
-And arrivals are reported in lumps, so a trial of one seat passed by chance at a gain of 3%; it now needs 10% over the better of two periods. The figures above are from before these changes.
+And arrivals are reported in lumps, so a trial of one seat passed by chance at a gain of 3%; it now needs 10% over the best recent period. The figures above are from before these changes.

@@ -17,6 +17,8 @@ const (
 	ample = 1.4
 	// A rate that has just grown by more than this is no yardstick, since it may go on growing by itself.
 	steadyWithin = 1.2
+	// peakKept is how much of the best rate is remembered from one period to the next.
+	peakKept = 0.99
 )
 
 // capacity finds by trial how many seats fill whatever limits a donor: its link, its relays, its disk or its cores.
@@ -32,9 +34,9 @@ type capacity struct {
 	began       time.Time
 	pages, most int
 	wanted      bool
-	// rate is that of the period before, and earlier that of the one before that. A trial must beat both, since the last
-	// pages of a transfer that ends are never reported, and make a period look poor.
-	rate, earlier float64
+	// rate is that of the period before, and peak the best of the recent ones, fading. A trial must beat the peak, since
+	// the last pages of a transfer that ends are never reported, and make its periods look poor.
+	rate, peak float64
 }
 
 func (c *capacity) limit() int { return max(leastSeats, c.proven, c.trial) }
@@ -46,12 +48,12 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 	if enough = allSeats; elapsed < trialTime {
 		return enough
 	}
-	before, wanted, hungry, added := max(c.rate, c.earlier), c.wanted, false, c.most-c.taken
-	c.earlier = c.rate
+	before, wanted, hungry, added := max(c.rate, c.peak*peakKept), c.wanted, false, c.most-c.taken
+	c.peak = before
 	c.began, c.rate, c.pages, c.most, c.wanted = now, float64(c.pages)/elapsed.Seconds(), 0, 0, false
 	switch {
 	case elapsed > firstTrialPause:
-		c.proven, c.failures, c.notBefore = 0, 0, now // that was another crowd
+		c.proven, c.failures, c.notBefore, c.peak = 0, 0, now, 0 // that was another crowd
 	case c.trial == 0 || added <= 0:
 	case c.rate > before*(1+worthwhile):
 		c.proven, c.failures, hungry = c.taken+added, 0, c.rate > before*ample

@@ -28,13 +28,13 @@ func (c *credit) chunk() int { return min(maxGet, max(2, c.size/requestsInFlight
 
 func (c *credit) hasRoom() bool { return c.inFlight < c.size }
 
-// answered moves the credit towards what would make a round trip askAhead longer than the fastest, and at most
-// doubles or halves it in one. ahead is how much was in flight once the request had been sent.
+// answered moves the credit towards what would make a round trip askAhead longer than the fastest, but in one
+// it at most doubles, or loses a quarter. ahead is how much was in flight once the request had been sent.
 func (c *credit) answered(pages, ahead int, roundTrip time.Duration) {
 	c.latest, c.fastest = roundTrip, min(roundTrip, cmp.Or(c.fastest, roundTrip))
 	wanted := float64(ahead) * float64(c.fastest+askAhead) / float64(roundTrip)
 	if roundTrip <= c.fastest+askAhead {
 		wanted = max(wanted, float64(c.size))
 	}
-	c.size = int(max(min(wanted, float64(c.size+pages), maxCredit), float64(c.size-(pages+1)/2), minCredit))
+	c.size = int(max(min(wanted, float64(c.size+pages), maxCredit), float64(c.size-(pages+3)/4), minCredit))
 }

@@ -39,7 +39,11 @@ func (f *fetch) checkSilence(s *source, now time.Time) error {
 	if s.inFlight == 0 || now.Sub(s.heard) < patience {
 		return nil
 	}
-	f.recordOf(s.device).credit = max(min(s.size, firstCredit)/4, minCredit) // the link may only be very slow
+	credit := s.size
+	if s.latest == 0 {
+		credit = max(min(credit, firstCredit)/4, minCredit) // the link may only be very slow
+	}
+	f.recordOf(s.device).credit = credit
 	return &donorError{donor: s.device, err: context.DeadlineExceeded}
 }
 
