@@ -39,6 +39,31 @@ Each was fixed in the product unless the row says otherwise.
 | Seed 31001 | `no_quorum` after 10 s | Transactions waited in line behind a chain that waited for its caller's deadline |
 | Seeds 31002, 31005 | `no_quorum` after 8 s | A declining `Update` searched for the leader twice |
 | Seed 31006 | `answered` | An export called a shortage of descriptors `invalid` |
+| Seed 33002 | `forecast` | A write that committed and was dismissed between the snapshot and the look at the outbox was in neither |
+| `drop-copy` | `stale_works`, `answered` | A fetched copy was never marked as verified, and a call cut by the drop was called `invalid` |
+| Seed 33010 | `converges` | A device that lost its list of strands to damage was never sent a ticket, since its feed had been dropped |
+| One simulated seed in about 900 | `converges` | Fresh reads no longer reach every voter, so an emptied one waited for the next commit |
+| `sim --twice` | No seed replayed | A counter drew its random start before the simulation had seeded anything |
+| Seed 32001 | `answered`; **not fixed** | On a starved machine one large write took over 30 s, while most payments were refused. It didn't repeat on a calm one |
+| Seeds 32000, 32001 | `answered` | None: the rig sent to a voter that it had retired, and couldn't link a verdict to a trespass that got no reply |
 | Seed 31007 | `stamp` | None: the check was wrong. It asked a query for the commit's position, where the manual promises it to a statement that writes |
+
+Four more runs were void: in two the machine's own disk filled, and in two a volume could not be mounted afresh after a power cut.
+
+## After the last fixes
+
+These shared 32 cores with other work, at a load average of about 100. None had a violation.
+
+| Commit | Seed and flags | Minutes | Requests | Faults |
+|---|---|--:|--:|--:|
+| f783deb | 32008, `--relayed --storage 5` | 4 | 160,066 | 89 |
+| b212f06 | 33011, `--profile broadband --relayed` | 4 | 93,104 | 80 |
+| b212f06 | 34001 | 5 | 220,174 | 108 |
+| b212f06 | 33002, `--profile mobile --relayed` | 4 | 80,345 | 43 |
+| f39e5e0 | 34003, `--relayed` | 3 | 97,125 | 92 |
+| 98785df | 34004, without the four longest faults | 1.5 | 61,243 | 52 |
+| 98785df | 34005, mostly disks and `drop-copy` | 1.5 | 45,681 | 44 |
+
+At 98785df, 320 simulated seeds and 8 pulses passed too. **No run of 30 minutes was made.** In ten failovers, a killed leader cost 709 to 810 ms and a silent one 803 to **1,140 ms**.
 
 [Aimed faults](aimed-faults.md) and [pulses](seeing-overload.md#pulses) have the simulation's findings.
