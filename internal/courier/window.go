@@ -44,6 +44,8 @@ type window struct {
 	measuring bool
 	// sentAt is when a transaction was last sent, and freeAt when one may be whatever the window.
 	sentAt, freeAt time.Time
+	// wantedAt is when a transaction last waited to be sent.
+	wantedAt time.Time
 	// movedAt is when a place was last freed, or the first taken.
 	movedAt time.Time
 
@@ -90,6 +92,9 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 // queue that stood for a whole span would raise it, and so the goal, step by step. So all that are being held back pause together,
 // by the leader's clock, and the queue empties once in every span.
 func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
+	// A device that had nothing to send knows of no queue. One that the window kept from sending has not rested.
+	rested := now.Sub(w.wantedAt) > freeEvery
+	w.wantedAt = now
 	span, into := leaderMs/drainEvery.Milliseconds(), time.Duration(leaderMs)*time.Millisecond%drainEvery
 	if span == w.span {
 		return
@@ -106,7 +111,7 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	w.base = max(w.base, least)
 	w.measured = measured
 	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
-	if limiting && !w.congestedSince.IsZero() && now.Sub(w.sentAt) <= freeEvery { // after a longer rest, it knows of no queue
+	if limiting && !w.congestedSince.IsZero() && !rested {
 		w.measuring = true
 		pause := min(w.newest-w.base, freshFor/2)
 		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)
