@@ -175,14 +175,17 @@ func TestSyncOnceKeepsItsDeadline(t *testing.T) {
 
 func TestAMeteredNetworkHoldsBackTheCopyButNotPayments(t *testing.T) {
 	p := startPair(t)
-	must(p.server.Exec(sql("CREATE TABLE photos AS SELECT randomblob(8e6) AS photo FROM (VALUES (1), (2), (3))"))) // small copies are let through
+	must(p.server.Exec(sql("CREATE TABLE photos(photo BLOB)")))
+	for range 4 { // small copies are let through
+		must(p.server.Exec(sql("INSERT INTO photos VALUES (randomblob(4e6))")))
+	}
 	node := open(t, t.TempDir(), "")
 	node.NetworkChanged(true)
 	phone := must(node.Join(must(p.server.Invite(nil)).Link, "cleo"))
 	must(phone.Exec(take(1)))
 	equal(t, coins(phone, mobile.ReadRemote), 9)
 	if phone.WaitReady(1500, nil) == nil {
-		t.Fatal("24 MB was copied over a metered network")
+		t.Fatal("16 MB was copied over a metered network")
 	}
 
 	node.NetworkChanged(false)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/feed"
@@ -16,8 +18,12 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// meteredAllowance is how much of one copy may be fetched on a metered network.
-const meteredAllowance = 8 << 20
+const (
+	// meteredAllowance is how much of one copy may be fetched on a metered network.
+	meteredAllowance = 8 << 20
+	// meteredCalls may be in flight there. Replies count as they arrive, so a full pipeline would carry on far past the allowance.
+	meteredCalls = 2
+)
 
 // copyPages brings the replica up to a voter's, by pages or by the log. Meanwhile it stays readable,
 // and the device neither votes nor follows.
@@ -112,7 +118,14 @@ func (s *Strand) fetch(ctx context.Context, o catchup.Options) error {
 		}
 	}
 	o.Reserve = s.reserveCopy
+	turns := semaphore.NewWeighted(meteredCalls)
 	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
+		if s.device.Metered.Load() {
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer turns.Release(1)
+		}
 		err := s.device.NetworkChanged.Until(ctx, func() bool {
 			return !s.device.Suspended.Load() && (!s.device.Metered.Load() || metered.Load() < meteredAllowance)
 		})
