@@ -194,6 +194,20 @@ func TestClonesDoNotEvictEachOtherInALoop(t *testing.T) {
 	})
 }
 
+func TestABusyDeviceTakesItsPlaceBackOnceItsCloneHasGone(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		first := startDevice(t, "twin", relayedOnly).join(addresses, false, "a", "b").awaitHomes(t, 1)
+		a := startDevice(t, "a", relayedOnly).join(addresses, false, "twin").awaitHomes(t, 1)
+		startDevice(t, "twin", relayedOnly).join(addresses, false).awaitHomes(t, 1).crash()
+		for end := time.Now().Add(timing.RouteIdle + timing.Keepalive + time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			first.reach(t, a.id, 2*time.Second)
+		}
+		b := startDevice(t, "b", relayedOnly).join(addresses, false, "twin").awaitHomes(t, 1)
+		b.reach(t, first.id, time.Second)
+	})
+}
+
 func TestExpiredMappings(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		wires, addresses := startWires(t, 1)

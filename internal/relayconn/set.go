@@ -208,7 +208,11 @@ func (s *Set) Tend(now time.Time) {
 }
 
 func (c *Conn) keepaliveAt() time.Time {
-	return timing.Earlier(c.sentAt, c.heardAt).Add(max(timing.TryElsewhere, time.Duration(c.set.phase*float64(c.set.keepalive))))
+	since := timing.Earlier(c.sentAt, c.heardAt)
+	if c.wanted && c.standing != hop.Reserved {
+		since = c.pingAt // only a ping asks for the reservation again, so other traffic can't stand in for one
+	}
+	return since.Add(max(timing.TryElsewhere, time.Duration(c.set.phase*float64(c.set.keepalive))))
 }
 
 // tend does what is due, and returns when to look again. That is zero if a ping is under way, or nothing is to come.
