@@ -15,11 +15,12 @@ func identify(fs vfs.FS, path string) (fileIdentity, error) {
 		return fileIdentity{}, err
 	}
 	var stat unix.Stat_t
+	var born int64
 	if file.Fd() != vfs.InvalidFd {
-		err = unix.Fstat(int(file.Fd()), &stat)
+		born, err = birthTime(int(file.Fd())), unix.Fstat(int(file.Fd()), &stat)
 	}
 	// The device number is left out: it can change at a reboot.
-	return fileIdentity{stat.Ino, stat.Ctim.Nano(), stat.Ctim != stat.Mtim}, errors.Join(err, file.Close())
+	return fileIdentity{stat.Ino, born, stat.Ctim.Nano(), stat.Ctim != stat.Mtim}, errors.Join(err, file.Close())
 }
 
 func makePrivate(file vfs.File) error {

@@ -37,7 +37,9 @@ var (
 
 // fileIdentity is what a file system knows of a file and a copy can't reproduce. It is zero where that is nothing.
 type fileIdentity struct {
-	Inode   uint64
+	Inode uint64
+	// Born tells a copy from its original where a new file system has given it the same inode. It is 0 if unknown.
+	Born    int64
 	Changed int64
 	// Backdated says that the modification time is not the change time.
 	Backdated bool
@@ -117,7 +119,7 @@ func (s *seal) fingerprint() (all []byte, files uint64, err error) {
 	pulse, err3 := identify(s.folder.fs, s.folder.path(pulseFile))
 	sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t",
 		s.device[:], text, sealed.Inode, sealed.Changed, pulse.Inode, pulse.Backdated))
-	files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d", s.device[:], text, sealed.Inode, pulse.Inode))
+	files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d %d", s.device[:], text, sealed.Inode, sealed.Born, pulse.Inode))
 	return sum[:], files, errors.Join(err1, err2, err3)
 }
 

@@ -27,6 +27,7 @@ func TestDiskIDNoticesRestores(t *testing.T) {
 		"moved back":             {"rm -r data && mv backup data", restored},
 		"copied while current":   {"cp -Rp data copy && rm -r data && mv copy data", []Change{Copied}},
 		"untarred":               {"tar cf b.tar -C backup . && rm -r data/* && tar xf b.tar -C data", restored},
+		"copied to old inodes":   {"cp -Rp data copy && cd data && for f in seal pulse; do rm $f && cp -p ../copy/$f $f; done", []Change{Copied}},
 		"overwritten in place":   {"cp -Rp backup/. data", restored},
 		"synced":                 {"REPLACE='rm -f'; " + skipUnchanged, restored},
 		"synced in place":        {"REPLACE=true; " + skipUnchanged, restored},
