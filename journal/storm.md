@@ -191,3 +191,9 @@ A join of 1 GB over loopback ran at 209 MB/s in 123 MB of memory, in one run on 
 
 Two more faults showed as a test that failed one run in six. A receiver's first `Compare` could outlast its seat, which then went to another while the first came back ahead of the queue; comparing now keeps the seat, and so does a silence of up to 2.5 s.
 And arrivals are reported in lumps, so a trial of one seat passed by chance at a gain of 3%; it now needs 10% over the best recent period. The figures above are from before these changes.
+
+**A starved seat came from the tests' link.** `TestAFullLinkSeatsFew` failed 1.2% of runs, and the test of the order of service 6 of 480. Their link was one queue for all phones, so a phone's share was its credit, and an early one could fall to the least.
+Changing the credit didn't cure the first: we added +2, +4, -1 and -2 to its target, capped the fastest round trip, and put a floor at the proven credit. Shrinking only past 3–4 times `askAhead` left 0.2–0.7%, and broke two other tests.
+The mesh keeps a queue and a window for each peer. At these 4 Mbit/s, three peers with backlogs of 1:9:17 each got 27–38% of the link, so both tests now give each phone its own queue, with the same limits. They failed 0 of 840 and 0 of 900 runs,
+and still fail with a fourth seat, trials that always pass, a credit of 4, or a reversed queue. Favouring the shortest transfer and unseating a starved one were not tried.
+The mesh is not always that even: at 16 Mbit/s the first of three peers, a second ahead and with the smallest backlog, took 57–58%. No catch-up test models that.

@@ -40,7 +40,7 @@ func TestAFullLinkSeatsFew(t *testing.T) {
 		const count, length = 2500, 50 * time.Second
 		w.jitter = 2 * time.Millisecond
 		donor := w.addOn(vfs.NewMem(), "data").commit(count, 0)
-		donor.uplink.rate = 500_000
+		donor.uplink.rate, donor.lanes = 500_000, new(lanes)
 		seated, looks := 0, 0
 		stop := every(100*time.Millisecond, func() {
 			donor.donor.mu.Lock()
@@ -177,7 +177,7 @@ func TestPhonesAreServedInTheOrderInWhichTheyCame(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		const phones, count = 9, smallTransfer + 200
 		donor := w.add().commit(count, 0)
-		donor.uplink.rate = 1e6
+		donor.uplink.rate, donor.lanes = 1e6, new(lanes)
 		var crowd []*device
 		for range phones {
 			crowd = append(crowd, w.addOn(vfs.NewMem(), "data"))

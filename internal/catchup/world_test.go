@@ -74,6 +74,7 @@ type device struct {
 	subscribers      []*device
 	log              memoryLog
 	uplink, downlink uplink
+	lanes            *lanes // if set, replies wait here and not in the uplink
 	dead             atomic.Bool
 	tamper           func(reply []byte) []byte
 	bulkRequests     atomic.Int64 // that it has made
@@ -233,7 +234,12 @@ func (d *device) call(ctx context.Context, peer ids.Device, lane link.Lane, requ
 		reply = donor.tamper(reply)
 	}
 	donor.bytes.Add(int64(len(reply)))
-	if err = sleep(ctx, max(donor.uplink.send(len(reply)), d.downlink.send(len(reply)))); err == nil && donor.dead.Load() {
+	through := time.Now().Add(d.downlink.send(len(reply)))
+	select {
+	case <-donor.transmit(d, len(reply)):
+	case <-ctx.Done():
+	}
+	if err = sleep(ctx, time.Until(through)); err == nil && donor.dead.Load() {
 		oneWay = forever // it was still in the donor's queue
 	}
 	return reply, sleep(ctx, oneWay+late)
@@ -268,6 +274,29 @@ func (u *uplink) send(bytes int) time.Duration {
 		u.free = u.free.Add(time.Duration(float64(bytes) / u.rate * float64(time.Second)))
 	}
 	return u.free.Sub(now)
+}
+
+// lanes are a donor's queues as the mesh keeps them: one for each receiver, of which only a small window is on the link
+// at a time. So a receiver's share of the link doesn't depend on how much it has asked for.
+type lanes struct{ turns sync.Map }
+
+// transmit returns a channel that tells when a reply has got through the uplink. It is sent even if nobody waits for it.
+func (d *device) transmit(to *device, bytes int) <-chan time.Time {
+	if d.lanes == nil {
+		return time.After(d.uplink.send(bytes))
+	}
+	const window = 4800 // about the least to which a session's bulk window yields
+	lane, _ := d.lanes.turns.LoadOrStore(to, make(chan struct{}, 1))
+	turn, through, ctx := lane.(chan struct{}), make(chan time.Time, 1), d.world.t.Context()
+	go func() {
+		turn <- struct{}{}
+		for bytes > 0 && sleep(ctx, d.uplink.send(min(bytes, window))) == nil {
+			bytes -= window
+		}
+		<-turn
+		through <- time.Now()
+	}()
+	return through
 }
 
 // every does something repeatedly until stop is called.
