@@ -23,3 +23,21 @@ SERIALIZABLE 1,363 interactive ones.
 What it said to do next: one-shot payments were already near the floor and near twice rqlite, with a flat profile
 (HTTP 34% of the leader's CPU, SQL 21%, the delta 11%). Interactive payments that read a raw balance were at 0.6 times
 PostgreSQL, against a target of 2, and nearly all of that was aborts. So contention was the work, not CPU.
+
+## After the move to datagrams
+
+Three runs of each commit in turns, on 32 cores, with a new seed for each pair.
+
+| | Baseline | 1ba458e | ae54dc6 | 276196c |
+|---|---|---|---|---|
+| Guarded p99, ms | 378, 385, 254 | 121, 123, 122 | 128, 254, 742 | 415, 141, 148 |
+| One-shot p99, ms | | | 122, 193, 472 | 273, 111, 119 |
+| The same on mobile | | | 273, 304, 285 | 253, 232, 234 |
+| `payer`, commits/s | 205, 213, 215 | 380, 381, 381 | | |
+| `peak`, 40 clients | 9,781, 9,888, 9,853 | 10,525, 10,719, 10,909 | 10,347, 8,925, 8,105 | 6,648, 10,044, 9,078 |
+| 256 clients | 14,565, 15,342, 13,845 | 17,448, 18,242, 20,143 | 10,983, 14,277, 14,159 | 12,474, 17,603, 14,767 |
+| Interactive, 40 clients | 1,099, 1,066, 1,010 | 2,918, 3,043, 3,226 | 3,024, 2,613, 2,755 | 1,971, 3,050, 2,601 |
+
+The first pair had a quiet host, and 16 cores for each `hammer`. PostgreSQL made 1,360 to 1,373 interactive commits a second beside it.
+The second had 8 cores for each, and a host that withheld up to 198 s of processor time in a run. Its quiet runs are ae54dc6's first and 276196c's second.
+So one strand is about as fast as at ae54dc6, and a guarded payment on few cores may be a tenth slower.

@@ -38,6 +38,12 @@ A renewal is now simply a new session, with the old one finishing beside it.
 **Batches.** x/net's `ReadBatch` needs its buffers held while the socket waits, which for 6,000 devices in a process is most of their memory, and it allocates an address for each packet. The two system calls are made directly.
 A socket takes trains (GRO) only after it has seen one, so a phone that only pays never has 64 KB buffers.
 
+## What bounds a relay
+
+The target was 200,000 messages a second to and from servers, and one core carries about a third of that. In a profile of the saturated relay, 68% of the time was the kernel's: 52% sending and 16% receiving.
+Each message to a device is a packet to another address, which neither batched calls nor segmentation offload can merge. With no cost of our own, the core would so carry about 100,000, as the prototype did.
+We tried batched reads and writes, several frames in each packet to a server, and larger read batches, of which the last gained nothing. Going further means leaving the socket API, as AF_XDP does, which needs root and suitable drivers on a volunteer's machine.
+
 ## Wrong guesses
 
 - **Following the peer's route.** A side that moved asked the other to follow, and a resend asked too. Following caused a resend. So when both moved at once they swapped relays every round trip, for ever:

@@ -93,3 +93,8 @@ Members are served in turn by cost, and refused by the wait of their own line, s
 ## Not built
 
 A window at the leader, on the wait for its own quorum. It would hold back a crowd of phones that each pay once, which no device's window can.
+
+## A device that was held back had not rested
+
+A device skips the common pause if it has sent nothing for 2 s, since it then knows of no queue. One that the window itself had held back for that long skipped it too, lost a measurement, and took 30 s to accept a longer path, in 6 runs of 64.
+The rest now counts from when it last had something to send: 0 of 60.

@@ -67,3 +67,14 @@ These shared 32 cores with other work, at a load average of about 100. None had 
 At 98785df, 320 simulated seeds and 8 pulses passed too. **No run of 30 minutes was made.** In ten failovers, a killed leader cost 709 to 810 ms and a silent one 803 to **1,140 ms**.
 
 [Aimed faults](aimed-faults.md) and [pulses](seeing-overload.md#pulses) have the simulation's findings.
+
+## The long runs
+
+The first run of 30 minutes, seed 90210 at 77ce871, broke `converges` after nine, where a million requests in short runs had found nothing. The leader was cloned, and the clone took its reservations at both relays.
+When the clone stopped, the leader never asked for them again: only a ping asks, and a connection with traffic sends none. The voters went on committing over the sessions that they had, and no other device could reach the leader.
+A connection that lacks a reservation it wants now pings whatever its traffic.
+
+That clone had also been taken for its original, merely touched, since a new ext4 volume gave its files the same inode numbers. A roll call then returned the seat to it while the original was running.
+No wrong answer came of it, but two processes with one seat can vote twice. The seal's birth time now tells them apart, on Linux. Elsewhere it still rests on inodes.
+
+On six real machines at 3b5563d, with 26 power cuts, partitions and pauses, 303,196 requests showed no violation.

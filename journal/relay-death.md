@@ -8,7 +8,7 @@ This is about the first transport, on QUIC. [circuits.md](circuits.md) says what
 **It still misses** at its strictest: see [below](#the-stricter-runs).
 
 **The decision.** Make a packet cheaper, make only the connections that the move needs, and let consensus pass the crowd. Leave detection as slow as it is.
-[performance.md](../docs/performance.md#a-relays-death) has the results. The figures here are single runs on three to five cores of a busy machine, so trust the counts.
+[The first release's table](first-release-measurements.md#a-relays-death) has the results. The figures here are single runs on three to five cores of a busy machine, so trust the counts.
 
 ## What a packet costs
 

@@ -57,15 +57,38 @@ At full size that asks for some 30,000 wakings a second, by arithmetic, where th
 At 6,000 a second, with every member of every strand online, these machines were too few. Only 4% were answered even before the fault, and the devices' redials then rose to 2.2 Gbit/s. That is the same
 collapse as the storm's: overload causes work. [overload.md](overload.md) goes on from here, and [storm.md](storm.md) has the storm.
 
-## At ten times the size
+## On datagrams
 
-These are extrapolated from the run at full size.
+The same network, after [the transport was replaced](circuits.md), on 47 machines with 286 cores. Each relay had one core. One formed network was kept for every run, with 20 s phases, a largest strand of 300 MB, and returning phones 20 MB behind.
+The last three runs are at 9bf5faf.
 
-1. **Relays.** Every device needs every entry, so a payment is 24 kB and 3 ms at the relays. 60,000 a second need 12 Gbit/s and 190 cores, and [one relay](relay-death.md#the-stricter-runs) carries about 1,500:
-   over 100 volunteers' relays with a margin, not 12. Direct paths, which these runs forbid, would take part of it.
-2. **Servers at every relay.** A server keeps a reservation and its records at all of a strand's relays, so strands would have to list different ones.
-3. **A relay that is overloaded** drops packets, and its devices then load the others. That already happens at this size.
-4. **Catch-up's queue** is in order of arrival, but 5,000 gigabytes through three servers' uplinks take days.
-5. **Large rosters.** Every member that is online applies every join: see [large rosters](large-rosters.md).
+| Answered, and p99 in ms | Seed 31 | Seed 32 | Seed 33 |
+|---|---|---|---|
+| 6,000 a second | 100%, 438 | 100%, 547 | 100%, 482 |
+| A herd wakes | 100%, 410 | 100%, 470 | 100%, 406 |
+| A relay dies | 100%, 636 | 99.94%, 678 | 99.97%, 699 |
+| A relay crawls | 100%, 543 | 100%, 561 | 100%, 574 |
+| A server dies | 79.6%, 6,667 | 99.99%, 528 | 100%, 443 |
+| The storm | 97.3%, 5,000 | 99.99%, 635 | 99.99%, 642 |
+| 12,000 a second | 92.2% | 89.3% | 33.4% |
+| 24,000 a second | 15.5% | 15.6% | 11.5% |
+| Violations | 6 | 123 | No audit |
 
-One strand's ceiling is not on this list: it is many times the busiest strand's 400 a second.
+During seed 33 the devices' machines filled their disks with what all the runs had committed. Its first `disk_full` came in the server's death, and we stopped its audit after six minutes.
+
+**It no longer stays down.** At ae54dc6 the network collapsed at its peak. Now twice the peak is mostly answered, while the disks have room. Four times still collapses it: the phones' machines run out of cores, with 5,500 devices each.
+
+**One server's death tipped it over once.** In seed 31, ten seconds after the server fell silent, the relays were dropping 78,000 frames in 10 s, and the servers stalled on 8,700 sessions where 100 is usual.
+Probes rose sixfold, and feed subscriptions sevenfold. It recovered by itself after about 45 s, under the storm. The relays' processes used 0.7 of their core, but their three-core machines also carry the tunnels, were near 100% at times,
+and had lost 3 to 9% of their time to the host. We did not find the trigger, and so can't say that the machines are to blame.
+
+**Why the p99 is three to five times its target.** The busy median is 127 to 134 ms, over a floor of 100. Relays carry 40 to 60 kB a payment where the target is 14, and over half of that is sleeping phones catching up.
+A kept network makes this worse with each run, since every sleeper is further behind. We tried [leaps](feed.md), which cut messages from 25 to 11 a payment, and putting off a paying phone's feed.
+Neither changed the bytes much: payments are mostly random ids, and 45 deliveries of one are 12 kB before anything else. Only devices that stay behind for good could reach 14 kB.
+
+**Restarting everything at once is slow.** Levelling took 43 to 89 s, and 1 to 1,019 of 432,664 reads failed three times, nearly all of those that we saw on a copy that was still under way.
+The lab prints only a run's first 20 violations, so ten of seed 32's 123 were never seen. All that were seen are failures to answer, and none is a wrong ledger.
+
+**A relay's death is solved.** With 15,300 to 15,600 of 75,407 devices on the relay, all could commit again in 16.4, 16.6 and 16.5 s, at f90e2cd. No payment went unanswered, and the survivors used a third of a core.
+
+[performance.md](../docs/performance.md#at-1000000-devices) has what would break at ten times the size.

@@ -145,7 +145,7 @@ in the last minute, so the order lives there (cd00d9d). A ticket that the phone 
 
 ## At the target's size
 
-One run at e133e1a was a whole gigabyte behind; [performance.md](../docs/performance.md#the-storm) has its figures. It came before 46d65d3 and 3fb0edd.
+One run at e133e1a was a whole gigabyte behind; [The first release's table](first-release-measurements.md#the-storm) has its figures. It came before 46d65d3 and 3fb0edd.
 
 - **The p99 ratio fell from 1.43 to 1.27, but the wait that the storm adds did not fall**: 29 ms before, and 30 now. The servers were 40 ms apart this time, as in the broadband profile, so the calm p99 was 112 ms and not 69.
   The herd shows for three seconds. In the rest of the window the p99 of each ten seconds was 131–142 ms with the uplinks 97% full, and about 127 late in the run, when they were 77–89% full. So it is mostly the standing queue, and the two targets still pull against each other.
