@@ -106,7 +106,11 @@ func (f feed) watchFreshness(ctx context.Context, circle *strandline.Strand) err
 		check, cancel := context.WithTimeout(ctx, checkEvery)
 		_, err := circle.Query(check, strandline.SQL("SELECT 1"))
 		cancel()
-		f.send("fresh", object{"fresh": err == nil, "offline": f.offline.Load()})
+		status, statusErr := circle.Status(ctx)
+		if statusErr != nil {
+			return statusErr
+		}
+		f.send("fresh", object{"fresh": err == nil, "offline": f.offline.Load(), "voters": len(status.Storage)})
 		select {
 		case <-tick:
 		case <-ctx.Done():

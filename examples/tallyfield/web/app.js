@@ -9,6 +9,7 @@ const state = {
   running: true,
   fresh: false,
   confirmedAt: null,
+  voters: null,
   // For each list, the seq below which each of the pages that the member has turned to begins.
   turned: { payments: [], messages: [] },
 };
@@ -17,7 +18,8 @@ const handlers = {
   hello: greet,
   ledger: (view) => Object.assign(state, view),
   outbox: (writes) => (state.outbox = writes ?? []),
-  fresh({ fresh, offline }) {
+  fresh({ fresh, offline, voters }) {
+    state.voters = voters;
     if (!switching) $("#signal input").checked = offline; // another tab may have changed it
     setFresh(fresh);
   },

@@ -44,7 +44,7 @@ export function draw(state, actions) {
   const [payments, messages] = [unsettled("pay", ledger.payments), unsettled("say", ledger.messages)];
 
   drawAccount(state, me, payments);
-  drawStorage(ledger.storage, member, can("admin"));
+  drawStorage(ledger.storage, state.voters ?? ledger.storage.length, member, can("admin"));
   drawDecline(payments, member, actions);
   drawPayees(active.filter((m) => m !== me));
   $("#invite").hidden = !can("invite");
@@ -90,8 +90,14 @@ function drawAccount({ running, fresh, confirmedAt, position }, me, payments) {
 }
 
 // Payments settle while most of the devices that store the circle are online. Fewer than three can spare none.
-function drawStorage(storage, member, admin) {
-  $("#storage").hidden = storage.length >= 3;
+// One that has just been added counts only once it has a copy and votes.
+function drawStorage(storage, voters, member, admin) {
+  $("#storage").hidden = storage.length >= 3 && voters >= 3;
+  if (storage.length >= 3) {
+    $("#add-host").hidden = true;
+    setText("#storage p", "A device that will store the circle is still copying it. Until it has, none of the others can be away.");
+    return;
+  }
   $("#add-host").hidden = !admin;
   const names = storage.map((device) => (device.host ? "a host" : `${member(device.member).name}’s wallet`));
   const who = `${new Intl.ListFormat("en").format(names)} ${names.length > 1 ? "are both" : "is"}`;
