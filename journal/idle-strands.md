@@ -34,3 +34,9 @@ needs a leader is also what notices that there is none. Nothing can stampede, be
 
 A group has no loop. Messages are stepped under a mutex on the goroutine that received them, which also saves a hop on
 the commit path. The disk and the apply step each have a `task.Worker`, whose goroutine ends after a second or two without work.
+
+## Open: restarted servers refuse a burst of cold commits
+
+At 3b5563d, `strandlab idle --profile broadband` with 10,000 strands failed its audit on three seeds, with 61 or 62 violations. The audit commits to 200 idle strands in about 13 s.
+In the run that we read, the first 37 or so passed. After that, commits through the two servers that had restarted got `no_quorum`, "0 of 3 storage members answered", with all three running.
+Our guess is the node's budget for repeated probes, 50 and then 10 a second: a strand that lost its leader in the restart needs a second, insistent round. That is untested. `--data` keeps the strands between tries.
