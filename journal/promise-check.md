@@ -78,3 +78,11 @@ That clone had also been taken for its original, merely touched, since a new ext
 No wrong answer came of it, but two processes with one seat can vote twice. The seal's birth time now tells them apart, on Linux. Elsewhere it still rests on inodes.
 
 On six real machines at 3b5563d, with 26 power cuts, partitions and pauses, 303,196 requests showed no violation.
+
+Three runs of 30 minutes followed, at 3b5563d. None lost a commit or gave wrong data, but two had one violation each, and both are open.
+
+| Seed | Requests | Faults | Violation |
+|---|--:|--:|---|
+| 90210 | 2,924,916 | 570 | `converges`: adding a host failed for 90 s, with "the name "host-…" is taken in this strand". Our guess is a repeat of an attempt that had partly committed |
+| 90211 | 2,577,675 | 547 | None |
+| 90212 | 2,976,372 | 573 | `answered`: a phone's fresh read failed with `conflict`, which no fault explains |
