@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -25,7 +26,7 @@ type callID struct {
 
 type waiter struct {
 	reply    chan *wire.Reply
-	promised strand.Promise
+	promised local.Promise
 }
 
 // calls are the requests under way, in both directions.
@@ -54,7 +55,7 @@ func (c *calls) answer(from ids.Device, reply *wire.Reply) {
 }
 
 // call sends a request once, and waits for the reply until ctx ends.
-func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call, promised strand.Promise) (*wire.Reply, error) {
+func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call, promised local.Promise) (*wire.Reply, error) {
 	if slot := n.slotOf(id); to == n.device.Self && slot != nil {
 		s, err := n.open(slot)
 		if err != nil {

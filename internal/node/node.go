@@ -25,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
@@ -97,7 +98,7 @@ func Open(c Config) (*Node, error) {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, Salvage: func(key []byte) bool {
-		return key[0] == strand.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
+		return key[0] == local.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
 	}})
 	if err != nil {
 		return nil, err
@@ -108,10 +109,11 @@ func Open(c Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.device = &strand.Device{
-		Cores: cmp.Or(c.Cores, new(sequencer.Cores)),
-		Key:   disk.Key(), Self: ids.DeviceOf(disk.Key()), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
-		Relays: c.Relays,
-		Now:    c.Now, Logger: c.Logger, Metrics: strand.NewMetrics(c.Metrics), Call: n.call, RemoteReads: strand.NewRemoteReads(), Quota: startQuota(c.Host, disk.Size()),
+		Device: local.Device{
+			Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
+			Now: c.Now, Logger: c.Logger, Metrics: local.NewMetrics(c.Metrics), Call: n.call, Quota: startQuota(c.Host, disk.Size()),
+		},
+		Cores: cmp.Or(c.Cores, new(sequencer.Cores)), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, RemoteReads: strand.NewRemoteReads(),
 	}
 	n.device.Storing = sync.OnceFunc(func() { n.spawn(n.mendRelays) })
 	n.device.Donor.OnDamage = n.damaged
@@ -142,7 +144,7 @@ func (n *Node) start() (err error) {
 		d.OldSeats[s.membership.GetSeat()] = true
 		if d.Disk.Rebuilt() {
 			s.membership.SalvagedMs = d.Now().UnixMilli()
-			if err := strand.SaveMembership(d.Disk, id, s.membership); err != nil {
+			if err := local.SaveMembership(d.Disk, id, s.membership); err != nil {
 				return errors.Join(err, d.Network.Close())
 			}
 		}
@@ -160,7 +162,7 @@ func (n *Node) start() (err error) {
 
 func (n *Node) loadMemberships() error {
 	var damaged error
-	err := n.device.Disk.Scan([]byte{strand.MembershipPrefix}, []byte{strand.MembershipPrefix + 1}, func(key, value []byte) bool {
+	err := n.device.Disk.Scan([]byte{local.MembershipPrefix}, []byte{local.MembershipPrefix + 1}, func(key, value []byte) bool {
 		id, _ := ids.StrandFrom(key[1:])
 		m := new(wire.Membership)
 		if damaged = wire.Unmarshal(value, m); damaged != nil {

@@ -1,7 +1,6 @@
 package strand
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -38,8 +37,4 @@ func (s *Strand) scheduleBacklog(from ids.Device, m *wire.Submit) {
 	if hold := s.device.backlogs.hold(time.Now()); hold > backlogGap {
 		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{HoldMs: uint32(hold.Milliseconds())}}})
 	}
-}
-
-func (s *Strand) isCrowded() bool {
-	return slices.ContainsFunc(s.device.Network.Relays(s.id), func(r link.RelayState) bool { return r.Crowded })
 }

@@ -34,7 +34,7 @@ func (s *Strand) copyPages(ctx context.Context) error {
 		return nil
 	}
 	s.dropRole()
-	s.device.Metrics.copies.Inc()
+	s.device.Metrics.Copies.Inc()
 	if err := s.leaveHistory(ctx); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (s *Strand) copyPages(ctx context.Context) error {
 		Replica: catchingUp{feed.Backlog{Replica: s.replica}, s},
 	})
 	if err == nil {
-		s.mustReach.Store(0)
+		s.local.Copied()
 	}
 	return err
 }
@@ -98,9 +98,9 @@ func (s *Strand) lowestAcceptable() uint64 {
 	if state.Diverged {
 		return lowest
 	}
-	lowest = max(lowest, state.Index, s.mustReach.Load(), s.replica.Log().State().GetCommit())
+	lowest = max(lowest, state.Index, s.local.MustReach(), s.replica.Log().State().GetCommit())
 	if state.Roster == nil {
-		lowest = max(lowest, s.acknowledged.Load()) // its own redemption
+		lowest = max(lowest, s.local.Own.Acknowledged()) // its own redemption
 	}
 	return lowest
 }

@@ -9,36 +9,13 @@ import (
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// Every message names the history that its sender is on, and one that names a log index also gives the checksum of the
-// pages there. This file is the one place that writes and checks both, so no other code meets another history's indexes.
-
-// history names the history of the voters that this device believes in. Its replica may have yet to copy that.
-func (s *Strand) history() uint64 { return council.History(s.courier.Voters()) }
-
-// indexNamedBy returns the committed log index that a message vouches for, or 0.
-func indexNamedBy(e *wire.Envelope) uint64 {
-	return max(e.GetVerdicts().GetIndex(), e.GetFeed().GetApplied())
-}
-
-// stamp names the history of a message that is being sent.
-func (s *Strand) stamp(e *wire.Envelope) {
-	index := indexNamedBy(e)
-	if index == 0 {
-		e.History = s.history()
-		return
-	}
-	e.History, e.Checksum = s.replica.State().History(), nil
-	if sum, known := s.replica.ChecksumAt(index); known {
-		e.Checksum = new(uint64(sum))
-	}
-}
 
 // admit reports whether a message belongs to this device's history, and deals with one that doesn't.
 func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
@@ -65,14 +42,14 @@ func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
 		}
 	default:
 		// A refusal is true on any history, and probes and summonses are how histories meet.
-		return indexNamedBy(e) == 0
+		return local.IndexNamedBy(e) == 0
 	}
 	return false
 }
 
 // checkHistory compares the replica with what a voter says of an index. It runs before anything acts on that index.
 func (s *Strand) checkHistory(from ids.Device, e *wire.Envelope) {
-	index := indexNamedBy(e)
+	index := local.IndexNamedBy(e)
 	if index == 0 || e.Checksum == nil || s.replica.State().History() != e.GetHistory() {
 		return
 	}
@@ -119,11 +96,6 @@ func (s *Strand) newArbiter() *recovery.Arbiter {
 			return s.device.Call(ctx, to, link.Urgent, s.id, call, nil)
 		},
 	})
-}
-
-// Awake returns once the device is not suspended.
-func (d *Device) Awake(ctx context.Context) error {
-	return d.NetworkChanged.Until(ctx, func() bool { return !d.Suspended.Load() })
 }
 
 var (
@@ -173,20 +145,12 @@ func (s *Strand) enterHistory(m recovery.Move, state *replica.State) error {
 	if err := s.remember(func(to *wire.Membership) { m.Record(to, state, s.device.Self, s.device.Now()) }); err != nil {
 		return err
 	}
-	s.forgetIndexes()
+	s.local.ForgetIndexes()
 	s.courier.Switch(m.To)
 	s.log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
 	s.courier.Probe(wire.Probe_EXPECTANT)
 	s.arbiter.Moved()
 	return nil
-}
-
-// forgetIndexes drops the log indexes that the device is waiting for, which the history that it goes on with may never reach.
-func (s *Strand) forgetIndexes() {
-	s.mustReach.Store(0)
-	if s.acknowledged.Swap(0) != 0 {
-		s.forgetful.Store(true)
-	}
 }
 
 // leaveHistory prepares the replica for pages that don't follow from its own. The caller holds s.exclusive.
@@ -219,7 +183,7 @@ func (s *Strand) leaveHistory(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.forgetIndexes()
+		s.local.ForgetIndexes()
 		defer s.reportLosses()
 		return s.remember(func(m *wire.Membership) { m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = path, 0, 0 })
 	})
@@ -243,7 +207,7 @@ func (s *Strand) reportLosses() {
 		draining, cancel := context.WithTimeout(ctx, longestCatchUp)
 		defer cancel()
 		if s.outbox.Drain(draining) == nil {
-			_ = s.WaitApplied(draining, s.acknowledged.Load()) // at worst the report lists them
+			_ = s.WaitApplied(draining, s.local.Own.Acknowledged()) // at worst the report lists them
 		}
 		head, err := s.replica.Head()
 		if err == nil {

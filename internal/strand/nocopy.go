@@ -22,13 +22,9 @@ const outlineLasts = 10 * time.Minute
 
 // outline is the part of the roster that such a device knows. The zero value has none.
 type outline struct {
-	roster   atomic.Pointer[roster.Roster]
 	renewed  atomic.Int64 // in Unix seconds
 	renewing atomic.Bool
 }
-
-// KeepsNoCopy reports whether the device does without a replica.
-func (s *Strand) KeepsNoCopy() bool { return s.membership.Load().GetNoCopy() }
 
 func (s *Strand) errNoCopy() error {
 	if s.membership.Load().GetEraseCopy() { // the call began while there was a copy, and the strand is about to be reopened
@@ -36,32 +32,6 @@ func (s *Strand) errNoCopy() error {
 	}
 	return failure.New(failure.Invalid, "this device keeps no copy of the strand, so it can make only fresh and remote reads; "+
 		"get one with `strandline copy %s fetch`", s.Name())
-}
-
-// knownState is the replica's, but with the outline for a roster until the device has a copy.
-func (s *Strand) knownState() *replica.State {
-	state := s.replica.State()
-	if r := s.outline.roster.Load(); state.Roster == nil && r != nil {
-		outlined := *state
-		outlined.Roster, outlined.Damaged = r, true // nothing may take it for usable
-		return &outlined
-	}
-	return state
-}
-
-// prepareWithoutCopy runs before the replica is opened. It finishes the deletion of a copy, which a crash may have cut short.
-func (s *Strand) prepareWithoutCopy(m *wire.Membership) error {
-	if r, err := roster.FromOutline(m.GetOutline()); err == nil { // otherwise it is fetched again
-		s.outline.roster.Store(r)
-	}
-	if !m.GetEraseCopy() {
-		return nil
-	}
-	if err := replica.Erase(s.device.Disk, s.id); err != nil {
-		return err
-	}
-	m.EraseCopy = false
-	return SaveMembership(s.device.Disk, s.id, m)
 }
 
 // DropCopy records that the device is to keep no copy. The caller must then close the strand and open it again,
@@ -86,9 +56,6 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	})
 }
 
-// Membership returns what the device has recorded of the strand.
-func (s *Strand) Membership() *wire.Membership { return s.membership.Load() }
-
 // FetchCopy has a device that keeps no copy start on one.
 func (s *Strand) FetchCopy() error {
 	if s.Removed() {
@@ -100,7 +67,7 @@ func (s *Strand) FetchCopy() error {
 // floorAfterNoCopy returns the least log index for the first copy of a device that has kept none, and otherwise 0.
 // That is a read index, so the copy is no older than any that the device once showed, and can be read once it is whole.
 func (s *Strand) floorAfterNoCopy(ctx context.Context) (uint64, error) {
-	if s.replica.State().Roster != nil || s.outline.roster.Load() == nil {
+	if s.replica.State().Roster != nil || s.local.Outline() == nil {
 		return 0, nil
 	}
 	disk := s.device.Witness.Disk()
@@ -150,16 +117,14 @@ func (s *Strand) RenewOutline(ctx context.Context) error {
 		return err
 	}
 	err = s.remember(func(m *wire.Membership) { m.Outline, m.Relays, m.Link = encoded, r.Relays, "" })
-	s.outline.roster.Store(r)
 	s.outline.renewed.Store(time.Now().Unix())
-	s.steward.Kick()
-	s.replica.Advanced().Broadcast()
+	s.local.SetOutline(r)
 	return err
 }
 
 // renewOutlineIfOld is called when a leader has just answered.
 func (s *Strand) renewOutlineIfOld() {
-	if !s.KeepsNoCopy() || s.outline.roster.Load() == nil || time.Since(time.Unix(s.outline.renewed.Load(), 0)) < outlineLasts {
+	if !s.KeepsNoCopy() || s.local.Outline() == nil || time.Since(time.Unix(s.outline.renewed.Load(), 0)) < outlineLasts {
 		return
 	}
 	s.once(&s.outline.renewing, func(ctx context.Context) {

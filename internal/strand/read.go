@@ -74,7 +74,7 @@ func (s *Strand) readStale(ctx context.Context, wait time.Duration) (*txn.Readin
 	s.need(0)
 	if !s.Removed() {
 		s.recallOwnCommits()
-		if own := s.acknowledged.Load(); wait > 0 && s.replica.State().Index < own {
+		if own := s.local.Own.Acknowledged(); wait > 0 && s.replica.State().Index < own {
 			s.waitBriefly(ctx, wait, own)
 		}
 	}
@@ -86,7 +86,7 @@ func (s *Strand) reading(ctx context.Context, reader ids.Device, level Level) (*
 	if err != nil {
 		return nil, err
 	}
-	r := &txn.Reading{Snapshot: snapshot, Base: snapshot.Base(), LacksOwnWrites: level == Stale && s.mayLackOwnCommits(snapshot.Index)}
+	r := &txn.Reading{Snapshot: snapshot, Base: snapshot.Base(), LacksOwnWrites: level == Stale && s.local.Own.MayLack(snapshot.Index)}
 	if r.Env, err = s.env(snapshot, reader); err != nil {
 		snapshot.Release()
 		return nil, err
@@ -109,12 +109,6 @@ func (s *Strand) show(ctx context.Context, level Level) (replica.Snapshot, error
 		return replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
 	}
 	return snapshot, err
-}
-
-func (s *Strand) waitBriefly(ctx context.Context, d time.Duration, index uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
-	return s.replica.Wait(ctx, index) == nil
 }
 
 func (s *Strand) env(snapshot replica.Snapshot, d ids.Device) (env engine.Env, err error) {
@@ -144,13 +138,10 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 	index := claim.GetIndex()
 	if err == nil {
 		s.checkReadIndex(before, claim)
+		s.local.Own.Recall(index)
 	}
 	if errors.Is(err, failure.Removed) {
 		s.NoteRemoval()
-	}
-	if err == nil && s.forgetful.Load() {
-		s.noteOwnCommits(index)
-		s.forgetful.Store(false)
 	}
 	return index, err
 }
@@ -212,13 +203,6 @@ func (s *Strand) stuck() bool {
 	const shortCopy = 32 << 20 // bytes
 	p := s.copying.Load()
 	return s.replica.Full() || p != nil && (p.Total > shortCopy || s.device.Metered.Load())
-}
-
-func (s *Strand) ready() bool {
-	if s.KeepsNoCopy() {
-		return s.outline.roster.Load() != nil
-	}
-	return s.replica.State().Usable() && s.verified()
 }
 
 // WaitReady returns once the device has a copy of the strand that it can read, or needs none.

@@ -1,9 +1,7 @@
 package strand
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
@@ -12,7 +10,6 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/recovery"
-	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -63,12 +60,6 @@ func (s *Strand) confirmSeat(from ids.Device, m *wire.Follow) {
 	if period := time.Now().Truncate(confirmSeatEvery).Unix(); v.confirmed.Swap(period) != period {
 		s.probeSoon()
 	}
-}
-
-// isStorage reports whether a device has a seat, as far as this one knows.
-func (s *Strand) isStorage(d ids.Device) bool {
-	owns := func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), d[:]) }
-	return slices.ContainsFunc(s.replica.State().Config.GetSeats(), owns) || council.Has(s.courier.Voters(), d)
 }
 
 // Knows reports whether a device is a member or a voter, as far as this one knows.
@@ -136,15 +127,6 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	}
 	// The pages may be newer than the roster that admitted the request.
 	return &wire.Reply{Body: body}, s.checkMember(from)
-}
-
-func (s *Strand) checkMember(d ids.Device) error {
-	state := s.replica.State()
-	if !state.Usable() {
-		return replica.ErrCopying
-	}
-	_, _, err := state.Roster.Authority(d)
-	return err
 }
 
 // SendTicket shows a member that has lost its disk the way back. The voters call on a storage device by themselves,

@@ -31,9 +31,6 @@ const (
 	slowLinkBytesPerS = 128 << 10
 )
 
-// Promise tells a caller to expect its reply, or another promise, within a time.
-type Promise func(within time.Duration)
-
 // Remote runs a read-only program, fresh, on a storage member.
 func (s *Strand) Remote(ctx context.Context, program []byte) (Receipt, error) {
 	call := func(ids.Device) *wire.Call { return &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}} }

@@ -44,19 +44,6 @@ func (s *Strand) perform(ctx context.Context, todo role.Task) error {
 	}
 }
 
-func (s *Strand) facts() role.Facts {
-	return role.Facts{
-		Self: s.device.Self, Disk: s.device.Witness.Disk(), Membership: s.membership.Load(),
-		Replica: s.replica.State(), Voters: s.courier.Voters(), TooFarBehind: s.mustReach.Load() != 0,
-		Outlined: s.outline.roster.Load() != nil,
-	}
-}
-
-// verified is [role.Facts.Verified], without the locks that the other facts need.
-func (s *Strand) verified() bool {
-	return role.Facts{Disk: s.device.Witness.Disk(), Membership: s.membership.Load()}.Verified()
-}
-
 // seize takes s.exclusive, and ends a copy that holds it, which may be waiting for voters that are gone.
 func (s *Strand) seize(ctx context.Context) (release func(), err error) {
 	for locked := s.exclusive.TryLock(); !locked; locked = s.exclusive.LockWithin(firstRetry) {

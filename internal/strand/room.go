@@ -26,16 +26,6 @@ import (
 // roomPatience is how long a write waits for the voters to say afresh how much room they have.
 const roomPatience = time.Second
 
-// room returns the size in pages to which this device's disk and quota let the strand grow, or 0 if that is no limit.
-func (s *Strand) room() uint32 {
-	size := int64(s.replica.Pages().Count()) * pages.Size
-	room := min(size+s.device.Disk.Spare(size), s.device.Quota.Room(s.id)) / pages.Size
-	if room >= sequencer.MaxStrandPages {
-		return 0
-	}
-	return uint32(max(room, 1))
-}
-
 // roomForCopy returns how many pages the disk has room for in a copy of the strand, beside those that it holds already.
 func (s *Strand) roomForCopy() uint32 {
 	return uint32(min(s.device.Disk.SpareForCopy()/pages.Size, sequencer.MaxStrandPages))

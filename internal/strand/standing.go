@@ -3,22 +3,9 @@ package strand
 import (
 	"slices"
 
-	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// learned records voters that the replica doesn't know of yet.
-func (s *Strand) learned(newest *wire.Council) {
-	s.spawn(func() {
-		_ = s.remember(func(m *wire.Membership) { // if this fails, they are learned again after a restart
-			if council.History(newest) == council.History(m.GetCouncil()) && council.Compare(newest, m.GetCouncil()) > 0 {
-				m.Council = newest
-			}
-		})
-	})
-	s.steward.Kick()
-}
 
 // heard acts on what a voter says of this device.
 func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
@@ -49,9 +36,4 @@ func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
 		// The group has let this seat go, and so has stopped sending it the entry that says so.
 		v.stop(halt{unseated: true})
 	}
-}
-
-// NoteRemoval records that the device's removal has committed.
-func (s *Strand) NoteRemoval() {
-	_ = s.remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
 }

@@ -52,7 +52,7 @@ func (s *Strand) request(ctx context.Context, r Request, deliver func(context.Co
 	if r.Key != "" && errors.Is(err, failure.NoQuorum) {
 		err = failure.New(failure.NoQuorum, "%v; an earlier attempt under this key, if there was one, may still have committed", err)
 	}
-	s.device.Metrics.observe(err, time.Since(began))
+	s.device.Metrics.Observe(err, time.Since(began))
 	return receipt, err
 }
 
@@ -135,7 +135,7 @@ func (s *Strand) settled(id outbox.ID, answer courier.Answer) {
 			f.Wrote(answer.Index)
 		}
 		if why == nil {
-			s.noteOwnCommits(answer.Index)
+			s.local.Own.Note(answer.Index)
 		}
 	}
 }

@@ -21,8 +21,8 @@ type txnHost struct{ s *Strand }
 func (h txnHost) Bind(ctx context.Context) (context.Context, func(), error) { return h.s.bind(ctx) }
 func (h txnHost) Spawn(fn func())                                           { h.s.spawn(fn) }
 func (h txnHost) Freshen(env *engine.Env)                                   { h.s.freshen(env) }
-func (h txnHost) Acknowledged() uint64                                      { return h.s.acknowledged.Load() }
-func (h txnHost) MayLackOwnCommits(index uint64) bool                       { return h.s.mayLackOwnCommits(index) }
+func (h txnHost) Acknowledged() uint64                                      { return h.s.local.Own.Acknowledged() }
+func (h txnHost) MayLackOwnCommits(index uint64) bool                       { return h.s.local.Own.MayLack(index) }
 func (h txnHost) Need(index uint64)                                         { h.s.need(index) }
 func (h txnHost) KeepsNoCopy() bool                                         { return h.s.KeepsNoCopy() }
 func (h txnHost) Warm() bool                                                { return h.s.Removed() || h.s.courier.Warm() }

@@ -193,7 +193,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 		q.Applied()
 	}
 	v.source.Applied()
-	v.device.Metrics.entries.Add(float64(len(entries)))
+	v.device.Metrics.Entries.Add(float64(len(entries)))
 	return v.replica.State().Config, nil
 }
 
@@ -207,7 +207,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Room:      v,
 		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, Send: v.send, Logger: v.log,
 	}))
-	v.device.Metrics.tenures.Inc()
+	v.device.Metrics.Tenures.Inc()
 	v.spawn(v.answerAskers)
 }
 
@@ -223,7 +223,7 @@ func (v *voter) short(cause error) {
 func (v *voter) Yield() {
 	if q := v.sequencer.Swap(nil); q != nil {
 		q.Stop()
-		v.busy.Go(q.Wait)
+		v.local.GoCleanUp(q.Wait)
 	}
 }
 

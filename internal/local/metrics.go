@@ -1,4 +1,4 @@
-package strand
+package local
 
 import (
 	"reflect"
@@ -17,7 +17,7 @@ import (
 type Metrics struct {
 	transactions             *prometheus.CounterVec
 	wait                     prometheus.Histogram
-	entries, tenures, copies prometheus.Counter
+	Entries, Tenures, Copies prometheus.Counter
 	messages                 *prometheus.CounterVec // nil unless someone collects it
 
 	mu       sync.Mutex
@@ -35,13 +35,13 @@ func NewMetrics(r prometheus.Registerer) *Metrics {
 			Name: "strandline_transaction_seconds", Help: "The wait for a transaction's outcome.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
-		entries: f.NewCounter(prometheus.CounterOpts{
+		Entries: f.NewCounter(prometheus.CounterOpts{
 			Name: "strandline_raft_entries_total", Help: "Log entries that this device applied as a storage member.",
 		}),
-		tenures: f.NewCounter(prometheus.CounterOpts{
+		Tenures: f.NewCounter(prometheus.CounterOpts{
 			Name: "strandline_leaderships_total", Help: "Times that this device began to lead a strand.",
 		}),
-		copies: f.NewCounter(prometheus.CounterOpts{
+		Copies: f.NewCounter(prometheus.CounterOpts{
 			Name: "strandline_copies_total", Help: "Times that this device began to copy a strand, or to fill a gap too long for the feed.",
 		}),
 	}
@@ -54,7 +54,8 @@ func NewMetrics(r prometheus.Registerer) *Metrics {
 	return m
 }
 
-func (m *Metrics) observe(err error, wait time.Duration) {
+// Observe counts a transaction that has ended.
+func (m *Metrics) Observe(err error, wait time.Duration) {
 	outcome := "committed"
 	if err != nil {
 		outcome = string(failure.From(err).Code)

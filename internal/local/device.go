@@ -1,0 +1,51 @@
+package local
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+// Device is what all the strands of one node share.
+type Device struct {
+	Key     ed25519.PrivateKey
+	Self    ids.Device
+	Disk    *store.Store
+	Pool    *engine.Pool
+	Witness *witness.Witness
+	Donor   *catchup.Donor
+	Quota   *quota.Quota
+	Network link.Network
+	Now     func() time.Time
+	Logger  *slog.Logger
+	Metrics *Metrics
+	// Call sends one request and waits for its reply. Only a remote read is promised anything.
+	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
+
+	retries courier.Budget
+
+	Suspended, Metered atomic.Bool
+	// NetworkChanged is broadcast after either of those has changed.
+	NetworkChanged task.Signal
+}
+
+// Promise tells a caller to expect its reply, or another promise, within a time.
+type Promise func(within time.Duration)
+
+// Awake returns once the device is not suspended.
+func (d *Device) Awake(ctx context.Context) error {
+	return d.NetworkChanged.Until(ctx, func() bool { return !d.Suspended.Load() })
+}

@@ -1,0 +1,130 @@
+// Package local holds what every part of a device's work in one strand starts from: the replica, the record of its
+// membership, the way to the voters, and a lifetime. It plays no role, and knows none of the parts that do.
+package local
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// ErrClosed ends whatever is waiting on a strand when its node stops.
+var ErrClosed = store.ErrClosed
+
+// Strand is safe for concurrent use.
+type Strand struct {
+	*task.Scope
+	Device  *Device
+	ID      ids.Strand
+	Log     *slog.Logger
+	Replica *replica.Replica
+	Courier *courier.Courier
+	Own     OwnCommits
+
+	hooks  Hooks
+	record record
+	// outline is the part of the roster that a device with no copy knows.
+	outline atomic.Pointer[roster.Roster]
+	// mustReach, unless 0, is an index that only a copy can bring the replica to.
+	mustReach atomic.Uint64
+	probing   atomic.Bool
+}
+
+// Hooks are how a [Strand] tells its owner of events. None may block.
+type Hooks struct {
+	// Changed is called when any of the [Strand.Facts] may have changed, which can be before Open returns.
+	Changed func()
+	// Receive takes a message that the device has sent to itself.
+	Receive func(from ids.Device, e *wire.Envelope)
+	// Heard and LookUp are as in [courier.Options].
+	Heard  func(from ids.Device, s *wire.Standing)
+	LookUp func()
+}
+
+// Open loads a strand's replica. The caller must close that after cancelling the scope and waiting for it.
+func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks) (*Strand, error) {
+	s := &Strand{Scope: task.NewScope(), Device: d, ID: id, Log: d.Logger.With("strand", m.GetName()), hooks: hooks}
+	s.record.current.Store(m)
+	s.Own.acknowledged.Store(m.GetAcknowledged())
+	s.Own.forgetful.Store(m.GetForgetful())
+	err := s.prepareWithoutCopy(m)
+	if err == nil {
+		s.Replica, err = replica.Open(replica.Options{
+			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.Log, KeepLog: s.keepLog, Changed: hooks.Changed,
+		})
+	}
+	if err != nil {
+		s.Cancel(err)
+		return nil, err
+	}
+	s.Courier = courier.New(courier.Options{
+		Paths: d.Network, Budget: &d.retries,
+		Strand: id, Send: s.Post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
+		Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp,
+	})
+	return s, nil
+}
+
+// Changed says that the device's role may have to change.
+func (s *Strand) Changed() { s.hooks.Changed() }
+
+func (s *Strand) keepLog() (keep bool, pinned uint64) {
+	pinned, isPinned := s.Device.Donor.OldestPin(s.ID)
+	if !isPinned {
+		pinned = math.MaxUint64
+	}
+	state := s.Replica.State()
+	return state.Roster == nil || state.Roster.Devices[s.Device.Self].Storage, pinned
+}
+
+// prepareWithoutCopy runs before the replica is opened. It finishes the deletion of a copy, which a crash may have cut short.
+func (s *Strand) prepareWithoutCopy(m *wire.Membership) error {
+	if r, err := roster.FromOutline(m.GetOutline()); err == nil { // otherwise it is fetched again
+		s.outline.Store(r)
+	}
+	if !m.GetEraseCopy() {
+		return nil
+	}
+	if err := replica.Erase(s.Device.Disk, s.ID); err != nil {
+		return err
+	}
+	m.EraseCopy = false
+	return SaveMembership(s.Device.Disk, s.ID, m)
+}
+
+// A chore that fails pauses for a time that doubles from FirstRetry to LastRetry.
+const (
+	FirstRetry = 100 * time.Millisecond
+	LastRetry  = 10 * time.Second
+)
+
+// Chore repeats fn until it succeeds, and then calls Changed. One runs at a time for each flag.
+func (s *Strand) Chore(running *atomic.Bool, fn func(context.Context) error) {
+	if !running.CompareAndSwap(false, true) {
+		return
+	}
+	s.Go(func() {
+		defer s.Changed()
+		defer running.Store(false)
+		for failures := 1; !s.Removed(); failures++ {
+			err := s.Device.Awake(s.Context())
+			if err == nil {
+				err = fn(s.Context())
+			}
+			if err == nil || !task.Sleep(s.Context(), task.Backoff(failures, FirstRetry, LastRetry)) {
+				return
+			}
+			s.Log.Debug("trying again", "after", err)
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package local
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// ErrRemoved answers whatever a device tries once it is no longer a member.
+var ErrRemoved = failure.New(failure.Removed, "this device has been removed from the strand")
+
+// MembershipPrefix starts the key of each strand's [wire.Membership].
+const MembershipPrefix = 's'
+
+// SaveMembership durably records a strand that isn't open.
+func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error {
+	batch := disk.NewBatch()
+	batch.Set(append([]byte{MembershipPrefix}, id[:]...), wire.Marshal(m))
+	return batch.Commit(true)
+}
+
+// record is the membership as it is on disk.
+type record struct {
+	saving  sync.Mutex
+	current atomic.Pointer[wire.Membership]
+}
+
+// Membership returns what the device has recorded of the strand. The caller must not change it.
+func (s *Strand) Membership() *wire.Membership { return s.record.current.Load() }
+
+// Removed reports whether this device knows that it is no longer a member.
+func (s *Strand) Removed() bool { return s.Membership().GetRemoved() }
+
+// Joined reports whether the device has been admitted.
+func (s *Strand) Joined() bool { return s.Membership().GetJoinedAt() != 0 }
+
+// KeepsNoCopy reports whether the device does without a replica.
+func (s *Strand) KeepsNoCopy() bool { return s.Membership().GetNoCopy() }
+
+// Remember changes the membership, durably.
+func (s *Strand) Remember(change func(*wire.Membership)) error {
+	s.record.saving.Lock()
+	defer s.record.saving.Unlock()
+	before := s.Membership()
+	next := proto.CloneOf(before)
+	if change(next); proto.Equal(before, next) {
+		return nil
+	}
+	if err := SaveMembership(s.Device.Disk, s.ID, next); err != nil {
+		s.Log.Error("the strand's membership was not saved", "error", err)
+		return err
+	}
+	s.record.current.Store(next)
+	s.Changed()
+	s.Replica.Advanced().Broadcast()
+	return nil
+}
+
+// NoteRemoval records that the device's removal has committed.
+func (s *Strand) NoteRemoval() {
+	_ = s.Remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
+}
+
+// learned records voters that the replica doesn't know of yet.
+func (s *Strand) learned(newest *wire.Council) {
+	s.Go(func() {
+		_ = s.Remember(func(m *wire.Membership) { // if this fails, they are learned again after a restart
+			if council.History(newest) == council.History(m.GetCouncil()) && council.Compare(newest, m.GetCouncil()) > 0 {
+				m.Council = newest
+			}
+		})
+	})
+	s.Changed()
+}

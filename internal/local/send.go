@@ -1,0 +1,75 @@
+package local
+
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Every message names the history that its sender is on, and one that names a log index also gives the checksum of the
+// pages there. They are written here and checked on receipt, so no other code meets another history's indexes.
+
+// History names the history of the voters that this device believes in. Its replica may have yet to copy that.
+func (s *Strand) History() uint64 { return council.History(s.Courier.Voters()) }
+
+// IndexNamedBy returns the committed log index that a message vouches for, or 0.
+func IndexNamedBy(e *wire.Envelope) uint64 {
+	return max(e.GetVerdicts().GetIndex(), e.GetFeed().GetApplied())
+}
+
+// stamp names the history of a message that is being sent.
+func (s *Strand) stamp(e *wire.Envelope) {
+	index := IndexNamedBy(e)
+	if index == 0 {
+		e.History = s.History()
+		return
+	}
+	e.History, e.Checksum = s.Replica.State().History(), nil
+	if sum, known := s.Replica.ChecksumAt(index); known {
+		e.Checksum = new(uint64(sum))
+	}
+}
+
+// Send sends a message, which may be lost. It never blocks.
+func (s *Strand) Send(to ids.Device, lane link.Lane, e *wire.Envelope) {
+	s.Post(courier.Message{To: to, Lane: lane, Envelope: e})
+}
+
+// Post is Send for a message that may have a deadline or a key.
+func (s *Strand) Post(m courier.Message) {
+	s.Transmit(m.To, m.Envelope, link.Message{Lane: m.Lane, Deadline: m.Deadline, Key: m.Key})
+}
+
+// Transmit sends an envelope as the data of a message.
+func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
+	s.stamp(e)
+	if to == s.Device.Self {
+		s.hooks.Receive(to, e)
+		return
+	}
+	e.Strand = s.ID[:]
+	s.Device.Metrics.Sent(e)
+	m.Data = wire.Marshal(e)
+	s.Device.Network.Send(to, m)
+}
+
+// Encode is Send for a message that may go to many other devices.
+func (s *Strand) Encode(e *wire.Envelope) func(to ids.Device, m link.Message) {
+	s.stamp(e)
+	e.Strand = s.ID[:]
+	data := wire.Marshal(e)
+	return func(to ids.Device, m link.Message) {
+		s.Device.Metrics.Sent(e)
+		m.Data = data
+		s.Device.Network.Send(to, m)
+	}
+}
+
+// Call sends a request to another device, and waits for its reply.
+func (s *Strand) Call(ctx context.Context, to ids.Device, lane link.Lane, call *wire.Call) (*wire.Reply, error) {
+	return s.Device.Call(ctx, to, lane, s.ID, call, nil)
+}

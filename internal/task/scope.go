@@ -1,0 +1,79 @@
+package task
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Scope is the lifetime of an owner of background work. It is safe for concurrent use.
+type Scope struct {
+	ctx    context.Context //nolint:containedctx // it is the lifetime
+	cancel context.CancelCauseFunc
+	// mu keeps work from being added once Cancel has returned.
+	mu   sync.RWMutex
+	busy sync.WaitGroup
+}
+
+// NewScope returns a Scope that lasts until Cancel.
+func NewScope() *Scope {
+	s := new(Scope)
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	return s
+}
+
+// Context ends with the scope.
+func (s *Scope) Context() context.Context { return s.ctx }
+
+// Cancel tells the scope's work to end, and refuses more.
+func (s *Scope) Cancel(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cancel(cause)
+}
+
+// Wait returns once the work of a cancelled scope has ended.
+func (s *Scope) Wait() { s.busy.Wait() }
+
+func (s *Scope) enter() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.busy.Add(1)
+	return true
+}
+
+// Go runs fn in the background, unless the scope is cancelled.
+func (s *Scope) Go(fn func()) {
+	if s.enter() {
+		go func() {
+			defer s.busy.Done()
+			fn()
+		}()
+	}
+}
+
+// GoCleanUp runs fn in the background even if the scope is cancelled. It must be called before Wait.
+func (s *Scope) GoCleanUp(fn func()) { s.busy.Go(fn) }
+
+// Once is Go for a job of which one runs at a time. It does nothing if running says that one is.
+func (s *Scope) Once(running *atomic.Bool, job func(context.Context)) {
+	if running.CompareAndSwap(false, true) {
+		s.Go(func() {
+			defer running.Store(false)
+			job(s.ctx)
+		})
+	}
+}
+
+// Bind returns a context that also ends with the scope, and holds Wait back until done is called.
+func (s *Scope) Bind(ctx context.Context) (_ context.Context, done func(), _ error) {
+	if !s.enter() {
+		return nil, nil, context.Cause(s.ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })
+	return ctx, func() { stop(); cancel(nil); s.busy.Done() }, nil
+}
