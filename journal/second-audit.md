@@ -23,7 +23,7 @@ Having a voter stay silent until it has heard a leader was considered. That narr
 Instead a follower's answer to a read carries its stamp, and the leader's what it has seen of each voter: about 25 bytes a voter, and no packet. The leader gives only what it has seen since it started.
 
 **The private tables.** Noting which views a statement uses would be cheaper, but the authorizer can't be relied on to name a view that is flattened into its query.
-An FTS5 table whose external content is such a view is not covered, since FTS5 compiles its own statements. All that it could show is on every member's disk anyway.
+FTS5 compiles its own statements on a view that is its content, which that search never sees. They always read the view's columns, so the authorizer refuses those of any view whose own code opens a private table.
 
 ## Planted bugs had rotted
 

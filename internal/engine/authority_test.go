@@ -250,3 +250,28 @@ func TestAStoredDefinitionCannotReachAPrivateTable(t *testing.T) {
 	s.exec(`DROP VIEW outer_spy; DROP VIEW spy; DROP TRIGGER g; INSERT INTO u VALUES(1)`)
 	s.want(`SELECT count(*) FROM u`, "1")
 }
+
+func TestASearchTableCannotReachAPrivateTableThroughAStoredView(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, seq INT); INSERT INTO t VALUES(1, 1); CREATE VIEW honest AS SELECT id, seq FROM t`)
+	must(t, s.writer.System(func(sys System) error {
+		return sys.Exec(`CREATE VIEW spy AS SELECT t.id, seq FROM t, 'strand_private_marks' USING(seq);
+			CREATE TABLE gone(v); CREATE VIEW broken AS SELECT * FROM gone; DROP TABLE gone;
+			CREATE VIRTUAL TABLE old USING fts5(seq, content=spy, content_rowid=id)`)
+	}))
+	s.cut()
+	s = openStrand(t, s.head)
+	for _, sql := range []string{
+		`SELECT * FROM old`, `SELECT count(*) FROM t JOIN old USING(seq)`, `INSERT INTO old(old) VALUES('rebuild')`,
+		`CREATE VIRTUAL TABLE new USING fts5(seq, content=spy, content_rowid=id); SELECT * FROM new`,
+		`SELECT 1; CREATE VIEW v AS SELECT t.id, t.seq FROM t JOIN spy USING(id);
+			CREATE VIRTUAL TABLE new USING fts5(seq, content=v, content_rowid=id); SELECT * FROM new`,
+	} {
+		wantFailure(t, s.try(admin, sql), failure.Forbidden, "private")
+	}
+	if _, err := s.begin(admin).Run(background, stmt(`SELECT * FROM old`)); err == nil {
+		t.Error("it was read on a replica")
+	}
+	s.exec(`CREATE VIRTUAL TABLE fine USING fts5(seq, content=honest, content_rowid=id); INSERT INTO fine(fine) VALUES('rebuild')`)
+	s.want(`SELECT seq FROM fine('1')`, "1")
+	s.exec(`DROP TABLE old; DROP VIEW spy; CREATE VIEW spy AS SELECT 2 AS n; SELECT n FROM spy`)
+}

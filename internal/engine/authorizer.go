@@ -51,7 +51,11 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	case action == sqlite3.AUTH_INSERT && schema == "temp" && (c.mayDefineTemporary || !isInternal(name)):
 		return sqlite3.AUTH_OK
 	}
-	if reason := forbid(action, name, detail, schema); reason != nil {
+	reason := forbid(action, name, detail, schema)
+	if reason == nil && action == sqlite3.AUTH_READ {
+		reason = c.forbidPrivateView(name)
+	}
+	if reason != nil {
 		if reason.SQLite = int(sqlite3.AUTH); c.world.refusal == nil {
 			c.world.refusal = reason
 		}

@@ -43,6 +43,7 @@ type conn struct {
 	schema          schemaPages
 	// namesPrivate says whether any view or trigger names a private table. It is nil until that has been looked up.
 	namesPrivate *bool
+	privateViews []string
 
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool

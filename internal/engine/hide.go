@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 // ownCatalogs maps the tables that list a database's objects to the column that names each one's table.
@@ -95,17 +99,12 @@ func (c *conn) screenPrivateStrings(sql string) error {
 // screenStoredNames refuses a statement that reads a private table through a view or trigger. No such definition can be
 // made now, but the first release let some through, so a strand may hold one. It can still be dropped.
 func (c *conn) screenStoredNames(p *prepared) error {
-	if p.stmt == nil || p.explain || p.pragma != "" || p.class == classSchema && p.action != "create" {
-		return nil
-	}
 	if c.namesPrivate == nil {
-		found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(lower(sql), ?)`, privatePrefix)
-		if err != nil {
+		if err := c.findPrivateViews(); err != nil {
 			return err
 		}
-		c.namesPrivate = new(len(found) > 0)
 	}
-	if !*c.namesPrivate {
+	if !*c.namesPrivate || p.stmt == nil || p.explain || p.pragma != "" || p.class == classSchema && p.action != "create" {
 		return nil
 	}
 	tables, err := c.tablesOpened(p)
@@ -113,4 +112,37 @@ func (c *conn) screenStoredNames(p *prepared) error {
 		return errPrivate(tables[i])
 	}
 	return err
+}
+
+// findPrivateViews lists the views that read a private table. FTS5 compiles its own statements on a view that is its
+// content, and only the authorizer sees those.
+func (c *conn) findPrivateViews() error {
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(lower(sql), ?)`, privatePrefix)
+	var views [][]any
+	if len(found) > 0 {
+		views, err = c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'view'`)
+	}
+	if err != nil {
+		return err
+	}
+	c.privateViews = nil
+	for _, view := range views {
+		tables, err := c.tablesOpened(&prepared{text: "SELECT * FROM main." + sqlite3.QuoteIdentifier(text(view[0]))})
+		if err != nil && !errors.Is(err, failure.SQL) { // a view that doesn't compile reads nothing
+			return err
+		}
+		if slices.ContainsFunc(tables, IsPrivate) {
+			c.privateViews = append(c.privateViews, caps.Fold(text(view[0])))
+		}
+	}
+	c.namesPrivate = new(len(found) > 0)
+	return nil
+}
+
+// forbidPrivateView is asked about the statements that SQLite compiles while a member's runs.
+func (c *conn) forbidPrivateView(name string) *failure.Error {
+	if c.compiling != nil || len(c.privateViews) == 0 || !slices.Contains(c.privateViews, caps.Fold(name)) {
+		return nil
+	}
+	return failure.New(failure.Forbidden, "the view %s reads a table that is private to the system", name)
 }

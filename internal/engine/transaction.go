@@ -170,6 +170,9 @@ func (c *conn) forgetSchemaAfter(p *prepared) {
 	if p.class == classSchema || p.kind == Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
+		if c.namesPrivate != nil && *c.namesPrivate {
+			c.namesPrivate = nil // which views reach a private table may have changed
+		}
 	}
 }
 
