@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -203,13 +204,16 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		return nil, err
 	}
 	s := n.wrap(inner, created)
-	if err := s.nameNewDevice(ctx, o.DeviceName); err != nil {
-		return s, err
-	}
-	for _, host := range o.Hosts {
+	// Create can't be repeated, so one step's failure stops no other, and each says how to finish it.
+	unfinished := []error{s.nameNewDevice(ctx, o.DeviceName)}
+	for i, host := range o.Hosts {
 		if err := s.AddHost(ctx, host); err != nil {
-			return s, failure.New(failure.From(err).Code, "strand %q was created, but a host could not be added: %v", name, err)
+			unfinished = append(unfinished, failure.New(failure.From(err).Code, "strand %q was created, but a host could not be added: %v. "+
+				"Finish with `strandline hosts %[1]s add ADDR` for host %[3]d of %[4]d", name, err, i+1, len(o.Hosts)))
 		}
+	}
+	if first := cmp.Or(unfinished...); first != nil {
+		return s, failure.New(failure.From(first).Code, "%v", errors.Join(unfinished...))
 	}
 	return s, nil
 }

@@ -2,6 +2,7 @@ package strandline
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ func (s *Strand) Hosts() ([]string, error) {
 
 // AddHost makes the node with that [Node.HostAddress] a storage member. A host can read the whole strand.
 // It votes once it has copied the data. A strand with no relay takes the host's.
+// After any error it can be called again, and carries on.
 func (s *Strand) AddHost(ctx context.Context, address string) error {
 	host, err := node.ParseHostAddress(address)
 	if err != nil {
@@ -53,13 +55,7 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 		return err
 	}
 	if _, _, stranger := r.Authority(host.Device); stranger == nil {
-		switch device := r.Devices[host.Device]; {
-		case !device.Host:
-			return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
-		case !device.Storage: // a recovery has taken it away
-			_, err = s.change(ctx, roster.Grant(device.ID.String(), caps.Set{}.With(caps.Storage)))
-		}
-		return err
+		return s.resumeHost(ctx, address, r.Devices[host.Device])
 	}
 	if len(r.Relays) == 0 {
 		for _, address := range host.Relays {
@@ -68,7 +64,7 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 			}
 		}
 	}
-	l, _, err := s.issue(ctx, roster.Offer{Kind: roster.NewHost, Name: "host-" + host.Device.Short(), Lifetime: 10 * time.Minute})
+	l, _, err := s.issue(ctx, roster.Offer{Kind: roster.NewHost, Lifetime: 10 * time.Minute})
 	if err != nil {
 		return err
 	}
@@ -79,7 +75,30 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 	return s.confirm(ctx, options{})
 }
 
-// RemoveHost removes a host, given its address or device id.
+// resumeHost does what is left of adding a host that the roster already lists.
+func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Device) error {
+	switch {
+	case !host.Host:
+		return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
+	case !host.Storage: // a recovery has taken it away
+		_, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage)))
+		return err
+	case host.Seat != 0:
+		return nil
+	}
+	// The host may not know that it was admitted. Any link tells a member where its strand is.
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	l, err := s.link(key)
+	if err != nil {
+		return err
+	}
+	return s.strand().node.Enlist(ctx, address, l, s.strand().Status().Bytes)
+}
+
+// RemoveHost removes a host, given its address or device id. Repeating it does no harm.
 func (s *Strand) RemoveHost(ctx context.Context, address string) (Position, error) {
 	if host, err := node.ParseHostAddress(address); err == nil {
 		address = host.Device.String()
@@ -89,7 +108,7 @@ func (s *Strand) RemoveHost(ctx context.Context, address string) (Position, erro
 		return 0, err
 	}
 	target, err := r.Find(address)
-	if err != nil || !slices.ContainsFunc(r.DevicesOf(target.Member), func(d roster.Device) bool { return d.Host }) {
+	if err != nil || !r.Devices[target.Device].Host && !slices.ContainsFunc(r.DevicesOf(target.Member), func(d roster.Device) bool { return d.Host }) {
 		return 0, failure.New(ErrNotFound, "the strand has no such host")
 	}
 	return s.remove(ctx, target.Member)

@@ -74,3 +74,19 @@ the newest that it knows, and the one that it joined under. No sleep is then too
 
 The price is that a removed device can still read records under an old key that someone else needs. They say which relays the storage members use.
 They give no way to commit or fetch.
+
+## Commands that are interrupted
+
+In a long fault run, adding a host failed for 90 s with "the name is taken". The first attempt had committed an invitation that promised the name `host-…`, and its caller had gone before it could use or revoke it.
+Every repeat then asked for the same name, for the invitation's ten minutes. A test that ends the command's context after each message in turn, and then repeats it, found that and three more of its kind.
+
+| Command | What stopped the repeat | Now |
+|---|---|---|
+| `hosts add` | The promised name | No name is promised. The host is named after its device when it redeems |
+| `hosts add`, after `remove DEVICE` | The host's member, which had no device left but kept its name | A taken name gets the member's id added |
+| `hosts remove` | The first attempt had removed it, so there was "no such host" | It succeeds, as `remove` does |
+| `join` with another link or name | The first attempt's name was kept, and its link's failure could mark the device as removed after the second had admitted it | The newest link and name count. A member's redemption always succeeds, and uses nothing up |
+
+Letting a new invitation cancel the old one was considered. Two attempts at once would then cancel each other, and for people it would end a link that may have been sent.
+So `invite --name` still refuses a promised name, but says which invitation to revoke. `restore` is one commit, `recover` is whole or has not happened, and a join with a recovery key passed the test as it was.
+`create` can't be repeated, so it now tries every host and says how to finish.

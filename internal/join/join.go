@@ -76,10 +76,20 @@ var errLinkPredatesRecovery = failure.New(failure.InviteInvalid,
 	"the storage members that the link names don't answer, and the strand seems to have been recovered since it was made: ask for a new one")
 
 // Redeem uses an invitation. Repeating it from the same device does no harm, so a joiner that crashed can resume.
-func (j *Joiner) Redeem(ctx context.Context, l invite.Link) error {
+// The link and the name replace those of an earlier try.
+func (j *Joiner) Redeem(ctx context.Context, l invite.Link, memberName string) error {
 	j.callers.Add(1)
 	defer j.callers.Add(-1)
-	verdict, err := j.awaitTurn(ctx, roster.Redeem(l, j.Key, j.Membership().GetMemberName()))
+	if m := j.Membership(); m.GetJoinedAt() == 0 && (m.GetLink() != l.String() || m.GetMemberName() != wire.Text(memberName)) {
+		if err := j.Remember(func(m *wire.Membership) { m.Link, m.MemberName = l.String(), wire.Text(memberName) }); err != nil {
+			return err
+		}
+	}
+	return j.redeem(ctx, l, memberName)
+}
+
+func (j *Joiner) redeem(ctx context.Context, l invite.Link, memberName string) error {
+	verdict, err := j.awaitTurn(ctx, roster.Redeem(l, j.Key, wire.Text(memberName)))
 	if errors.Is(err, failure.NoQuorum) && j.Recovered() {
 		return errLinkPredatesRecovery
 	}
@@ -124,16 +134,21 @@ func (j *Joiner) Resume(ctx context.Context) error {
 	if !task.Sleep(ctx, resumeAfter) || j.callers.Load() > 0 {
 		return errCallerIsTrying
 	}
-	if j.Membership().GetJoinedAt() != 0 {
+	tried := j.Membership()
+	if tried.GetJoinedAt() != 0 {
 		return nil
 	}
-	l, err := invite.Parse(j.Membership().GetLink())
+	l, err := invite.Parse(tried.GetLink())
 	if err == nil {
-		err = j.Redeem(ctx, l)
+		err = j.redeem(ctx, l, tried.GetMemberName())
 	}
 	if errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteExpired) || errors.Is(err, failure.InviteInvalid) {
 		j.Logger.Error("the strand could not be joined", "error", err)
-		return j.Remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" })
+		return j.Remember(func(m *wire.Membership) {
+			if m.GetJoinedAt() == 0 && m.GetLink() == tried.GetLink() { // a caller may have brought a better link meanwhile
+				m.Removed, m.Link = true, ""
+			}
+		})
 	}
 	return err
 }

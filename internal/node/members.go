@@ -116,7 +116,7 @@ func (n *Node) join(ctx context.Context, l invite.Link, memberName string, noCop
 	if err != nil {
 		return nil, err
 	}
-	err = s.Redeem(ctx, l)
+	err = s.Redeem(ctx, l, memberName)
 	if err == nil {
 		return s, nil
 	}

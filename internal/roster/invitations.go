@@ -164,9 +164,13 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 	if !signed(m) || ids.Strand(m.Strand) != c.Strand || ids.Device(m.Device) != c.Actor || !CheckConsent(c.Actor, c.Strand, m.Consent) {
 		return "", failure.New(failure.InviteInvalid, "the invitation is not signed for this device and strand")
 	}
+	// A joiner that never heard of its admission resumes here, with whatever link it has now, and leaves that unused.
+	if member, _, stranger := c.Authority(c.Actor); stranger == nil {
+		return member, nil
+	}
 	v, open := c.open(invite.IDOf(m.Key))
 	if !open || v.Secret != invite.SecretOf(m.Key) {
-		return c.redeemAgain(invite.IDOf(m.Key))
+		return "", c.whyClosed(invite.IDOf(m.Key))
 	}
 	if err := c.mayRedeem(v); err != nil {
 		return "", err
@@ -175,6 +179,9 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 	if member == "" {
 		newcomer := Member{ID: memberID(m.Key), Name: cmp.Or(v.Name, m.Name), Caps: v.Caps.Without(caps.Storage)}
 		c.Invitations = slices.DeleteFunc(c.Invitations, func(other Invitation) bool { return other.ID == v.ID }) // frees its name
+		if v.Kind == NewHost && newcomer.Name == "" {
+			newcomer.Name = c.hostName(newcomer.ID)
+		}
 		if err := c.admitMember(newcomer, v.Issuer); err != nil {
 			return "", err
 		}
@@ -208,8 +215,6 @@ func (c *change) mayRedeem(v Invitation) error {
 		return errExpired
 	case !c.Latest.Before(v.Expires):
 		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")
-	case returning && !known.Removed:
-		return failure.New(failure.Invalid, "this device is already a member of the strand; the invitation is still unused")
 	case returning && v.position <= known.Since:
 		return failure.New(failure.Removed, "this device was removed from the strand after the invitation was made: ask for a new one")
 	case c.mayIssue(v) != nil:
@@ -218,22 +223,22 @@ func (c *change) mayRedeem(v Invitation) error {
 	return nil
 }
 
-// redeemAgain answers for an invitation that isn't open. A joiner that crashed after redeeming it resumes here.
-func (c *change) redeemAgain(id string) (member string, err error) {
+// whyClosed answers a device that isn't a member, for an invitation that isn't open.
+func (c *change) whyClosed(id string) error {
 	switch state, device, err := c.fate(id); {
 	case err != nil:
-		return "", err
+		return err
 	case state == stateUsed && device == c.Actor.String():
-		member, _, err := c.Authority(c.Actor)
-		return member, err
+		_, _, removed := c.Authority(c.Actor)
+		return removed
 	case state == stateUsed:
-		return "", failure.New(failure.InviteUsed, "another device has used the invitation: ask for a new one")
+		return failure.New(failure.InviteUsed, "another device has used the invitation: ask for a new one")
 	case state == stateExpired:
-		return "", errExpired
+		return errExpired
 	case state == stateCancelled:
-		return "", failure.New(failure.InviteInvalid, "the invitation was cancelled: ask for a new one")
+		return failure.New(failure.InviteInvalid, "the invitation was cancelled: ask for a new one")
 	default:
-		return "", failure.New(failure.InviteInvalid, "the strand has no such invitation: ask for a new one")
+		return failure.New(failure.InviteInvalid, "the strand has no such invitation: ask for a new one")
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -38,14 +37,30 @@ func tidyName(name string) (string, error) {
 
 // nameIsFree checks that no member has a name, and that no invitation has promised it.
 func (c *change) nameIsFree(name string) error {
-	taken := slices.ContainsFunc(c.Invitations, func(v Invitation) bool { return !c.expired(v) && strings.EqualFold(v.Name, name) })
-	for _, m := range c.Members {
-		taken = taken || !m.Removed && strings.EqualFold(m.Name, name)
+	if name == "" {
+		return nil
 	}
-	if taken && name != "" {
-		return failure.New(failure.Invalid, "the name %q is taken in this strand: choose another", name)
+	for _, v := range c.Invitations {
+		if !c.expired(v) && strings.EqualFold(v.Name, name) {
+			return failure.New(failure.Invalid, "the name %q is taken by the open invitation %s: revoke that, or choose another", name, v.ID)
+		}
+	}
+	for _, m := range c.Members {
+		if !m.Removed && strings.EqualFold(m.Name, name) {
+			return failure.New(failure.Invalid, "the name %q is taken in this strand: choose another", name)
+		}
 	}
 	return nil
+}
+
+// hostName names a host's member after its device. No invitation promises the name, or one whose link was lost
+// would keep the host out until it expired.
+func (c *change) hostName(member string) string {
+	name := "host-" + c.Actor.Short()
+	if c.nameIsFree(name) != nil {
+		return name + "-" + member
+	}
+	return name
 }
 
 // readable adds read, since every device holds the whole database anyway.

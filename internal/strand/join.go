@@ -42,13 +42,13 @@ func (s *Strand) newJoiner() *join.Joiner {
 func (s *Strand) Joined() bool { return s.membership.Load().GetJoinedAt() != 0 }
 
 // Redeem uses an invitation. See [join.Joiner.Redeem].
-func (s *Strand) Redeem(ctx context.Context, l invite.Link) error {
+func (s *Strand) Redeem(ctx context.Context, l invite.Link, memberName string) error {
 	ctx, done, err := s.bind(ctx)
 	if err != nil {
 		return err
 	}
 	defer done()
-	return s.joiner.Redeem(ctx, l)
+	return s.joiner.Redeem(ctx, l, memberName)
 }
 
 // Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is, and asks a quorum

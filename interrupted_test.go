@@ -1,0 +1,153 @@
+package strandline_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/lab/simnet"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+const hop = 10 * time.Millisecond
+
+// errands is a strand on a virtual clock, with one voter and an admin's device, in which commands are interrupted.
+type errands struct {
+	*testing.T
+	net          *simnet.Net
+	voter, admin *strandline.Strand
+	stalled      atomic.Bool
+}
+
+func (e *errands) open(host *node.HostQuota) *strandline.Node {
+	relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: e.net.Connect, Relays: relays, Host: host}))
+	e.Cleanup(func() { n.Close() })
+	return strandline.Wrap(n)
+}
+
+func (e *errands) link(o strandline.InviteOptions) string {
+	return must(e.voter.Invite(e.Context(), o)).Link
+}
+
+// interruptEverywhere runs a story once for each message that its command may wait for. There interrupt stalls the
+// network, ends the command's context, and restores the network. It returns the command's error.
+func interruptEverywhere(t *testing.T, story func(e *errands, interrupt func(func(context.Context) error) error)) {
+	for after, finished := hop/2, false; !finished && !t.Failed(); after += hop {
+		bubble.Test(t, func(t *testing.T) {
+			t.Log("interrupted after", after)
+			t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
+			e := &errands{T: t}
+			e.net = simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+				if e.stalled.Load() {
+					return time.Second, false
+				}
+				return hop, false
+			})
+			e.voter = must(e.open(nil).Create(t.Context(), "s", strandline.CreateOptions{}))
+			e.admin = must(e.open(nil).Join(t.Context(), e.link(strandline.InviteOptions{Can: "admin"}), strandline.JoinOptions{}))
+			story(e, func(command func(context.Context) error) error {
+				ctx, cancel := context.WithTimeout(t.Context(), after)
+				defer cancel()
+				defer e.stalled.Store(false)
+				defer time.AfterFunc(after, func() { e.stalled.Store(true) }).Stop()
+				err := command(ctx)
+				finished = err == nil || after > 40*hop
+				return err
+			})
+		})
+	}
+}
+
+func (e *errands) succeeds(err error) {
+	e.Helper()
+	if err != nil {
+		e.Fatal("the repeat failed:", err)
+	}
+}
+
+func (e *errands) awaitVoters(count int) {
+	e.Helper()
+	for began := time.Now(); len(must(e.voter.Status(e.Context())).Storage) != count; time.Sleep(time.Second) {
+		if time.Since(began) > time.Minute {
+			e.Fatal("the strand never had", count, "voters")
+		}
+	}
+}
+
+func TestAddingAHostCanBeRepeatedAfterAnyInterruption(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, interrupt func(func(context.Context) error) error) {
+		add := func(host *strandline.Node) func(context.Context) error {
+			return func(ctx context.Context) error { return e.admin.AddHost(ctx, host.HostAddress()) }
+		}(e.open(new(node.HostQuota)))
+		_ = interrupt(add)
+		e.succeeds(add(e.Context()))
+		e.awaitVoters(2)
+	})
+}
+
+func TestRemovingAHostCanBeRepeatedAfterAnyInterruption(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, interrupt func(func(context.Context) error) error) {
+		host := e.open(new(node.HostQuota)).HostAddress()
+		e.succeeds(e.admin.AddHost(e.Context(), host))
+		e.awaitVoters(2)
+		remove := func(ctx context.Context) error { return errOf(e.admin.RemoveHost(ctx, host)) }
+		_ = interrupt(remove)
+		e.succeeds(remove(e.Context()))
+		e.awaitVoters(1)
+	})
+}
+
+func TestAHostWhoseDeviceWasRemovedCanBeAddedAgain(t *testing.T) {
+	n := newNetwork(t)
+	host := n.open(strandline.Config{Host: true, Relays: []string{n.relay.Address()}}).node
+	n.is(n.root.AddHost(n.ctx, host.HostAddress()), nil)
+	n.awaitVoters(n.root, 2)
+	must(n.root.Remove(n.ctx, host.Device())) // its member stays, and keeps its name
+	n.is(n.root.AddHost(n.ctx, host.HostAddress()), nil)
+	n.awaitVoters(n.root, 2)
+}
+
+func TestAJoinCanBeRepeatedWithAnotherLinkAndName(t *testing.T) {
+	for _, firstName := range []string{"ada", "founder"} { // the second is taken
+		interruptEverywhere(t, func(e *errands, interrupt func(func(context.Context) error) error) {
+			device, first := e.open(nil), must(e.voter.Invite(e.Context(), strandline.InviteOptions{}))
+			err := interrupt(func(ctx context.Context) error {
+				return errOf(device.Join(ctx, first.Link, strandline.JoinOptions{As: firstName}))
+			})
+			if _, revoking := e.voter.Revoke(e.Context(), first.ID); revoking != nil && !errors.Is(revoking, strandline.ErrInviteUsed) {
+				e.Fatal(revoking)
+			}
+			e.Log("the first try gave", err)
+			s, err := device.Join(e.Context(), e.link(strandline.InviteOptions{}), strandline.JoinOptions{As: "ada", DeviceName: "phone"})
+			e.succeeds(err)
+			time.Sleep(time.Minute) // the first try's end must not undo the second
+			e.succeeds(errOf(s.NameDevice(e.Context(), "ada/phone", "old phone")))
+		})
+	}
+}
+
+func TestAJoinWithARecoveryKeyCanBeRepeatedAfterAnyInterruption(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, interrupt func(func(context.Context) error) error) {
+		device, key := e.open(nil), must(e.admin.NewRecoveryKey(e.Context()))
+		join := func(ctx context.Context) error {
+			return errOf(device.Join(ctx, key.Address, strandline.JoinOptions{RecoveryKey: key.Key, DeviceName: "new"}))
+		}
+		_ = interrupt(join)
+		e.succeeds(join(e.Context()))
+		left := must(e.voter.Query(e.Context(), strandline.SQL("SELECT count(*), count(removed_at) FROM strand_devices")))
+		if fmt.Sprint(left.Rows) != "[[3 1]]" {
+			e.Fatal("devices, and those removed:", left.Rows)
+		}
+	})
+}
