@@ -158,3 +158,60 @@ func TestADeviceWithNoCopyLearnsOfNewRelaysAndVoters(t *testing.T) {
 	n.eventually("ada finds the new voter", func() bool { return errOf(ada.Query(n.ctx, strandline.SQL(firstBalance))) == nil })
 	n.eventually("ada knows both relays", func() bool { return len(must(ada.Status(n.ctx)).Relays) == 2 })
 }
+
+// A storage device forgets a transaction when its device opens too many others.
+func (n *network) evictSessions(p *peer) {
+	for range 20 {
+		tx := must(p.Begin(n.ctx))
+		defer tx.Discard()
+		must(tx.Query("SELECT 1"))
+	}
+}
+
+func TestAReadThatLosesItsSnapshotGetsNoConflict(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.joinWithoutCopy("ada", "write")
+	const debit = "UPDATE accounts SET balance = balance - 1 WHERE id = 1"
+	lose := func() {
+		must(n.root.Exec(n.ctx, debit))
+		n.evictSessions(ada)
+	}
+	for name, opts := range map[string][]strandline.Option{
+		"default": nil, "deferred": {strandline.Deferred()}, "read-only": {strandline.ReadOnly()}, "remote": {strandline.Remote()},
+	} {
+		t.Log(name)
+		tx := must(ada.DB(opts...).BeginTx(n.ctx, nil))
+		n.is(tx.QueryRow(firstBalance).Scan(new(int)), nil)
+		lose()
+		n.is(tx.QueryRow(firstBalance).Scan(new(int)), strandline.ErrSnapshotExpired)
+		n.is(tx.Commit(), strandline.ErrSnapshotExpired)
+	}
+
+	writer := must(ada.Begin(n.ctx))
+	must(writer.Query(firstBalance))
+	lose()
+	n.is(errOf(writer.Exec(debit)), strandline.ErrConflict)
+	writer.Discard()
+
+	attempts := 0
+	must(ada.View(n.ctx, func(tx *strandline.Tx) error {
+		must(tx.Query(firstBalance))
+		if attempts++; attempts == 1 {
+			lose()
+		}
+		return errOf(tx.Query(firstBalance))
+	}))
+	if attempts != 2 {
+		t.Errorf("View made %d attempts, want 2", attempts)
+	}
+}
+
+func TestQueriesSentWithACommitReadTheTransactionsSnapshot(t *testing.T) {
+	n := newNetwork(t)
+	tx := must(n.joinWithoutCopy("ada", "write").Begin(n.ctx))
+	before := must(tx.Query(firstBalance)).Rows[0][0]
+	must(n.root.Exec(n.ctx, "UPDATE accounts SET balance = balance - 1 WHERE id = 1"))
+	if reply, err := tx.CommitWith(n.ctx, statements(firstBalance)); err != nil || reply.Results[0].Rows[0][0] != before {
+		t.Errorf("the commit of a read gave %+v, %v; want %v again", reply, err, before)
+	}
+}

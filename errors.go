@@ -13,22 +13,23 @@ type Code = failure.Code //nolint:errname // an error only so that errors.Is wor
 
 // The classes of error, for errors.Is.
 const (
-	ErrConflict       = failure.Conflict       // something that the transaction saw has changed
-	ErrRejected       = failure.Rejected       // a constraint or require() failed
-	ErrSQL            = failure.SQL            // the statement is wrong or unsupported
-	ErrForbidden      = failure.Forbidden      // a capability is missing
-	ErrRemoved        = failure.Removed        // this device is no longer a member
-	ErrNoQuorum       = failure.NoQuorum       // no majority is reachable; certainly not committed
-	ErrUnknownOutcome = failure.UnknownOutcome // may have committed; the outbox settles it under Error.ID
-	ErrCatchingUp     = failure.CatchingUp     // the local replica can't answer yet; see [Remote]
-	ErrInviteUsed     = failure.InviteUsed     // another device redeemed the invitation
-	ErrInviteExpired  = failure.InviteExpired  // the invitation is past its expiry
-	ErrInviteInvalid  = failure.InviteInvalid  // the link is damaged, or the invitation was cancelled
-	ErrTooLarge       = failure.TooLarge       // past a stated limit of size or time
-	ErrOverloaded     = failure.Overloaded     // certainly not committed; try again later
-	ErrDiskFull       = failure.DiskFull       // the node's disk has too little space
-	ErrNotFound       = failure.NotFound       // no such strand, member, invitation or queued write
-	ErrInvalid        = failure.Invalid        // a malformed argument, or a use after Commit or Rollback
+	ErrConflict        = failure.Conflict        // something that the transaction saw has changed
+	ErrSnapshotExpired = failure.SnapshotExpired // an open transaction has lost its snapshot; begin again
+	ErrRejected        = failure.Rejected        // a constraint or require() failed
+	ErrSQL             = failure.SQL             // the statement is wrong or unsupported
+	ErrForbidden       = failure.Forbidden       // a capability is missing
+	ErrRemoved         = failure.Removed         // this device is no longer a member
+	ErrNoQuorum        = failure.NoQuorum        // no majority is reachable; certainly not committed
+	ErrUnknownOutcome  = failure.UnknownOutcome  // may have committed; the outbox settles it under Error.ID
+	ErrCatchingUp      = failure.CatchingUp      // the local replica can't answer yet; see [Remote]
+	ErrInviteUsed      = failure.InviteUsed      // another device redeemed the invitation
+	ErrInviteExpired   = failure.InviteExpired   // the invitation is past its expiry
+	ErrInviteInvalid   = failure.InviteInvalid   // the link is damaged, or the invitation was cancelled
+	ErrTooLarge        = failure.TooLarge        // past a stated limit of size or time
+	ErrOverloaded      = failure.Overloaded      // certainly not committed; try again later
+	ErrDiskFull        = failure.DiskFull        // the node's disk has too little space
+	ErrNotFound        = failure.NotFound        // no such strand, member, invitation or queued write
+	ErrInvalid         = failure.Invalid         // a malformed argument, or a use after Commit or Rollback
 )
 
 // ErrClosed is the error of a call that [Node.Close] ended, or that came after it.

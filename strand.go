@@ -97,18 +97,15 @@ func (s *Strand) read(ctx context.Context, statements []Statement, o options) (R
 	if o.remote || !o.stale && s.strand().KeepsNoCopy() {
 		return s.readRemotely(ctx, statements)
 	}
-	tx, err := s.begin(ctx, gather([]Option{ReadOnly(), func(read *options) { read.stale, read.queued = o.stale, o.queued }}))
+	var results []*Result
+	stamp, err := s.View(ctx, func(tx *Tx) (err error) {
+		results, err = tx.RunAll(ctx, statements)
+		return err
+	}, func(read *options) { read.stale, read.queued = o.stale, o.queued })
 	if err != nil {
-		return Reply{}, err
+		return Reply{Stamp: stamp}, err
 	}
-	defer tx.Discard()
-	reply := Reply{Stamp: tx.Stamp(), Results: make([]*Result, len(statements))}
-	for i, statement := range statements {
-		if reply.Results[i], err = tx.Run(ctx, statement); err != nil {
-			return Reply{Stamp: reply.Stamp}, err
-		}
-	}
-	return reply, nil
+	return Reply{stamp, results}, nil
 }
 
 func (s *Strand) readRemotely(ctx context.Context, statements []Statement) (Reply, error) {
@@ -137,7 +134,7 @@ func (s *Strand) Describe(ctx context.Context, text string, opts ...Option) (Des
 }
 
 // View calls fn with a read-only snapshot, and returns its stamp. It is fresh unless given [Stale] or [Remote].
-// With Remote, fn is called again if the storage device fails, and what fn has read has changed on the next.
+// fn is called again if it loses its snapshot: see [ErrSnapshotExpired].
 func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (stamp Stamp, _ error) {
 	tx, _, err := s.manage(ctx, gather(append(slices.Clip(opts), ReadOnly())), fn)
 	if tx != nil {

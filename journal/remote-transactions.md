@@ -51,3 +51,18 @@ The floor is 220. Two things are not in that figure, and follow from the round t
 
 The same path serves a device with no replica. What it lacked was the roster, for its relays, its discovery keys and the admins who may recover the strand. It keeps an outline of just those, and renews that when it is talking to the voters anyway.
 Dropping a copy closes the strand and opens it again, with a mark that has the opening finish the deletion. Emptying a live replica in place would have raced with every open snapshot.
+
+## A read that conflicted
+
+In a fault run of 30 minutes a phone's fresh read failed with `conflict`. The record was gone, so we listed every way in which that code could reach a transaction that had written nothing.
+
+| Path | Now |
+|---|---|
+| A read of several statements on a phone with no copy loses its session, and the replay on another snapshot differs. The run drops phones' copies and kills voters, so this is our guess for its failure | `snapshot_expired`. It is still `conflict` once the transaction writes, since its commit would have said so |
+| `CommitWith` on a voter sent its last statements to the leader, even if all were queries | They run in the session |
+| The command line's client took `STREAM_EXPIRED`, after a restart or two idle minutes, for a conflict | `snapshot_expired` |
+| `Query` found a copy, which was dropped before it began | It goes through `View`, which begins again |
+| A reader that waited in line is replayed on its own snapshot, and differs. We know of no statement that does | `snapshot_expired` |
+
+A local snapshot that expired was reported as `internal`, and has the same code now. Making it a kind of conflict would have kept applications' retry loops working,
+but "a read never conflicts" is easier to rely on. Keeping the snapshot on a second voter would hide the failure, at twice the cost of every remote read.

@@ -221,7 +221,7 @@ func TestBatons(t *testing.T) {
 	d.Close()
 	check(d.server.Shutdown(ctx))
 	d.serve()
-	wantCode(t, errOf(send(client.Fresh, open, debit)), failure.Conflict)
+	wantCode(t, errOf(send(client.Fresh, open, debit)), failure.SnapshotExpired)
 	must(send(client.Fresh, idle, balance))
 	d.wantBalances(t, 100, 100)
 }

@@ -200,7 +200,7 @@ func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string)
 	switch kind {
 	case engine.Rollback:
 		s.tx = nil
-		if err := tx.Rollback(ctx); errors.Is(err, failure.Conflict) { // if the node didn't hear, it drops the transaction by itself
+		if err := tx.Rollback(ctx); failure.BeginAgain(err) { // if the node didn't hear, it drops the transaction by itself
 			return err
 		}
 		return say(s.stdout, "(rolled back)")

@@ -12,23 +12,24 @@ type Code string
 
 // The codes.
 const (
-	Conflict       Code = "conflict"        // something the transaction saw has changed
-	Rejected       Code = "rejected"        // a constraint or require() failed
-	SQL            Code = "sql"             // the statement is wrong or unsupported
-	Forbidden      Code = "forbidden"       // a capability is missing
-	Removed        Code = "removed"         // this device is no longer a member
-	NoQuorum       Code = "no_quorum"       // certainly not committed
-	UnknownOutcome Code = "unknown_outcome" // may have committed; the outbox settles it
-	CatchingUp     Code = "catching_up"     // the local replica can't answer yet
-	InviteUsed     Code = "invite_used"
-	InviteExpired  Code = "invite_expired"
-	InviteInvalid  Code = "invite_invalid"
-	TooLarge       Code = "too_large"  // past a stated limit of size or time
-	Overloaded     Code = "overloaded" // certainly not committed; try again later
-	DiskFull       Code = "disk_full"
-	NotFound       Code = "not_found" // no such strand, member, invitation or queued write
-	Invalid        Code = "invalid"   // a malformed argument
-	Internal       Code = "internal"  // anything else
+	Conflict        Code = "conflict"         // something the transaction saw has changed
+	Rejected        Code = "rejected"         // a constraint or require() failed
+	SQL             Code = "sql"              // the statement is wrong or unsupported
+	Forbidden       Code = "forbidden"        // a capability is missing
+	Removed         Code = "removed"          // this device is no longer a member
+	NoQuorum        Code = "no_quorum"        // certainly not committed
+	UnknownOutcome  Code = "unknown_outcome"  // may have committed; the outbox settles it
+	CatchingUp      Code = "catching_up"      // the local replica can't answer yet
+	SnapshotExpired Code = "snapshot_expired" // an open transaction has lost the state that it was reading
+	InviteUsed      Code = "invite_used"
+	InviteExpired   Code = "invite_expired"
+	InviteInvalid   Code = "invite_invalid"
+	TooLarge        Code = "too_large"  // past a stated limit of size or time
+	Overloaded      Code = "overloaded" // certainly not committed; try again later
+	DiskFull        Code = "disk_full"
+	NotFound        Code = "not_found" // no such strand, member, invitation or queued write
+	Invalid         Code = "invalid"   // a malformed argument
+	Internal        Code = "internal"  // anything else
 )
 
 func (c Code) Error() string { return string(c) }
@@ -71,3 +72,6 @@ func From(err error) *Error {
 	}
 	return &Error{Code: code, Message: err.Error()}
 }
+
+// BeginAgain reports whether err ended a transaction that committed nothing, and that may succeed if it is run again at once.
+func BeginAgain(err error) bool { return errors.Is(err, Conflict) || errors.Is(err, SnapshotExpired) }

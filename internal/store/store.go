@@ -25,8 +25,9 @@ var (
 	ErrClosed = errors.New("the node is closed")
 	// ErrDamaged means that the disk didn't return what was written to it.
 	ErrDamaged = errors.New("data on disk is damaged")
-	// ErrSnapshotExpired means that a snapshot was held while too much changed.
-	ErrSnapshotExpired = errors.New("the snapshot expired: too much has changed since it was taken")
+	// ErrSnapshotExpired means that a snapshot was held while too much changed. It has a code, but is no
+	// [failure.Error], since the leader would take that for a verdict.
+	ErrSnapshotExpired = fmt.Errorf("%w: too much has changed since the transaction began, so begin again", failure.SnapshotExpired)
 	// ErrFull means that a write was refused for lack of space.
 	ErrFull error = failure.New(failure.DiskFull, "the disk is full; free some space and the node will resume by itself")
 )

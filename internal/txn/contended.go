@@ -101,7 +101,7 @@ func (t *Tx) resumeAlone(ctx context.Context, record engine.Record) error {
 	if err == nil {
 		t.local = resumed
 	}
-	return err
+	return explainLoss(err, record.Wrote())
 }
 
 func (m *Manager) conflictsAfter(opening string) (hot, alone bool) {

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -17,6 +18,9 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	defer t.Close()
 	if t.remote != nil {
 		return t.finishRemote(ctx, commit)
+	}
+	if err := t.Err(); errors.Is(err, failure.SnapshotExpired) {
+		return Receipt{}, err
 	}
 	write := commit && t.local.Wrote()
 	if !write && t.options.Level < Optimistic {
@@ -47,13 +51,14 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 }
 
 // FinishWith runs a transaction's last statements and commits it. If one of them fails, nothing is committed.
-// On a voter they travel with the commit. If there are any, an error's Statement counts only among them.
+// On a voter they travel with the commit, unless the transaction only reads.
+// If there are any, an error's Statement counts only among them.
 func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results []*engine.Result, _ Receipt, err error) {
 	defer t.Close()
 	if before := t.record().Statements(); len(last) > 0 {
 		defer func() { err = renumber(err, before) }()
 	}
-	if t.remote != nil && !t.options.ReadOnly {
+	if t.remote != nil && !t.options.ReadOnly && (t.remote.writes || slices.ContainsFunc(last, writes)) {
 		results, err = t.remote.add(last)
 	} else {
 		results, err = t.RunAll(ctx, last)
@@ -71,6 +76,8 @@ func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results [
 	receipt, err := t.Finish(ctx, true)
 	return results, receipt, err
 }
+
+func writes(s engine.Statement) bool { return engine.Writes(s.SQL) }
 
 func renumber(err error, before int) error {
 	f, ok := errors.AsType[*failure.Error](err)
@@ -142,7 +149,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	if !commit && r.deferred > r.Statements() {
 		_ = r.flush(ctx) // the decision rested on their success
 	}
-	if err := r.Err(); errors.Is(err, failure.Conflict) {
+	if err := r.Err(); failure.BeginAgain(err) {
 		return Receipt{Index: r.needs}, err
 	}
 	if !commit || r.readOnly || !r.Wrote() && !r.Waiting() {

@@ -24,6 +24,8 @@ type remote struct {
 	voter   ids.Device
 	session uint64 // 0 if there is none
 
+	// writes says that a statement that can write has been added, whether or not it has run.
+	writes bool
 	// deferred is the number of the last write that the application was told had succeeded, before it had run.
 	deferred int
 	// misjudged says that such a write has failed.
@@ -65,7 +67,7 @@ func (r *remote) add(statements []engine.Statement) (results []*engine.Result, _
 		if err != nil {
 			return results, err
 		}
-		results = append(results, result)
+		results, r.writes = append(results, result), r.writes || writes(s)
 	}
 	return results, nil
 }
@@ -124,7 +126,7 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 	if err == nil {
 		r.voter, r.session, r.position, r.needs = voter, session, reply.GetPosition(), max(r.needs, reply.GetIndex())
 	}
-	return reply, err
+	return reply, explainLoss(err, r.writes)
 }
 
 // hangUp frees the session. If the message is lost, the session expires.
@@ -144,5 +146,5 @@ func (r *remote) hangUp() {
 // Passing reports whether another voter might do better than one that gave err.
 func Passing(err error) bool {
 	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
-		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal)
+		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal) || errors.Is(err, failure.SnapshotExpired)
 }

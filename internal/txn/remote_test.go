@@ -135,14 +135,17 @@ func TestARemoteTransactionOutlivesItsSession(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			farBehind(t, func(w *world) {
-				sound, outdated := w.begin(declared), w.begin(declared)
+				sound, outdated, reader := w.begin(declared), w.begin(declared), w.begin(declared)
+				w.sees(reader, "SELECT count(*) FROM orders", "[[0]]")
 				must(w.run(sound, debit))
 				w.sees(outdated, "SELECT count(*) FROM orders", "[[0]]")
 				w.exec("INSERT INTO orders VALUES (NULL, '')")
 				lose(w)
 				w.sees(sound, balance, "[[60]]")
 				must(sound.Finish(w.Context(), true))
-				w.wantCode(errOf(w.run(outdated, balance)), failure.Conflict)
+				w.wantCode(errOf(w.run(reader, balance)), failure.SnapshotExpired)
+				w.wantCode(errOf(reader.Finish(w.Context(), true)), failure.SnapshotExpired)
+				w.wantCode(errOf(w.run(outdated, debit)), failure.Conflict)
 				w.wantCode(errOf(outdated.Finish(w.Context(), true)), failure.Conflict)
 				w.want(balance, "[[60]]")
 			})

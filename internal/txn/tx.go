@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -139,6 +140,15 @@ func (t *Tx) RolledBack() error {
 	e := *cause
 	e.Message = "an earlier error rolled the transaction back: " + e.Message
 	return &e
+}
+
+// explainLoss words the failure of a transaction to go on from another snapshot. If it writes, its commit would have
+// met the same conflict. If it has only read, all that it saw was true, and the reader has merely lost its snapshot.
+func explainLoss(err error, writes bool) error {
+	if writes || !errors.Is(err, failure.Conflict) {
+		return err
+	}
+	return failure.New(failure.SnapshotExpired, "the transaction's snapshot was lost, and what it has read has changed since: begin again")
 }
 
 // Close ends the transaction without a word to the leader. It may be called again.

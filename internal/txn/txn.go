@@ -8,7 +8,6 @@ package txn
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -91,7 +90,7 @@ func (m *Manager) Close() { m.chaining.Close() }
 // RetryFor bounds how long a call goes on starting new attempts, unless its context has a deadline of its own.
 const RetryFor = 30 * time.Second
 
-// Retry calls attempt with one transaction after another, until one ends in anything but a conflict.
+// Retry calls attempt with one transaction after another, until one ends in anything but a conflict or a lost snapshot.
 // attempt must end the transaction, and return what [Tx.Finish] did.
 //
 // This is the only loop that repeats a transaction. It needs no pause, since each conflict has cost a round trip
@@ -105,7 +104,7 @@ func (m *Manager) Retry(ctx context.Context, o Options, attempt func(*Tx) (Recei
 			return Receipt{}, err
 		}
 		receipt, err := attempt(t)
-		if !errors.Is(err, failure.Conflict) || !bounded && time.Since(began) > RetryFor {
+		if !failure.BeginAgain(err) || !bounded && time.Since(began) > RetryFor {
 			return receipt, err
 		}
 		// A verdict was given after the call began, so its index is as good as a read index.

@@ -56,7 +56,9 @@ func (e *Error) Failure() *failure.Error {
 	switch name, ours := strings.CutPrefix(e.Code, codePrefix); {
 	case ours:
 		f.Code = failure.Code(strings.ToLower(name))
-	case e.Code == codeConflict, e.Code == StreamExpired: // either way nothing committed, and the cure is to start again
+	case e.Code == StreamExpired:
+		f.Code = failure.SnapshotExpired
+	case e.Code == codeConflict:
 		f.Code = failure.Conflict
 	case e.Code == codeRejected:
 		f.Code = failure.Rejected

@@ -36,7 +36,7 @@ func (h HTTP) BatchOnce(ctx context.Context, key string, statements []Statement)
 // fn must not fail after writing.
 func (h HTTP) Update(ctx context.Context, fn func(Tx) error) error {
 	for {
-		if err := h.attempt(ctx, fn); !errors.Is(err, failure.Conflict) || ctx.Err() != nil {
+		if err := h.attempt(ctx, fn); !failure.BeginAgain(err) || ctx.Err() != nil {
 			return err
 		}
 	}
