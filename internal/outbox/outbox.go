@@ -61,6 +61,8 @@ type Options struct {
 	Courier *courier.Courier
 	Now     func() time.Time
 	Logger  *slog.Logger
+	// Applied is the position of the device's replica. Writes that committed after it are confirmed with the leader.
+	Applied uint64
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
 	// Committed is called with the log index of each commit, before the outbox shows it. It may be nil.
@@ -84,6 +86,10 @@ type Outbox struct {
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
 	failures int      // in a row
+	// committed holds the ordinals of the queued writes that have committed, in order, but for those being rechecked.
+	committed []uint64
+	// unconfirmed says that the leader is to be asked whether the strand still has the last of those.
+	unconfirmed bool
 	// unreachable says that the pause after the last failure may be cut short once a leader is heard.
 	unreachable bool
 	underWay    bool // the leader has been told of the present backlog; only the sender touches this
@@ -137,6 +143,8 @@ func Open(options Options) (*Outbox, error) {
 	return o, o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		if o.ordinal = ordinal; awaitsVerdict(w) {
 			o.waiting = append(o.waiting, ordinal)
+		} else if isCommittedInOrder(w) {
+			o.committed, o.unconfirmed = append(o.committed, ordinal), w.GetVerdict().GetPosition() > o.Applied
 		}
 	})
 }
@@ -364,6 +372,9 @@ func (o *Outbox) Dismiss(id string) error {
 		}
 		for _, key := range append(o.indexKeys(w), storeKey(o.Strand, byOrdinal, ordinal)) {
 			batch.Delete(key)
+		}
+		if i, found := slices.BinarySearch(o.committed, ordinal); found {
+			o.committed = slices.Delete(o.committed, i, i+1)
 		}
 		return nil
 	})

@@ -39,6 +39,10 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	if err := batch.Commit(true); err != nil {
 		return resume, err
 	}
+	o.committed = slices.DeleteFunc(o.committed, func(ordinal uint64) bool {
+		_, found := slices.BinarySearch(again, ordinal)
+		return found
+	})
 	o.waiting = slices.Concat(o.waiting, again)
 	slices.Sort(o.waiting)
 	return resume, nil

@@ -29,7 +29,7 @@ const (
 func (o *Outbox) Kick() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.waiting) > 0 {
+	if len(o.waiting) > 0 || o.unconfirmed {
 		o.sender.Kick()
 	}
 }
@@ -42,7 +42,13 @@ func (o *Outbox) send() {
 		o.retry.Reset(hold)
 		return
 	}
-	err := o.sendOldest()
+	err := o.confirm()
+	if err == nil {
+		err = o.sendOldest()
+	}
+	if errors.Is(err, failure.Conflict) {
+		err = o.sendLostAgain()
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.unreachable = errors.Is(err, failure.NoQuorum)
@@ -122,6 +128,9 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered(), Backlog: opening}
 			if w.GetOrdered() {
 				m.Floor = tx.GetSequence()
+				if tx.After, err = o.committedBefore(ordinal); err != nil {
+					return nil, nil, err
+				}
 			}
 		} else if w.GetIncarnation() != m.GetIncarnation() || bytes > bytesPerMessage || skips(m, tx) {
 			break
@@ -161,6 +170,11 @@ func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
 	}
 	if err := batch.Commit(false); err != nil {
 		return err
+	}
+	for i, w := range settled {
+		if at, _ := slices.BinarySearch(o.committed, done[i]); isCommittedInOrder(w) {
+			o.committed = slices.Insert(o.committed, at, done[i])
+		}
 	}
 	left := slices.DeleteFunc(slices.Clone(ordinals), func(n uint64) bool { return slices.Contains(done, n) })
 	o.waiting = o.waiting[len(done):]

@@ -106,7 +106,7 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 		council.Authorize(s.RecoveryKey, s.Strand, next)
 	}
 	// The seat is saved first: after a crash in between, the recovery has either not happened or is whole.
-	if err := s.Remember(func(m *wire.Membership) { m.Seat, m.SeatDisk, m.VerifiedDisk = seat, s.Disk, s.Disk }); err != nil {
+	if err := s.Remember(func(m *wire.Membership) { m.TakeSeat(seat, s.Disk); m.VerifiedDisk = s.Disk }); err != nil {
 		return err
 	}
 	first := replica.Beginning{

@@ -166,7 +166,11 @@ func (h *head) judge(j *job) error {
 		verdict = &wire.Verdict{Failure: wire.FailureOf(denial)}
 		h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
 	default:
-		if reason := cmp.Or(session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
+		var lacking error
+		if lacking, err = h.memory.lacksEarlierWrite(j); err != nil {
+			return err
+		}
+		if reason := cmp.Or(lacking, session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
 			h.refuse(reason, j)
 			return nil
 		}

@@ -169,6 +169,19 @@ func (s *session) admit(j *job) error {
 	return nil
 }
 
+// lacksEarlierWrite gives a reason to refuse a queued write if the strand has lost the one that committed before it.
+func (m *memory) lacksEarlierWrite(j *job) (reason, err error) {
+	after := j.tx.GetAfter()
+	if after == nil {
+		return nil, nil
+	}
+	s, err := m.load(sessionName{device: j.from, incarnation: after.GetIncarnation()})
+	if err == nil && s.GetHighest() < after.GetSequence() {
+		reason = failure.New(failure.Conflict, "the strand has lost a queued write that had committed")
+	}
+	return reason, err
+}
+
 // recall returns a transaction's earlier verdict, or nil if it has none.
 func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error) {
 	sequence := j.tx.GetSequence()

@@ -185,7 +185,10 @@ func (s *Strand) leaveHistory(ctx context.Context) error {
 		}
 		s.local.ForgetIndexes()
 		defer s.reportLosses()
-		return s.remember(func(m *wire.Membership) { m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = path, 0, 0 })
+		return s.remember(func(m *wire.Membership) {
+			m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = path, 0, 0
+			m.FloorTerm, m.FloorIndex = 0, 0 // the log that it stood for is one that the strand has gone on without
+		})
 	})
 }
 

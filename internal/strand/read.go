@@ -133,12 +133,15 @@ func (s *Strand) readIndex(ctx context.Context) (uint64, error) {
 		return 0, errRemoved
 	}
 	s.need(0)
-	before := s.replica.State()
+	before, own := s.replica.State(), s.local.Own.Acknowledged()
 	claim, err := s.courier.ReadIndex(ctx)
 	index := claim.GetIndex()
 	if err == nil {
 		s.checkReadIndex(before, claim)
 		s.local.Own.Recall(index)
+		if index < own { // the voters have lost a commit of this device's
+			s.outbox.Confirm()
+		}
 	}
 	if errors.Is(err, failure.Removed) {
 		s.NoteRemoval()

@@ -67,7 +67,7 @@ func (s *Strand) chooseSeat() (uint64, error) {
 	}
 	// An id that has left the group never returns, so nothing said under it can count again.
 	if !facts.Seated() {
-		if err := s.remember(func(m *wire.Membership) { m.Seat, m.SeatDisk = ids.Nonce(), s.device.Witness.Disk() }); err != nil {
+		if err := s.remember(func(m *wire.Membership) { m.TakeSeat(ids.Nonce(), s.device.Witness.Disk()) }); err != nil {
 			return 0, err
 		}
 	}

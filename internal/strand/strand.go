@@ -123,7 +123,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 	s.joiner = s.newJoiner()
 	s.outbox, err = outbox.Open(outbox.Options{
 		Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend,
-		Committed: l.Own.Note, Settled: s.settled,
+		Applied: s.replica.State().Position, Committed: l.Own.Note, Settled: s.settled,
 	})
 	if err != nil {
 		l.Cancel(err)

@@ -1056,7 +1056,9 @@ type Transaction struct {
 	// In a chain: it clashes with an earlier link, so its conflict doesn't mean that the chain lost its round.
 	Doomed bool `protobuf:"varint,7,opt,name=doomed,proto3" json:"doomed,omitempty"`
 	// With a redemption: the largest strand for which the joiner has room. 0 if it keeps no copy.
-	RoomPages     uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	// With a queued write: the latest one that its device holds as committed. If the strand lacks that, this one is refused as a conflict.
+	After         *TransactionId `protobuf:"bytes,40,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *Transaction) GetRoomPages() uint32 {
 		return x.RoomPages
 	}
 	return 0
+}
+
+func (x *Transaction) GetAfter() *TransactionId {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 type Verdicts struct {
@@ -2975,7 +2984,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\"\xd3\x01\n" +
+	"deadlineMs\"\x89\x02\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2986,7 +2995,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06doomed\x18\a \x01(\bR\x06doomed\x12\x1d\n" +
 	"\n" +
-	"room_pages\x18\x14 \x01(\rR\troomPages\"\xd8\x01\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\x124\n" +
+	"\x05after\x18( \x01(\v2\x1e.strandline.wire.TransactionIdR\x05after\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -3193,27 +3203,28 @@ var file_messages_proto_depIdxs = []int32{
 	18, // 18: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
 	18, // 19: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
 	9,  // 20: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	11, // 21: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	2,  // 22: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	13, // 23: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	16, // 24: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	18, // 25: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	3,  // 26: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	25, // 27: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	23, // 28: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	22, // 29: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	24, // 30: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	24, // 31: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	21, // 32: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	4,  // 33: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	2,  // 34: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 35: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 36: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 21: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	11, // 22: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	2,  // 23: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	13, // 24: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	16, // 25: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	18, // 26: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	3,  // 27: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	25, // 28: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	23, // 29: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	22, // 30: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	24, // 31: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	24, // 32: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	21, // 33: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	4,  // 34: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	2,  // 35: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 36: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 37: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
