@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/join"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
@@ -68,7 +69,7 @@ func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
 	if n.ctx.Err() != nil {
 		return nil, strand.ErrClosed
 	}
-	if err := strand.SaveMembership(n.device.Disk, id, m); err != nil {
+	if err := local.SaveMembership(n.device.Disk, id, m); err != nil {
 		return nil, err
 	}
 	n.device.Network.SetCircle(id, discovery.CircleOf(m, n.device.Self))
@@ -203,7 +204,7 @@ func (n *Node) drop(s *strand.Strand) error {
 		return nil
 	}
 	defer n.device.Quota.Release(s.ID())
-	return errors.Join(s.Erase(), strand.SaveMembership(n.device.Disk, s.ID(), &wire.Membership{Forgotten: true}))
+	return errors.Join(s.Erase(), local.SaveMembership(n.device.Disk, s.ID(), &wire.Membership{Forgotten: true}))
 }
 
 // restore takes back a strand that this device joined before it lost its disk. Its own signature proves that it did.

@@ -9,8 +9,8 @@ import (
 
 // chores say which background jobs are running. One of each kind runs at a time.
 type chores struct {
-	tasks                                        [role.Tasks]atomic.Bool
-	lookUp, recheck, report, recall, handToHosts atomic.Bool
+	tasks                                [role.Tasks]atomic.Bool
+	lookUp, recheck, report, handToHosts atomic.Bool
 }
 
-const firstRetry, lastRetry = local.FirstRetry, local.LastRetry
+const firstRetry = local.FirstRetry

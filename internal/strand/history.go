@@ -6,7 +6,6 @@ import (
 
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
@@ -14,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -33,7 +33,7 @@ func (s *Strand) admit(from ids.Device, e *wire.Envelope) bool {
 	case *wire.Envelope_Check:
 		sequencer.NotLeading(s.send, from)
 	case *wire.Envelope_Feed:
-		feed.Refuse(s.sendFollow, from, body.Feed)
+		s.feed.Refuse(from, body.Feed)
 		s.probeSoon()
 	case *wire.Envelope_Follow:
 		s.source.Unsubscribe(from)
@@ -53,20 +53,12 @@ func (s *Strand) checkHistory(from ids.Device, e *wire.Envelope) {
 	if index == 0 || e.Checksum == nil || s.replica.State().History() != e.GetHistory() {
 		return
 	}
-	if f := s.follower.Load(); from != s.courier.Leader() && (f == nil || from != f.Source()) && s.courier.Vouched()[from] == nil {
+	if from != s.courier.Leader() && !s.feed.ComesFrom(from) && s.courier.Vouched()[from] == nil {
 		return
 	}
 	if !s.replica.Expect(index, pages.Checksum(e.GetChecksum())) && e.GetVerdicts() != nil {
 		// The replica is well past a new verdict's index. Either that was long on its way, or the voters have lost commits.
-		s.once(&s.chores.recheck, func(ctx context.Context) { _, _ = s.readIndex(ctx) })
-	}
-}
-
-// checkReadIndex compares the replica with a confirmed read index, which was asked for when it was in the given state.
-func (s *Strand) checkReadIndex(before *replica.State, claim *wire.Standing) {
-	s.replica.ExpectAtLeast(before, claim.GetIndex())
-	if state := s.replica.State(); claim.Checksum != nil && state.History() == s.history() && state.History() == before.History() {
-		s.replica.Expect(claim.GetIndex(), pages.Checksum(claim.GetChecksum()))
+		s.once(&s.chores.recheck, func(ctx context.Context) { _, _ = s.reader.ReadIndex(ctx) })
 	}
 }
 
@@ -77,7 +69,7 @@ func (s *Strand) whenNameable(index uint64, fn func(index uint64)) {
 		return
 	}
 	s.spawn(func() {
-		if s.waitBriefly(s.ctx, longestCatchUp, index) {
+		if s.waitBriefly(s.ctx, txn.LongestCatchUp, index) {
 			fn(s.replica.State().Index)
 		}
 	})
@@ -88,7 +80,7 @@ func (s *Strand) newArbiter() *recovery.Arbiter {
 		Strand: s.id, Self: s.device.Self, Network: s.device.Network, Voters: s.courier, Now: s.device.Now,
 		State: s.knownState, Membership: s.membership.Load, Remember: s.remember, Move: s.move, Go: s.once, Awake: s.device.Awake,
 		CatchUp: func(ctx context.Context) error {
-			_, err := s.catchUp(ctx)
+			_, err := s.reader.CatchUp(ctx)
 			return err
 		},
 		Send: func(to ids.Device, e *wire.Envelope) { s.send(to, link.Urgent, e) },
@@ -207,7 +199,7 @@ func (s *Strand) reportLosses() {
 			return
 		}
 		// Queued writes that are being sent again are not lost.
-		draining, cancel := context.WithTimeout(ctx, longestCatchUp)
+		draining, cancel := context.WithTimeout(ctx, txn.LongestCatchUp)
 		defer cancel()
 		if s.outbox.Drain(draining) == nil {
 			_ = s.WaitApplied(draining, s.local.Own.Acknowledged()) // at worst the report lists them

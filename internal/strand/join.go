@@ -11,13 +11,11 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/join"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// errJoining holds back a device's writes until it knows when it joined. The leader would take them for a removed device's.
-var errJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
 
 func (s *Strand) newJoiner() *join.Joiner {
 	return join.New(join.Options{
@@ -27,7 +25,10 @@ func (s *Strand) newJoiner() *join.Joiner {
 			return s.remember(change)
 		},
 		Submit: func(ctx context.Context, op []byte) (join.Verdict, error) {
-			receipt, err := s.submit(ctx, s.redemption(op), false)
+			if s.Removed() {
+				return join.Verdict{}, local.ErrRemoved
+			}
+			receipt, err := s.submitter.SubmitOwn(ctx, s.redemption(op))
 			return join.Verdict{Judged: receipt.Index != 0, Position: receipt.Position, Results: receipt.Results}, err
 		},
 		Hopeless: func() bool {
@@ -79,7 +80,7 @@ func (s *Strand) Revisit(ctx context.Context, l invite.Link, memberName string) 
 	s.device.Network.SetCircle(errand, discovery.CircleOf(invited, s.device.Self))
 	defer s.device.Network.DropCircle(errand)
 	s.courier.Adopt(invited.GetCouncil())
-	_, err = s.deliver(ctx, s.redemption(roster.Redeem(l, s.device.Key, memberName)), false)
+	_, err = s.submitter.SubmitOwn(ctx, s.redemption(roster.Redeem(l, s.device.Key, memberName)))
 	return false, err
 }
 

@@ -63,9 +63,4 @@ func (s *Strand) checkMember(d ids.Device) error { return s.local.CheckMember(d)
 
 func (s *Strand) fellBehind(index uint64) { s.local.FellBehind(index) }
 
-func (s *Strand) sources(failed bool) []ids.Device { return s.local.Sources(failed) }
-
 func (s *Strand) probeSoon() { s.local.ProbeSoon() }
-
-// SaveMembership is [local.SaveMembership].
-var SaveMembership = local.SaveMembership

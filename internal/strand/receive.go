@@ -6,7 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/recovery"
@@ -29,11 +29,7 @@ func (s *Strand) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Verdicts:
 		s.courier.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Feed:
-		if f := s.follower.Load(); f == nil {
-			feed.Refuse(s.sendFollow, from, body.Feed)
-		} else if f.Feed(from, body.Feed) && body.Feed.GetNews() {
-			s.courier.Fed()
-		}
+		s.feed.Receive(from, body.Feed)
 	case *wire.Envelope_Follow:
 		s.source.Follow(from, body.Follow)
 		s.confirmSeat(from, body.Follow)
@@ -81,7 +77,7 @@ func (s *Strand) receivePeer(from ids.Device, m *wire.Peer) {
 	if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
 	} else if len(m.GetRaft()) > 0 {
-		s.need(0) // the feed has the entry that gives this device its seat, or takes it away
+		s.feed.Need(0) // the feed has the entry that gives this device its seat, or takes it away
 	} else if m.GetPing() {
 		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.device.Witness.Stamp()}}})
 	}
@@ -95,7 +91,7 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	}
 	defer done()
 	if program := call.GetRemoteRead(); program != nil {
-		return s.serveRemote(ctx, from, program, promise)
+		return s.queries.Run(ctx, from, program, promise)
 	}
 	if appeal := call.GetAppeal(); appeal != nil {
 		return s.arbiter.Rule(ctx, from, appeal), nil
@@ -104,10 +100,10 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return s.answerRollCall(ctx, from)
 	}
 	if call.GetOutline() != nil {
-		return s.serveOutline(ctx, from, call, promise)
+		return s.queries.Outline(ctx, from, call, promise)
 	}
 	if step := call.GetStep(); step != nil {
-		return s.serveStep(ctx, from, step, promise)
+		return s.queries.Step(ctx, from, step, promise)
 	}
 	if err := s.checkMember(from); err != nil {
 		return nil, err
@@ -118,15 +114,7 @@ func (s *Strand) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if s.device.Metered.Load() && s.voter.Load() == nil {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")
 	}
-	body, err := s.device.Donor.Serve(ctx, from, s.id, s.holdings(from), call.GetPages())
-	if err != nil {
-		return nil, err
-	}
-	if s.replica.State().History() != call.GetHistory() {
-		return nil, failure.New(failure.CatchingUp, "this device holds another history of the strand")
-	}
-	// The pages may be newer than the roster that admitted the request.
-	return &wire.Reply{Body: body}, s.checkMember(from)
+	return follow.ServePages(ctx, s.local, s.source, from, call)
 }
 
 // SendTicket shows a member that has lost its disk the way back. The voters call on a storage device by themselves,

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 
-	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/recovery"
@@ -70,13 +69,9 @@ func (s *Strand) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) e
 
 // copyFrom takes the pages of a device that needn't be a voter. The caller holds s.exclusive.
 func (s *Strand) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
-	defer s.copying.Store(nil)
 	if err := s.leaveHistory(ctx); err != nil {
 		return err
 	}
-	if err := s.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{from} }, AtLeast: index}); err != nil {
-		return err
-	}
 	defer s.noteRoster()
-	return s.replica.Replaced()
+	return s.copier.From(ctx, from, index)
 }

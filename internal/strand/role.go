@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline/internal/role"
+	"github.com/strandline/strandline/internal/store"
 )
 
 // Package role says what the device should be doing. The steward, a worker that any change kicks, makes it so.
@@ -34,7 +35,7 @@ func (s *Strand) perform(ctx context.Context, todo role.Task) error {
 	case role.Copy:
 		return s.copyPages(ctx)
 	case role.Outline:
-		return s.RenewOutline(ctx)
+		return s.remote.RenewOutline(ctx)
 	case role.Verify:
 		return s.verify(ctx)
 	case role.TakeSeat:
@@ -72,9 +73,10 @@ func (s *Strand) takeRole() {
 	facts := s.facts()
 	switch next, _ := role.Next(facts); {
 	case next == role.Following:
-		if s.follower.Load() == nil {
+		if s.playing != role.Following {
 			s.dropRole()
-			s.follow()
+			s.feed.Start()
+			s.playing = role.Following
 		}
 	case next != role.Voting:
 		s.dropRole()
@@ -92,14 +94,43 @@ func (s *Strand) dropRole() {
 		v.group.Close()
 		s.source.Applied()
 	}
-	if f := s.follower.Swap(nil); f != nil {
-		f.Close()
-	}
+	s.feed.Stop()
+	s.playing = role.Copying
 }
 
 // verify catches up with the quorum, which a restored or copied disk must do before it answers anything.
 func (s *Strand) verify(ctx context.Context) error {
 	s.reclaimSeat(ctx)
-	_, err := s.catchUp(ctx)
+	_, err := s.reader.CatchUp(ctx)
 	return err
 }
+
+// copyPages brings the replica up to a voter's, by pages or by the log. Meanwhile it stays readable,
+// and the device neither votes nor follows.
+func (s *Strand) copyPages(ctx context.Context) error {
+	s.exclusive.Lock()
+	defer s.exclusive.Unlock()
+	if next, _ := role.Next(s.facts()); next != role.Copying {
+		return nil
+	}
+	s.dropRole()
+	s.device.Metrics.Copies.Inc()
+	if err := s.leaveHistory(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.stopCopy.Store(&cancel)
+	go func() {
+		_ = s.replica.Advanced().Until(ctx, func() bool { return s.Removed() || s.replica.MustAbandon() }) // either way the copy is over
+		cancel()
+	}()
+	floor, err := s.floorAfterNoCopy(ctx)
+	if err != nil {
+		return err
+	}
+	return s.copier.FromVoters(ctx, floor)
+}
+
+// Repair takes the replica out of service until its pages have been checked against a peer's.
+func (s *Strand) Repair() { _ = s.replica.Damage(store.ErrDamaged) }

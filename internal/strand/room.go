@@ -10,13 +10,11 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/sequencer"
-	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -37,15 +35,6 @@ func (s *Strand) redemption(op []byte) *wire.Transaction {
 		return &wire.Transaction{Op: op}
 	}
 	return &wire.Transaction{Op: op, RoomPages: max(s.roomForCopy(), 1)}
-}
-
-// reserveCopy refuses a copy that could never be finished, and would only fill the disk.
-func (s *Strand) reserveCopy(bytes int64) error {
-	room := int64(s.replica.Pages().Extent())*pages.Size + s.device.Disk.SpareForCopy()
-	if bytes > room && bytes > store.SmallStrand {
-		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(bytes)/1e6, float64(room)/1e6)
-	}
-	return s.device.Quota.Reserve(s.id, bytes)
 }
 
 // tellRoom adds this voter's room to a message. A leader also says whether it is keeping to the receiver's.
@@ -91,7 +80,7 @@ func (v *voter) Refresh(ctx context.Context, wanted uint32) {
 
 // roomWarnings tells of a copy that doesn't fit here, and of voters that have lately said that they have little or no room left.
 func (s *Strand) roomWarnings() (warnings []string) {
-	if copying := s.copying.Load(); copying != nil && copying.NoRoom != nil {
+	if copying := s.copier.Progress(); copying != nil && copying.NoRoom != nil {
 		warnings = append(warnings, fmt.Sprintf("this device's copy can't be brought up to date: %v. Make room, or go on without a copy", copying.NoRoom))
 	}
 	head, err := s.replica.Head()

@@ -49,7 +49,7 @@ func (s *Strand) takeSeat(ctx context.Context) error {
 		return err
 	}
 	endorsement := council.Endorse(s.device.Key, s.id, s.replica.State().Config.GetCouncils())
-	receipt, err := s.submit(ctx, &wire.Transaction{Op: roster.TakeSeat(seat, endorsement)}, false)
+	receipt, err := s.submitter.SubmitOwn(ctx, &wire.Transaction{Op: roster.TakeSeat(seat, endorsement)})
 	if err != nil {
 		return err
 	}

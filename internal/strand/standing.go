@@ -17,15 +17,13 @@ func (s *Strand) heard(_ ids.Device, standing *wire.Standing) {
 			}
 		}
 	}
-	if f := s.follower.Load(); f != nil {
-		f.Poke()
-	}
+	s.feed.Poke()
 	if standing.GetLeading() {
 		if state := s.replica.State(); state.Usable() && standing.GetApplied() > 0 {
 			s.presence.Reached(standing.GetApplied(), state.Index)
 		}
 		s.outbox.Retry()
-		s.renewOutlineIfOld()
+		s.remote.RenewOutlineIfOld()
 	}
 	v := s.voter.Load()
 	switch {

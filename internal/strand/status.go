@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // salvageNotice is how long the status tells of damage that may have cost queued writes.
@@ -35,9 +36,9 @@ func (s *Strand) Status() Status {
 	state, v := s.replica.State(), s.voter.Load()
 	status := Status{
 		Ready: s.ready(), Removed: s.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
-		Leader: s.courier.Leader(), Storage: council.Devices(s.courier.Voters()), Queued: s.outbox.Waiting(), CatchUp: s.copying.Load(),
+		Leader: s.courier.Leader(), Storage: council.Devices(s.courier.Voters()), Queued: s.outbox.Waiting(), CatchUp: s.copier.Progress(),
 	}
-	if head, err := s.show(s.ctx, Stale); err == nil {
+	if head, err := s.reader.Show(s.ctx, txn.Stale); err == nil {
 		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), engine.UsedBytes(head)
 		head.Release()
 	}

@@ -9,18 +9,19 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
@@ -37,8 +38,8 @@ type Device struct {
 	Relays []string
 	// Storing is called when the device finds that it stores a strand. It must not block.
 	Storing func()
-	// RemoteReads comes from [NewRemoteReads].
-	RemoteReads *task.Turns[ids.Device]
+	// Serving comes from [txn.NewServing].
+	Serving *txn.Serving
 
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness
@@ -48,7 +49,6 @@ type Device struct {
 	OldSeats map[uint64]bool
 
 	backlogs backlogs
-	sessions txn.Sessions
 }
 
 // ErrClosed ends whatever is waiting on a strand when its node stops.
@@ -64,10 +64,15 @@ type Strand struct {
 	courier *courier.Courier
 	source  *feed.Source
 	outbox  *outbox.Outbox
-	direct  numbering
 
 	transactions *txn.Manager
-	outline      outline
+	reader       *txn.Reader
+	submitter    *txn.Submitter
+	remote       *txn.RemoteClient
+	queries      *txn.Server
+	feed         *follow.Feed
+	copier       *follow.Copier
+	playing      role.Role
 
 	ctx context.Context //nolint:containedctx // the strand's lifetime
 	// steward makes every change of role, one at a time.
@@ -78,13 +83,8 @@ type Strand struct {
 	presence *discovery.Presence
 	voting   voting
 
-	// sendFollow outlasts the followers, so that its numbers do.
-	sendFollow wire.Sender
-
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]
-	follower  atomic.Pointer[feed.Follower]
-	copying   atomic.Pointer[catchup.Progress]
 	stopCopy  atomic.Pointer[context.CancelFunc]
 	opened    atomic.Bool
 	// exclusive is held by whoever replaces the pages or changes who applies entries.
@@ -104,7 +104,7 @@ type Strand struct {
 
 // Open loads a strand. Nothing happens until Start.
 func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
-	s := &Strand{device: d, id: id, askers: map[ids.Device]asker{}, direct: newNumbering()}
+	s := &Strand{device: d, id: id, askers: map[ids.Device]asker{}}
 	s.exclusive, s.noting = task.NewLongLock(), task.NewLongLock()
 	s.steward = task.NewWorker(s.adjust)
 	l, err := local.Open(&d.Device, id, m, local.Hooks{
@@ -114,22 +114,21 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		return nil, err
 	}
 	s.local, s.log, s.replica, s.courier, s.ctx, s.membership.Load = l, l.Log, l.Replica, l.Courier, l.Context(), l.Membership
-	s.sendFollow = feed.Numbered(s.send)
-	s.transactions = txn.New(s.ctx, txnHost{s}, s.replica, d.Pool)
 	s.source = feed.NewSource(feed.SourceOptions{
 		Replica: s.replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.voter.Load() != nil },
 	})
-	s.arbiter, s.presence = s.newArbiter(), s.newPresence()
-	s.joiner = s.newJoiner()
-	s.outbox, err = outbox.Open(outbox.Options{
-		Strand: id, Disk: d.Disk, Courier: s.courier, Now: d.Now, Logger: s.log, MaySend: s.maySend,
-		Applied: s.replica.State().Position, Committed: l.Own.Note, Settled: s.settled,
-	})
+	s.feed, s.copier, s.remote = follow.NewFeed(l, s.source.Applied), follow.NewCopier(l), txn.NewRemoteClient(l)
+	s.submitter, err = txn.OpenSubmitter(l, s.feed)
 	if err != nil {
 		l.Cancel(err)
 		s.source.Close()
 		return nil, errors.Join(err, s.replica.Close())
 	}
+	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox)
+	s.queries = txn.NewServer(s.reader, d.Serving, func() bool { return s.voter.Load() != nil })
+	s.arbiter, s.presence = s.newArbiter(), s.newPresence()
+	s.joiner = s.newJoiner()
+	s.outbox, s.transactions = s.submitter.Outbox, txn.New(s.reader, s.submitter)
 	s.finishOldMove(m)
 	s.exclusive.Lock()
 	s.takeRole()
@@ -160,7 +159,7 @@ func (s *Strand) Close() error {
 	s.dropRole()
 	s.exclusive.Unlock()
 	s.local.Wait()
-	s.device.sessions.Close(s.id)
+	s.queries.Close()
 	s.source.Close()
 	s.saved.Store(s.local.SaveOwnCommits() == nil)
 	return s.replica.Close()
@@ -201,19 +200,6 @@ func (s *Strand) View() []byte {
 	return wire.Marshal(council.Renumbered(c, c.GetNumber(), council.Devices(c)...))
 }
 
-// Outbox returns the strand's queued writes.
-func (s *Strand) Outbox() *outbox.Outbox { return s.outbox }
-
-// Watcher collects the tables that commits change.
-type Watcher = replica.Watcher
-
-// Watch returns a Watcher, which the caller must Close. While one is open, the device checks that its feed is alive.
-func (s *Strand) Watch() *Watcher {
-	w := s.replica.Watch()
-	s.need(0)
-	return w
-}
-
 // Closed returns a channel that is closed once the strand is.
 func (s *Strand) Closed() <-chan struct{} { return s.ctx.Done() }
 
@@ -233,9 +219,7 @@ func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func(
 func (s *Strand) Rouse() {
 	s.courier.Forget()
 	suspended := s.device.Suspended.Load()
-	if f := s.follower.Load(); f != nil {
-		f.Pause(suspended)
-	}
+	s.feed.Pause(suspended)
 	if !suspended {
 		s.Start()
 	}
@@ -264,3 +248,9 @@ func (s *Strand) KeepsNoCopy() bool { return s.local.KeepsNoCopy() }
 
 // NoteRemoval records that the device's removal has committed.
 func (s *Strand) NoteRemoval() { s.local.NoteRemoval() }
+
+// Interrupted says that the node's last run ended without closing the strand.
+func (s *Strand) Interrupted() { s.local.Own.Forget() }
+
+// Saved reports whether a closed strand has recorded what it knew of the device's own commits.
+func (s *Strand) Saved() bool { return s.saved.Load() }

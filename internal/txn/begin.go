@@ -25,7 +25,7 @@ func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
 	case o.Level == Queued:
 		t.reading, err = m.readQueued(ctx)
 	case o.Level == Stale:
-		t.reading, err = m.host.ReadStale(ctx, OwnWritesWait)
+		t.reading, err = m.reader.Stale(ctx, OwnWritesWait)
 	case o.Level != Fresh && !m.behind():
 		err = t.beginOptimistic(ctx)
 	case o.Level == Fresh || !t.beginOnOldReplica(ctx):
@@ -48,9 +48,9 @@ func (t *Tx) beginOnOldReplica(ctx context.Context) bool {
 	if !t.options.retried || t.options.fresh != 0 {
 		return false
 	}
-	reading, err := m.host.ReadStale(ctx, 0)
+	reading, err := m.reader.Stale(ctx, 0)
 	if err == nil {
-		m.host.Warm()
+		m.warm()
 		t.reading, t.asked = reading, m.ask()
 	}
 	return err == nil
@@ -60,18 +60,18 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 	m, o, began := t.manager, &t.options, time.Now()
 	if o.fresh == 0 {
 		if t.declared() {
-			m.host.Warm()
+			m.warm()
 		}
-		if o.fresh, err = m.host.ReadIndex(ctx); err != nil {
+		if o.fresh, err = m.reader.ReadIndex(ctx); err != nil {
 			return err
 		}
 	}
-	needs := max(o.fresh, m.host.Acknowledged()) // a retry's index may be older than other transactions of this device
-	if m.host.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs) {
+	needs := max(o.fresh, m.strand.Own.Acknowledged()) // a retry's index may be older than other transactions of this device
+	if m.strand.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs) {
 		t.goRemote(needs)
 		return nil
 	}
-	if t.reading, err = m.host.ReadAt(ctx, began, needs); err == nil {
+	if t.reading, err = m.reader.freshAt(ctx, began, needs); err == nil {
 		t.reading.Env.Stale = o.Level != Fresh // a level has one label on the local replica
 	}
 	return err
@@ -95,7 +95,7 @@ func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 	}
 	// The leader must be found anyway, and its answer tells how far behind the replica is. Any transaction that
 	// isn't retried asks only as it ends, since its caller is told whether what it saw is current then.
-	if warm := m.host.Warm(); !warm && o.retried {
+	if warm := m.warm(); !warm && o.retried {
 		t.asked = m.ask()
 	}
 	wait := OwnWritesWait
@@ -112,8 +112,11 @@ func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 }
 
 func (m *Manager) readStale(ctx context.Context, wait time.Duration) (*Reading, error) {
-	if wait > 0 && m.replica.State().Index < m.host.Acknowledged() {
-		m.host.KeepClose()
+	if wait > 0 && m.replica.State().Index < m.strand.Own.Acknowledged() {
+		m.feed.PreferLeader()
 	}
-	return m.host.ReadStale(ctx, wait)
+	return m.reader.Stale(ctx, wait)
 }
+
+// warm has the next read index ready the leader for a write, and reports whether one could be sent without that.
+func (m *Manager) warm() bool { return m.strand.Removed() || m.strand.Courier.Warm() }

@@ -3,6 +3,8 @@ package txn
 import (
 	"context"
 	"time"
+
+	"github.com/strandline/strandline/internal/role"
 )
 
 // A payment never waits for a catch-up. These are the rules by which it goes to a voter instead.
@@ -27,7 +29,7 @@ type miss struct {
 // behind reports whether the replica is known not to be worth waiting for.
 func (m *Manager) behind() bool {
 	missed := m.missed.Load()
-	return m.host.Copying() || m.host.KeepsNoCopy() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < missLasts
+	return m.copying() || m.strand.KeepsNoCopy() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < missLasts
 }
 
 // reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.
@@ -39,10 +41,10 @@ func (m *Manager) reaches(ctx context.Context, index uint64) bool {
 	if m.behind() {
 		return false
 	}
-	m.host.Need(index)
+	m.feed.Need(index)
 	wait, cancel := context.WithTimeout(ctx, m.patience(index))
 	defer cancel()
-	_ = m.replica.Advanced().Until(wait, func() bool { return holds() || m.host.Copying() }) // holds tells how it ended
+	_ = m.replica.Advanced().Until(wait, func() bool { return holds() || m.copying() }) // holds tells how it ended
 	if holds() {
 		return true
 	}
@@ -53,7 +55,7 @@ func (m *Manager) reaches(ctx context.Context, index uint64) bool {
 }
 
 func (m *Manager) patience(index uint64) time.Duration {
-	switch trip := m.host.Trip(); {
+	switch trip := m.strand.Courier.Trip(); {
 	case m.gate.Closed():
 		return contendedPatience
 	case m.farFrom(index):
@@ -64,3 +66,9 @@ func (m *Manager) patience(index uint64) time.Duration {
 }
 
 func (m *Manager) farFrom(index uint64) bool { return index > m.replica.State().Index+longGap }
+
+// copying reports that no feed is about to bring the replica up to date.
+func (m *Manager) copying() bool {
+	next, _ := role.Next(m.strand.Facts())
+	return next == role.Copying || next == role.Joining
+}

@@ -30,7 +30,7 @@ type chain struct {
 
 	// delivery is set before sent is closed, unless it couldn't be; err is set before answered is.
 	sent, answered chan struct{}
-	delivery       Delivery
+	delivery       *chainDelivery
 	err            error
 }
 
@@ -79,7 +79,7 @@ func (p *place) collect(ctx context.Context, writes bool) (Receipt, error) {
 		case <-time.After(contention.PlaceTime):
 		}
 	}
-	return c.delivery.Collect(p.index, undelivered, writes)
+	return c.delivery.conclude(p.index, undelivered, writes)
 }
 
 // topicOf names a first query. See [contention.Claim].
@@ -102,13 +102,13 @@ var errLongLine = &failure.Error{
 
 // awaitPlace returns a place at the end of a chain, or nil if the transaction should run alone after all.
 func (m *Manager) awaitPlace(ctx context.Context, claim contention.Claim) (*place, error) {
-	ctx, done, err := m.host.Bind(ctx)
+	ctx, done, err := m.strand.Bind(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
 	// A chain that is already being built may be older than what this device has since shown or acknowledged.
-	claim.Needs = max(m.replica.SafeIndex(), m.host.Acknowledged())
+	claim.Needs = max(m.replica.SafeIndex(), m.strand.Own.Acknowledged())
 	ctx, cancel := context.WithTimeoutCause(ctx, longestInLine, errLongLine)
 	defer cancel()
 	return m.gate.Wait(ctx, claim, m.chaining.Kick)
@@ -131,7 +131,7 @@ func (m *Manager) sendChains() {
 }
 
 func (m *Manager) buildChain() (*chain, error) {
-	own := m.host.Acknowledged()
+	own := m.strand.Own.Acknowledged()
 	base, err := m.readStale(m.ctx, OwnWritesWait)
 	if err != nil {
 		return nil, err
@@ -179,8 +179,8 @@ func (c *chain) hasRoom() bool {
 func (m *Manager) openPlace(c *chain, topic uint64) *place {
 	r := *c.base
 	r.Snapshot.Retain()
-	m.host.Freshen(&r.Env)
-	r.Base, r.LacksOwnWrites = c.after(c.links), m.host.MayLackOwnCommits(r.Snapshot.Index)
+	m.reader.freshen(&r.Env)
+	r.Base, r.LacksOwnWrites = c.after(c.links), m.strand.Own.MayLack(r.Snapshot.Index)
 	p := &place{chain: c, reading: &r, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
 	c.open = append(c.open, p)
 	return p
@@ -208,7 +208,7 @@ func (m *Manager) sendChain(c *chain) error {
 	for i, l := range c.links {
 		txs[i], l.index = l.tx, i
 	}
-	c.delivery, c.err = m.host.PrepareChain(txs)
+	c.delivery, c.err = m.submitter.prepareChain(txs)
 	if close(c.sent); c.delivery == nil {
 		return c.err
 	}
@@ -220,8 +220,8 @@ func (m *Manager) sendChain(c *chain) error {
 			m.gate.Refuse(cause)
 		}
 	})
-	verdicts, index, err := c.delivery.Run(m.ctx)
-	c.err = err
+	c.err = c.delivery.Run(m.ctx)
+	verdicts, index := c.delivery.Verdicts()
 	conflicts, turn, rest := 0, false, time.Duration(0)
 	for _, v := range verdicts {
 		rest = max(rest, time.Duration(v.GetRestMs())*time.Millisecond)
@@ -230,7 +230,7 @@ func (m *Manager) sendChain(c *chain) error {
 		}
 	}
 	if slices.ContainsFunc(c.links, func(l chainLink) bool { return l.fresh }) {
-		m.gate.RetriesTake(m.host.Trip() * 3 / 5) // for a read index
+		m.gate.RetriesTake(m.strand.Courier.Trip() * 3 / 5) // for a read index
 	}
 	m.gate.Answered(conflicts, turn)
 	close(c.answered)
@@ -244,7 +244,7 @@ func (m *Manager) sendChain(c *chain) error {
 func (m *Manager) awaitRound(ctx context.Context, index uint64, rest time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, courier.GiveUpAfter+time.Second, replica.ErrCopying) // after any search has failed
 	defer cancel()
-	m.host.Need(index)
+	m.feed.Need(index)
 	if rest > 0 && !task.Sleep(ctx, rest) {
 		return context.Cause(ctx)
 	}

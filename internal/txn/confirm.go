@@ -19,7 +19,7 @@ func (m *Manager) confirm(ctx context.Context, r *Reading, tx *wire.Transaction,
 	}
 	answered := q.answered
 	// A change that arrives within this time was committed before the leader was asked, so the answer needn't be awaited.
-	surelyEarlier := m.host.Trip() * 3 / 5
+	surelyEarlier := m.strand.Courier.Trip() * 3 / 5
 	check := recheck{held: Receipt{Position: r.Env.Position, Index: r.Snapshot.Index}, tried: r.Snapshot.Index}
 	if r.Base.Provisional {
 		check = recheck{}
@@ -43,13 +43,13 @@ func (m *Manager) confirm(ctx context.Context, r *Reading, tx *wire.Transaction,
 			if q.err != nil {
 				return Receipt{}, q.err
 			}
-			if m.host.Copying() || r.Snapshot.Abandoned() || m.farFrom(q.index) {
-				return m.host.Submit(ctx, tx, false)
+			if m.copying() || r.Snapshot.Abandoned() || m.farFrom(q.index) {
+				return m.submitter.submit(ctx, tx, false)
 			}
-			m.host.Need(q.index)
+			m.feed.Need(q.index)
 			fresh, answered, stalled = q.index, nil, time.After(OwnWritesWait)
 		case <-stalled: // the replica is slow, or can't run the program
-			return m.host.Submit(ctx, tx, false)
+			return m.submitter.submit(ctx, tx, false)
 		case <-ctx.Done():
 			return Receipt{}, context.Cause(ctx)
 		}
@@ -72,7 +72,7 @@ func (m *Manager) replay(ctx context.Context, program []byte, c *recheck) {
 		return
 	}
 	defer head.Release()
-	env, err := m.host.Env(head)
+	env, err := m.reader.env(head, m.strand.Device.Self)
 	if err != nil || head.Index <= c.tried {
 		return
 	}

@@ -89,7 +89,7 @@ func (t *Tx) moveTo(ctx context.Context, record engine.Record, p *place) error {
 // resumeAlone prefers the replica's present state, since the wait has made the transaction's own snapshot old.
 func (t *Tx) resumeAlone(ctx context.Context, record engine.Record) error {
 	m := t.manager
-	if present, err := m.host.ReadAt(ctx, time.Now(), t.options.fresh); err == nil {
+	if present, err := m.reader.freshAt(ctx, time.Now(), t.options.fresh); err == nil {
 		if resumed, err := m.pool.Resume(ctx, record, present.Base, present.Env); err == nil {
 			t.reading.Release()
 			t.reading, t.local = present, resumed

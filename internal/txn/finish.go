@@ -31,7 +31,7 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Index: index}, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
 	}
 	m, began, tx := t.manager, time.Now(), t.transaction(t.local.Program(write), write)
-	receipt, err := m.host.Track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
+	receipt, err := m.submitter.track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
 	misread := conflict && !t.local.IsGuard(failure.From(err).Statement)
@@ -44,7 +44,7 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	}
 	if conflict {
 		m.conflicted.Store(true)
-		m.host.KeepClose()
+		m.feed.PreferLeader()
 		t.awaitVerdictsState(ctx, began, receipt.Index)
 	}
 	return receipt, err
@@ -108,7 +108,7 @@ func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Rec
 	case unreached != nil:
 		return Receipt{}, unreached
 	case write:
-		return m.host.Submit(ctx, tx, true)
+		return m.submitter.submit(ctx, tx, true)
 	case fresh != 0 && r.Snapshot.Covers(fresh) && !r.Base.Provisional:
 		return Receipt{Position: r.Env.Position, Index: fresh}, nil
 	}
@@ -135,7 +135,7 @@ func (t *Tx) awaitVerdictsState(ctx context.Context, began time.Time, index uint
 	switch t.options.Level {
 	case Fresh: // it waits when it begins
 	case Stale:
-		if r, err := t.manager.host.ReadAt(ctx, began, index); err == nil {
+		if r, err := t.manager.reader.freshAt(ctx, began, index); err == nil {
 			r.Release()
 		}
 	default:
@@ -145,7 +145,7 @@ func (t *Tx) awaitVerdictsState(ctx context.Context, began time.Time, index uint
 
 // finishRemote needs the leader only for writes, since a voter shows fresh, committed data.
 func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
-	r, host := t.remote, t.manager.host
+	r, submitter := t.remote, t.manager.submitter
 	if !commit && r.deferred > r.Statements() {
 		_ = r.flush(ctx) // the decision rested on their success
 	}
@@ -157,7 +157,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	}
 	tx := t.transaction(r.Program(true), true)
 	t.release()
-	receipt, err := host.Track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return host.Submit(ctx, tx, true) })
+	receipt, err := submitter.track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return submitter.submit(ctx, tx, true) })
 	if err == nil {
 		return receipt, r.Committed(receipt.Results)
 	}

@@ -29,8 +29,8 @@ const (
 func (t *Tx) foresee(ctx context.Context) bool {
 	m := t.manager
 	// An application whose transactions overlap must be ready for conflicts. Any other relies on seeing its last commit.
-	eager := t.options.Level == Chained && m.pending.overlapping() && !m.misread.Load()
-	if !m.conflicted.Load() && (!eager || m.replica.State().Index >= m.host.Acknowledged()) {
+	eager := t.options.Level == Chained && m.submitter.pending.overlapping() && !m.misread.Load()
+	if !m.conflicted.Load() && (!eager || m.replica.State().Index >= m.strand.Own.Acknowledged()) {
 		return false
 	}
 	ask := func() {
@@ -70,7 +70,7 @@ func (m *Manager) awaitFlip(ctx context.Context, guard engine.Statement, waiting
 	ctx, cancel := context.WithTimeout(ctx, OwnWritesWait)
 	defer cancel()
 	for ctx.Err() == nil {
-		advanced, answered := m.replica.Advanced().Next(), m.pending.answered.Next()
+		advanced, answered := m.replica.Advanced().Next(), m.submitter.pending.answered.Next()
 		if o := m.outlook(ctx, guard); o != flips {
 			return o
 		}
@@ -86,14 +86,14 @@ func (m *Manager) awaitFlip(ctx context.Context, guard engine.Statement, waiting
 
 // outlook compares a query's yes or no on the replica's head with its answer after the pending writes.
 func (m *Manager) outlook(ctx context.Context, guard engine.Statement) outlook {
-	own := m.host.Acknowledged()
+	own := m.strand.Own.Acknowledged()
 	head, err := m.replica.Head()
 	if err != nil {
 		return unknown
 	}
 	defer head.Release()
-	programs, latest := m.pending.after(head.Index)
-	env, err := m.host.Env(head)
+	programs, latest := m.submitter.pending.after(head.Index)
+	env, err := m.reader.env(head, m.strand.Device.Self)
 	if err != nil || len(programs) == 0 || len(programs) > maxForeseen || latest < own {
 		return unknown
 	}

@@ -41,7 +41,7 @@ func (m *Manager) link(c *chain, p *place) {
 // extend rehearses more links on top of others, and reports false if one conflicts.
 func (m *Manager) extend(c *chain, links []chainLink, more ...chainLink) ([]chainLink, bool) {
 	env := c.base.Env
-	m.host.Freshen(&env)
+	m.reader.freshen(&env)
 	for _, l := range more {
 		l.changes = changesAfter(links)
 		if !l.tx.GetDoomed() {

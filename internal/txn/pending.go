@@ -26,13 +26,6 @@ type pendingWrite struct {
 	index   uint64 // 0 until it has committed
 }
 
-// Sending notes a write of any kind that is about to leave the device.
-// The caller passes settle the log index at which it committed, or 0 if it is not known to have.
-func (m *Manager) Sending(program []byte) (settle func(index uint64)) {
-	w := m.pending.add(program)
-	return func(index uint64) { m.pending.settle(w, index, m.replica.State().Index) }
-}
-
 // add notes a write that is about to be sent. The caller must pass it to settle.
 func (p *pending) add(program []byte) *pendingWrite {
 	p.mu.Lock()

@@ -22,9 +22,9 @@ type question struct {
 func (m *Manager) ask() *question {
 	ctx, cancel := context.WithCancel(m.ctx)
 	q := &question{asked: time.Now(), cancel: cancel, answered: make(chan struct{})}
-	m.host.Spawn(func() {
+	m.strand.Go(func() {
 		defer close(q.answered)
-		q.index, q.err = m.host.ReadIndex(ctx)
+		q.index, q.err = m.reader.ReadIndex(ctx)
 		q.ended = time.Now()
 	})
 	return q
@@ -60,9 +60,9 @@ func (q *question) drop() {
 func (m *Manager) whileQuorum(ctx context.Context) (_ context.Context, stop func()) {
 	const late = 500 * time.Millisecond // which leaves a search time to fail within five seconds
 	ctx, cancel := context.WithCancelCause(ctx)
-	m.host.Spawn(func() {
+	m.strand.Go(func() {
 		for task.Sleep(ctx, late) {
-			if _, err := m.host.ReadIndex(ctx); err != nil {
+			if _, err := m.reader.ReadIndex(ctx); err != nil {
 				cancel(err)
 			}
 		}

@@ -37,11 +37,11 @@ type forecasts struct {
 // readQueued is a stale read, with the queued writes that the snapshot lacks run on top of it.
 func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 	// The outbox comes first. A write that has left it by then is one of the commits that the stale read waits for.
-	writes, err := m.host.Prospects()
+	writes, err := m.submitter.Outbox.Prospects()
 	if err != nil {
 		return nil, err
 	}
-	r, err := m.host.ReadStale(ctx, OwnWritesWait)
+	r, err := m.reader.Stale(ctx, OwnWritesWait)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 		} else if judged {
 			continue
 		}
-		m.host.Freshen(&env)
+		m.reader.freshen(&env)
 		env.Position = r.Env.Position + uint64(o.included)
 		budget := sequencer.Budget
 		budget.MaxDirtyPages = maxForecastPages

@@ -34,7 +34,7 @@ type remote struct {
 
 func (t *Tx) goRemote(readIndex uint64) {
 	var env engine.Env
-	t.manager.host.Freshen(&env)
+	t.manager.reader.freshen(&env)
 	t.remote = &remote{Proxy: engine.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, needs: readIndex}
 }
 
@@ -115,14 +115,14 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 		var stop func()
 		ctx, stop = r.manager.whileQuorum(ctx) // so that the silence and the search after it aren't waited for in turn
 		defer stop()
-		reply, err = r.manager.host.AskVoter(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
-		if !Passing(err) || ctx.Err() != nil {
+		reply, err = r.manager.client.askSession(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
+		if !passing(err) || ctx.Err() != nil {
 			return reply, err
 		}
 		r.hangUp()
 	}
 	step := &wire.Step{Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe)}
-	reply, voter, session, err := r.manager.host.AskAny(ctx, step)
+	reply, voter, session, err := r.manager.client.openSession(ctx, step)
 	if err == nil {
 		r.voter, r.session, r.position, r.needs = voter, session, reply.GetPosition(), max(r.needs, reply.GetIndex())
 	}
@@ -136,15 +136,15 @@ func (r *remote) hangUp() {
 	}
 	voter, step := r.voter, &wire.Step{Session: r.session}
 	r.session = 0
-	r.manager.host.Spawn(func() {
+	r.manager.strand.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		_, _ = r.manager.host.AskVoter(ctx, voter, step)
+		_, _ = r.manager.client.askSession(ctx, voter, step)
 	})
 }
 
-// Passing reports whether another voter might do better than one that gave err.
-func Passing(err error) bool {
+// passing reports whether another voter might do better than one that gave err.
+func passing(err error) bool {
 	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
 		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal) || errors.Is(err, failure.SnapshotExpired)
 }

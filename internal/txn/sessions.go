@@ -21,21 +21,21 @@ const (
 	sessionIdle          = 10 * time.Second
 )
 
-// Sessions holds, between their steps, the transactions that a node runs for other devices.
+// sessions holds, between their steps, the transactions that a node runs for other devices.
 // The zero value is ready, and it is safe for concurrent use.
-type Sessions struct {
+type sessions struct {
 	mu   sync.Mutex
 	idle []*session // oldest first
 }
 
-// Caller is a device in a strand.
-type Caller struct {
+// caller is a device in a strand.
+type caller struct {
 	Strand ids.Strand
 	Device ids.Device
 }
 
 type session struct {
-	Caller
+	caller
 	id      uint64
 	reading *Reading
 	tx      *engine.Tx
@@ -50,7 +50,7 @@ func (s *session) close() {
 var errNoSession = failure.New(failure.CatchingUp, "the storage member no longer holds this transaction")
 
 // Serve answers a step. reading is the snapshot for a step that opens a session, and otherwise nil.
-func (t *Sessions) Serve(ctx context.Context, pool *engine.Pool, from Caller, step *wire.Step, reading *Reading) (*wire.Reply, error) {
+func (t *sessions) Serve(ctx context.Context, pool *engine.Pool, from caller, step *wire.Step, reading *Reading) (*wire.Reply, error) {
 	var s *session
 	if reading == nil {
 		s = t.take(named(from, step.GetSession()))
@@ -60,7 +60,7 @@ func (t *Sessions) Serve(ctx context.Context, pool *engine.Pool, from Caller, st
 			return nil, err
 		}
 		reading.Snapshot.Retain()
-		s = &session{Caller: from, id: step.GetSession(), reading: reading, tx: tx}
+		s = &session{caller: from, id: step.GetSession(), reading: reading, tx: tx}
 	}
 	if s == nil {
 		return nil, errNoSession
@@ -76,20 +76,20 @@ func (t *Sessions) Serve(ctx context.Context, pool *engine.Pool, from Caller, st
 }
 
 // End closes a session, if it is still there.
-func (t *Sessions) End(from Caller, id uint64) { t.drop(named(from, id)) }
+func (t *sessions) End(from caller, id uint64) { t.drop(named(from, id)) }
 
-func named(from Caller, id uint64) func(*session) bool {
-	return func(s *session) bool { return s.Caller == from && s.id == id }
+func named(from caller, id uint64) func(*session) bool {
+	return func(s *session) bool { return s.caller == from && s.id == id }
 }
 
 // take removes the oldest session that matches, if any does.
-func (t *Sessions) take(matches func(*session) bool) *session {
+func (t *sessions) take(matches func(*session) bool) *session {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.takeLocked(matches)
 }
 
-func (t *Sessions) takeLocked(matches func(*session) bool) *session {
+func (t *sessions) takeLocked(matches func(*session) bool) *session {
 	i := slices.IndexFunc(t.idle, matches)
 	if i < 0 {
 		return nil
@@ -101,7 +101,7 @@ func (t *Sessions) takeLocked(matches func(*session) bool) *session {
 }
 
 // keep holds a session for its next step. Room is made at its own device's cost first.
-func (t *Sessions) keep(s *session) {
+func (t *sessions) keep(s *session) {
 	if s.tx.Err() != nil || s.tx.Size() > maxSessionBytes {
 		s.close()
 		return
@@ -127,13 +127,13 @@ func (t *Sessions) keep(s *session) {
 	}
 }
 
-func (t *Sessions) drop(matches func(*session) bool) {
+func (t *sessions) drop(matches func(*session) bool) {
 	for s := t.take(matches); s != nil; s = t.take(matches) {
 		s.close()
 	}
 }
 
 // Close ends a strand's sessions. None of its steps may be running.
-func (t *Sessions) Close(strand ids.Strand) {
+func (t *sessions) Close(strand ids.Strand) {
 	t.drop(func(s *session) bool { return s.Strand == strand })
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/strandline/strandline/internal/contention"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/follow"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
 )
@@ -59,12 +61,15 @@ type Options struct {
 
 // Manager holds what a device's transactions in one strand share. It is safe for concurrent use.
 type Manager struct {
-	ctx     context.Context //nolint:containedctx // the strand's lifetime
-	host    Host
-	replica *replica.Replica
-	pool    *engine.Pool
+	ctx       context.Context //nolint:containedctx // the strand's lifetime
+	strand    *local.Strand
+	reader    *Reader
+	submitter *Submitter
+	client    *RemoteClient
+	feed      *follow.Feed
+	replica   *replica.Replica
+	pool      *engine.Pool
 
-	pending   pending
 	gate      contention.Gate[*place]
 	openings  openings
 	forecasts forecasts
@@ -77,9 +82,13 @@ type Manager struct {
 	missed atomic.Pointer[miss]
 }
 
-// New returns a Manager whose background work ends with ctx.
-func New(ctx context.Context, host Host, r *replica.Replica, pool *engine.Pool) *Manager {
-	m := &Manager{ctx: ctx, host: host, replica: r, pool: pool}
+// New returns a Manager whose background work ends with the strand.
+func New(reader *Reader, submitter *Submitter) *Manager {
+	s := reader.Strand
+	m := &Manager{
+		ctx: s.Context(), strand: s, replica: s.Replica, pool: s.Device.Pool,
+		reader: reader, submitter: submitter, client: reader.remote, feed: reader.feed,
+	}
 	m.chaining = task.NewWorker(m.sendChains)
 	return m
 }

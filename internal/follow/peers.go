@@ -1,4 +1,4 @@
-package strand
+package follow
 
 import (
 	"context"
@@ -6,11 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/catchup"
-	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -27,7 +26,7 @@ const (
 // peerDonors are the devices that may spare storage and the relays during one copy. They are used only over direct paths:
 // through a relay they would escape the queue that keeps a crowd from sharing it out.
 type peerDonors struct {
-	strand *Strand
+	strand *local.Strand
 
 	mu      sync.Mutex
 	devices []ids.Device // the latest first
@@ -37,7 +36,7 @@ type peerDonors struct {
 func (p *peerDonors) consider(ctx context.Context, devices []ids.Device) {
 	s := p.strand
 	for _, d := range devices[:min(len(devices), maxPeerDonors)] {
-		s.spawn(func() { p.greet(ctx, d) })
+		s.Go(func() { p.greet(ctx, d) })
 	}
 }
 
@@ -46,8 +45,8 @@ func (p *peerDonors) greet(ctx context.Context, d ids.Device) {
 	defer cancel()
 	s := p.strand
 	for range greetings {
-		reply, err := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: s.history()}, nil)
-		if state := s.replica.State(); err != nil || reply.GetHistory() != s.history() || reply.GetIndex() <= state.Index && !state.Diverged {
+		reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: s.History()})
+		if state := s.Replica.State(); err != nil || reply.GetHistory() != s.History() || reply.GetIndex() <= state.Index && !state.Diverged {
 			return
 		}
 	}
@@ -61,10 +60,10 @@ func (p *peerDonors) greet(ctx context.Context, d ids.Device) {
 func (p *peerDonors) list() (devices []ids.Device) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	own := p.strand.fellows(p.strand.device.Self)
+	own := fellows(p.strand.Replica.State().Roster, p.strand.Device.Self)
 	for _, d := range p.devices {
 		switch {
-		case p.strand.device.Network.Path(d).Kind != link.Direct:
+		case p.strand.Device.Network.Path(d).Kind != link.Direct:
 		case own(d):
 			devices = slices.Insert(devices, 0, d)
 		default:
@@ -75,10 +74,11 @@ func (p *peerDonors) list() (devices []ids.Device) {
 }
 
 // otherOwnDevices lists the member's other devices that are not storage.
-func (s *Strand) otherOwnDevices() (devices []ids.Device) {
-	if r := s.replica.State().Roster; r != nil {
-		for _, d := range r.DevicesOf(r.Devices[s.device.Self].Member) {
-			if !d.Storage && d.ID != s.device.Self {
+func (p *peerDonors) otherOwnDevices() (devices []ids.Device) {
+	s := p.strand
+	if r := s.Replica.State().Roster; r != nil {
+		for _, d := range r.DevicesOf(r.Devices[s.Device.Self].Member) {
+			if !d.Storage && d.ID != s.Device.Self {
 				devices = append(devices, d.ID)
 			}
 		}
@@ -86,22 +86,7 @@ func (s *Strand) otherOwnDevices() (devices []ids.Device) {
 	return devices
 }
 
-// holdings is what this device offers one that is catching up.
-func (s *Strand) holdings(to ids.Device) catchup.Holdings {
-	r := s.replica.State().Roster
-	return catchup.Holdings{
-		Head: func() *store.Snapshot {
-			head, _ := s.replica.Head() // nil says that it can't serve
-			return head.Snapshot
-		},
-		Log:      feed.Backlog{Replica: s.replica, From: s.replica.State().LogFrom(to)},
-		Peers:    func() []ids.Device { return s.source.Refer(s.fellows(to)) },
-		Pressing: r != nil && r.Devices[to].Storage,
-	}
-}
-
 // fellows returns a test for the devices of the same member as d.
-func (s *Strand) fellows(d ids.Device) func(ids.Device) bool {
-	r := s.replica.State().Roster
+func fellows(r *roster.Roster, d ids.Device) func(ids.Device) bool {
 	return func(other ids.Device) bool { return r != nil && r.Devices[other].Member == r.Devices[d].Member }
 }

@@ -1,0 +1,172 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// meteredAllowance is how much of one copy may be fetched on a metered network.
+	meteredAllowance = 8 << 20
+	// meteredCalls may be in flight there. Replies count as they arrive, so a full pipeline would carry on far past the allowance.
+	meteredCalls = 2
+)
+
+// Copier replaces a replica's pages with another device's. One copy runs at a time, while nothing else changes the replica.
+type Copier struct {
+	*local.Strand
+	progress atomic.Pointer[catchup.Progress]
+}
+
+// NewCopier returns an idle Copier.
+func NewCopier(c *local.Strand) *Copier { return &Copier{Strand: c} }
+
+// Progress describes the copy that is running, or is nil.
+func (c *Copier) Progress() *catchup.Progress { return c.progress.Load() }
+
+// FromVoters brings the replica up to a voter's, and at least to a log index, by pages or by the log.
+// Meanwhile it stays readable.
+func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
+	c.progress.Store(new(catchup.Progress))
+	defer c.progress.Store(nil)
+	err := c.fetch(ctx, catchup.Options{
+		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
+		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand},
+	})
+	if err == nil {
+		c.Copied()
+	}
+	return err
+}
+
+// From takes the pages of a device that needn't be a voter, as of a log index or later.
+func (c *Copier) From(ctx context.Context, donor ids.Device, index uint64) error {
+	defer c.progress.Store(nil)
+	if err := c.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{donor} }, AtLeast: index}); err != nil {
+		return err
+	}
+	return c.Replica.Replaced()
+}
+
+// catchingUp is the replica as package catchup sees it.
+type catchingUp struct {
+	feed.Backlog
+	strand *local.Strand
+}
+
+// Applied offers the log only to a device that would take it from the feed. One with a seat gets it from Raft.
+func (c catchingUp) Applied() uint64 {
+	facts := c.strand.Facts()
+	if !facts.Continuable() || facts.Seated() {
+		return 0
+	}
+	return facts.Replica.Index
+}
+
+func (c catchingUp) Installed() error {
+	s := c.strand
+	if err := s.Replica.Replaced(); err != nil {
+		return err
+	}
+	if s.Membership().GetLink() == "" {
+		return nil
+	}
+	// A first copy can't be older than anything that this device has shown.
+	return s.Remember(func(m *wire.Membership) { m.Link, m.VerifiedDisk = "", s.Device.Witness.Disk() })
+}
+
+// lowestAcceptable is the least index that keeps this device's positions from moving backwards.
+func (c *Copier) lowestAcceptable() uint64 {
+	state := c.Replica.State()
+	lowest := c.Courier.Voters().GetEpoch()<<council.EpochShift + 1
+	if state.Diverged {
+		return lowest
+	}
+	lowest = max(lowest, state.Index, c.MustReach(), c.Replica.Log().State().GetCommit())
+	if state.Roster == nil {
+		lowest = max(lowest, c.Own.Acknowledged()) // its own redemption
+	}
+	return lowest
+}
+
+// fetch catches up over the bulk lane, and shows its progress.
+func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
+	var metered, direct, all atomic.Int64 // bytes of replies
+	peers := &peerDonors{strand: c.Strand}
+	callOwn := sync.OnceFunc(func() { peers.consider(ctx, peers.otherOwnDevices()) })
+	o.Untrusted, o.Referred = peers.list, func(devices []ids.Device) { peers.consider(ctx, devices) }
+	o.Progress = func(p catchup.Progress) {
+		p.Direct = uint64(float64(p.Done) * float64(direct.Load()) / float64(max(all.Load(), 1)))
+		if c.progress.Store(&p); !p.Waiting && p.Total-p.Done > worthAPeer {
+			callOwn()
+		}
+	}
+	o.Reserve = c.reserveCopy
+	turns := semaphore.NewWeighted(meteredCalls)
+	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
+		if c.Device.Metered.Load() {
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return nil, err
+			}
+			defer turns.Release(1)
+		}
+		err := c.Device.NetworkChanged.Until(ctx, func() bool {
+			return !c.Device.Suspended.Load() && (!c.Device.Metered.Load() || metered.Load() < meteredAllowance)
+		})
+		if err != nil {
+			return nil, err
+		}
+		reply, err := c.Call(ctx, peer, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: c.History()})
+		size := int64(len(reply.GetBody()))
+		if all.Add(size); c.Device.Network.Path(peer).Kind == link.Direct {
+			direct.Add(size)
+		}
+		if c.Device.Metered.Load() {
+			metered.Add(size)
+		}
+		return reply.GetBody(), err
+	}
+	_, err := catchup.Fetch(ctx, c.Replica.Pages(), o)
+	return err
+}
+
+// donors lists the voters, with the leader last since it has other work.
+func (c *Copier) donors() []ids.Device {
+	voters, leader := c.Sources(false), c.Courier.Leader()
+	if i := slices.Index(voters, leader); i >= 0 {
+		voters = append(slices.Delete(voters, i, i+1), leader)
+	}
+	return voters
+}
+
+// reserveCopy refuses a copy that could never be finished, and would only fill the disk.
+func (c *Copier) reserveCopy(bytes int64) error {
+	room := int64(c.Replica.Pages().Extent())*pages.Size + c.Device.Disk.SpareForCopy()
+	if bytes > room && bytes > store.SmallStrand {
+		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(bytes)/1e6, float64(room)/1e6)
+	}
+	return c.Device.Quota.Reserve(c.ID, bytes)
+}
+
+// Stuck reports whether the replica is held up by a full disk, a long copy or a metered network,
+// rather than by a queue at the voters.
+func (c *Copier) Stuck() bool {
+	const shortCopy = 32 << 20 // bytes
+	p := c.progress.Load()
+	return c.Replica.Full() || p != nil && (p.Total > shortCopy || c.Device.Metered.Load())
+}

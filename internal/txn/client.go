@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// remoteTimeout covers a remote read's wait for a quorum and its run.
+	remoteTimeout = courier.GiveUpAfter + sequencer.MaxTime
+	// hedgeAfter is when a remote read also asks the next storage member.
+	hedgeAfter = time.Second
+)
+
+// RemoteClient has SQL run on the voters, and keeps the outline of a device that has no copy. It is safe for concurrent use.
+type RemoteClient struct {
+	*local.Strand
+	renewed  atomic.Int64 // when the outline was fetched, in Unix seconds
+	renewing atomic.Bool
+}
+
+// NewRemoteClient returns a strand's client.
+func NewRemoteClient(strand *local.Strand) *RemoteClient { return &RemoteClient{Strand: strand} }
+
+// Run runs a read-only program, fresh, on a storage member.
+func (c *RemoteClient) Run(ctx context.Context, program []byte) (Receipt, error) {
+	call := func(ids.Device) *wire.Call { return &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: program}} }
+	reply, _, err := c.askAny(ctx, call)
+	return receiptOf(reply.GetPosition(), reply.GetIndex(), reply.GetBody(), err)
+}
+
+// openSession has the voters open a session with a step until one answers, and returns the session that did.
+func (c *RemoteClient) openSession(ctx context.Context, step *wire.Step) (*wire.Reply, ids.Device, uint64, error) {
+	reply, answered, err := c.askAny(ctx, c.stepCall(step))
+	return reply, answered.voter, answered.call.GetStep().GetSession(), err
+}
+
+// askSession puts a step to a session that is open.
+func (c *RemoteClient) askSession(ctx context.Context, voter ids.Device, step *wire.Step) (*wire.Reply, error) {
+	ctx, done, err := c.Bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	reply, _, err := c.ask(ctx, c.stepCall(step), []ids.Device{voter}, 0)
+	return reply, err
+}
+
+// stepCall gives a read index only to the leader. An index alone doesn't prove that any other voter is current.
+// Each call opens a session of its own: a voter that is asked twice pins two snapshots, and only one is the answer's.
+func (c *RemoteClient) stepCall(step *wire.Step) callFor {
+	return func(to ids.Device) *wire.Call {
+		own := proto.CloneOf(step)
+		if own.History = c.History(); to != c.Courier.Leader() {
+			own.Needs = 0
+		}
+		if own.GetOpen() {
+			own.Session = ids.Nonce()
+		}
+		return &wire.Call{Request: &wire.Call_Step{Step: own}}
+	}
+}
+
+// callFor makes the call for one voter.
+type callFor func(to ids.Device) *wire.Call
+
+// attempt is one call to one voter.
+type attempt struct {
+	voter ids.Device
+	call  *wire.Call
+}
+
+// askAny calls the leader, and the other voters in turn if it fails or falls silent, until one gives a real answer.
+func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply, answered attempt, _ error) {
+	ctx, done, err := c.Bind(ctx)
+	if err != nil {
+		return nil, answered, err
+	}
+	defer done()
+	if c.Removed() {
+		return nil, answered, local.ErrRemoved
+	}
+	began := time.Now()
+	if err := c.Courier.Find(ctx); err != nil {
+		return nil, answered, err
+	}
+	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watch := time.AfterFunc(hedgeAfter/2-time.Since(began), func() {
+		if _, err := c.Courier.ReadIndex(ctx); err != nil {
+			cancel(err)
+		}
+	})
+	defer watch.Stop()
+	// The leader is asked again last, in case only a message was lost.
+	leader := c.Courier.Leader()
+	others := slices.DeleteFunc(c.Sources(false), func(d ids.Device) bool { return d == leader })
+	reply, answered, err := c.ask(ctx, call, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
+	if errors.Is(err, failure.Removed) { // the voter has said so of a fresh state
+		c.NoteRemoval()
+	}
+	return reply, answered, err
+}
+
+// ask calls each target when the one before has failed or fallen silent. It gives up at the first silence after patience.
+func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.Device, patience time.Duration) (*wire.Reply, attempt, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		reply *wire.Reply
+		to    attempt
+		err   error
+	}
+	results, giveUp := make(chan result, len(targets)), time.Now().Add(patience)
+	silence := time.NewTimer(hedgeAfter)
+	defer silence.Stop()
+	promised := func(within time.Duration) { silence.Reset(max(within, hedgeAfter)) }
+	var last result
+	for waiting := 0; waiting > 0 || len(targets) > 0; {
+		if len(targets) > 0 {
+			silence.Reset(hedgeAfter)
+			go func(to ids.Device) {
+				call := callFor(to)
+				reply, err := c.Device.Call(ctx, to, link.Steady, c.ID, call, promised)
+				results <- result{reply, attempt{to, call}, err}
+			}(targets[0])
+			targets, waiting = targets[1:], waiting+1
+		}
+		select {
+		case last = <-results:
+			waiting--
+			if !passing(last.err) || ctx.Err() != nil {
+				return last.reply, last.to, last.err
+			}
+		case <-silence.C:
+			if time.Now().After(giveUp) {
+				return nil, last.to, failure.New(failure.NoQuorum, "no storage member answered the read")
+			}
+			silence.Reset(hedgeAfter)
+		}
+	}
+	return last.reply, last.to, last.err
+}

@@ -1,0 +1,54 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A device that keeps no copy has an empty replica, and runs its SQL on voters. In place of the roster it keeps
+// an outline of that, which it renews when it is in touch with the voters anyway.
+
+// outlineLasts is how long a device goes on using the strand before it renews its outline.
+const outlineLasts = 10 * time.Minute
+
+// AskOutline asks a voter for the part of the present roster that this device needs, or for all of it.
+func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Roster, encoded []byte, _ error) {
+	reply, _, err := c.askAny(ctx, func(ids.Device) *wire.Call {
+		return &wire.Call{Request: &wire.Call_Outline{Outline: &wire.Outline{Whole: whole}}, History: c.History()}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := roster.FromOutline(reply.GetBody())
+	return r, reply.GetBody(), err
+}
+
+// RenewOutline is what catching up means for a device that keeps no copy.
+func (c *RemoteClient) RenewOutline(ctx context.Context) error {
+	r, encoded, err := c.AskOutline(ctx, false)
+	if err != nil {
+		return err
+	}
+	err = c.Remember(func(m *wire.Membership) { m.Outline, m.Relays, m.Link = encoded, r.Relays, "" })
+	c.renewed.Store(time.Now().Unix())
+	c.SetOutline(r)
+	return err
+}
+
+// RenewOutlineIfOld is called when a leader has just answered.
+func (c *RemoteClient) RenewOutlineIfOld() {
+	if !c.KeepsNoCopy() || c.Outline() == nil || time.Since(time.Unix(c.renewed.Load(), 0)) < outlineLasts {
+		return
+	}
+	c.Once(&c.renewing, func(ctx context.Context) {
+		if c.RenewOutline(ctx) != nil {
+			task.Sleep(ctx, local.LastRetry)
+		}
+	})
+}

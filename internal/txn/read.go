@@ -1,0 +1,244 @@
+package txn
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/follow"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// LongestCatchUp is how long a request waits for the replica.
+const LongestCatchUp = 3 * courier.GiveUpAfter
+
+// Reader shows the local replica at the levels [Fresh] and [Stale]. It is safe for concurrent use.
+type Reader struct {
+	*local.Strand
+	feed      *follow.Feed
+	copier    *follow.Copier
+	remote    *RemoteClient
+	outbox    *outbox.Outbox
+	recalling atomic.Bool
+}
+
+// NewReader returns a Reader that waits for the given feed and copier, and has the outbox check its commits if the voters have lost one.
+func NewReader(strand *local.Strand, feed *follow.Feed, copier *follow.Copier, remote *RemoteClient, own *outbox.Outbox) *Reader {
+	return &Reader{Strand: strand, feed: feed, copier: copier, remote: remote, outbox: own}
+}
+
+// Fresh returns a snapshot with every commit acknowledged, to anyone, before the call.
+func (r *Reader) Fresh(ctx context.Context) (*Reading, error) { return r.freshAt(ctx, time.Now(), 0) }
+
+// freshAt is Fresh for a caller that asked for a read index at began.
+func (r *Reader) freshAt(ctx context.Context, began time.Time, index uint64) (*Reading, error) {
+	return r.readFresh(ctx, r.Device.Self, began, index)
+}
+
+// readFresh shows a device the replica once that has reached a read index. It asks for one if index is 0.
+func (r *Reader) readFresh(ctx context.Context, reader ids.Device, began time.Time, index uint64) (*Reading, error) {
+	if r.KeepsNoCopy() {
+		return nil, r.errNoCopy()
+	}
+	ctx, done, err := r.Bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if index != 0 && r.Verified() {
+		err = r.finishWaiting(ctx, began, index)
+	}
+	// A replica that was replaced during that wait is a new one, and has yet to be verified.
+	if err == nil && (index == 0 || !r.Verified()) {
+		_, err = r.CatchUp(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.reading(ctx, reader, Fresh)
+}
+
+// Stale waits at most a while for the device's own commits.
+func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error) {
+	if r.Context().Err() != nil {
+		return nil, local.ErrClosed
+	}
+	if r.KeepsNoCopy() {
+		return nil, r.errNoCopy()
+	}
+	if !r.Verified() && r.Replica.State().Roster != nil {
+		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+	}
+	r.feed.Need(0)
+	if !r.Removed() {
+		r.recallOwnCommits()
+		if own := r.Own.Acknowledged(); wait > 0 && r.Replica.State().Index < own {
+			r.WaitBriefly(ctx, wait, own)
+		}
+	}
+	return r.reading(ctx, r.Device.Self, Stale)
+}
+
+func (r *Reader) reading(ctx context.Context, reader ids.Device, level Level) (*Reading, error) {
+	snapshot, err := r.Show(ctx, level)
+	if err != nil {
+		return nil, err
+	}
+	shown := &Reading{Snapshot: snapshot, Base: snapshot.Base(), LacksOwnWrites: level == Stale && r.Own.MayLack(snapshot.Index)}
+	if shown.Env, err = r.env(snapshot, reader); err != nil {
+		snapshot.Release()
+		return nil, err
+	}
+	shown.Env.Stale = level == Stale
+	return shown, nil
+}
+
+// Show returns the replica's present state once it is safe on disk. Only a fresh read insists on that very state.
+func (r *Reader) Show(ctx context.Context, level Level) (replica.Snapshot, error) {
+	index, wait := r.Replica.State().Index, courier.GiveUpAfter
+	if level != Fresh {
+		wait = max(OwnWritesWait-r.Device.Disk.Stalled(), 0)
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	snapshot, err := r.Replica.Show(ctx, index)
+	if err == nil && level == Fresh && snapshot.Index < index {
+		snapshot.Release()
+		return replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
+	}
+	return snapshot, err
+}
+
+func (r *Reader) env(snapshot replica.Snapshot, d ids.Device) (env engine.Env, err error) {
+	env.Device, env.Position = d, snapshot.Position
+	r.freshen(&env)
+	env.Member, env.Caps, err = snapshot.Roster.Authority(d)
+	return env, err
+}
+
+// freshen gives env a new seed and the present time.
+func (r *Reader) freshen(env *engine.Env) {
+	rand.Read(env.Seed[:])
+	var known bool
+	if env.Now, known = r.Courier.LeaderTime(); !known {
+		env.Now = r.Device.Now()
+	}
+}
+
+// ReadIndex returns a log index that covers every commit acknowledged before the call.
+func (r *Reader) ReadIndex(ctx context.Context) (uint64, error) {
+	ctx, done, err := r.Bind(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer done()
+	return r.readIndex(ctx)
+}
+
+func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
+	if r.Removed() {
+		return 0, local.ErrRemoved
+	}
+	r.feed.Need(0)
+	before, own := r.Replica.State(), r.Own.Acknowledged()
+	claim, err := r.Courier.ReadIndex(ctx)
+	index := claim.GetIndex()
+	if err == nil {
+		r.checkReadIndex(before, claim)
+		r.Own.Recall(index)
+		if index < own { // the voters have lost a commit of this device's
+			r.outbox.Confirm()
+		}
+	}
+	if errors.Is(err, failure.Removed) {
+		r.NoteRemoval()
+	}
+	return index, err
+}
+
+// CatchUp returns once the replica holds every commit acknowledged before the call.
+func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
+	began, disk := time.Now(), r.Device.Witness.Disk()
+	index, err := r.readIndex(ctx)
+	if err == nil {
+		err = r.finishWaiting(ctx, began, index)
+	}
+	if err == nil && !r.Verified() && !r.KeepsNoCopy() {
+		err = r.Remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
+	}
+	return index, err
+}
+
+// finishWaiting is WaitApplied for a request that may have waited long for the voters already, as it does across a recovery.
+func (r *Reader) finishWaiting(ctx context.Context, began time.Time, index uint64) error {
+	const longestRequest = 20 * time.Second
+	ctx, cancel := context.WithDeadlineCause(ctx, began.Add(longestRequest), replica.ErrCopying)
+	defer cancel()
+	return r.WaitApplied(ctx, index)
+}
+
+// WaitApplied returns once the replica has reached a committed index. It gives up if that takes so long that the caller
+// had better hear of it, and sooner if the replica stands still for a reason that won't soon pass.
+func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
+	if r.KeepsNoCopy() {
+		return r.remote.RenewOutline(ctx)
+	}
+	for began := time.Now(); ; {
+		state := r.Replica.State()
+		if state.Usable() && state.Index >= index {
+			return nil
+		}
+		r.feed.Need(index)
+		wait, cancel := context.WithTimeout(ctx, courier.GiveUpAfter)
+		_ = r.Replica.Advanced().Until(wait, func() bool { // the cases below tell why it ended
+			now := r.Replica.State()
+			return now.Usable() && now.Index >= index || r.Removed()
+		})
+		cancel()
+		switch now := r.Replica.State(); {
+		case now.Usable() && now.Index >= index:
+		case r.Removed():
+			return local.ErrRemoved
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case now.Index == state.Index && r.copier.Stuck() || time.Since(began) >= LongestCatchUp:
+			return replica.ErrCopying
+		}
+	}
+}
+
+func (r *Reader) errNoCopy() error {
+	if r.Membership().GetEraseCopy() { // the call began while there was a copy, and the strand is about to be reopened
+		return local.ErrClosed
+	}
+	return failure.New(failure.Invalid, "this device keeps no copy of the strand, so it can make only fresh and remote reads; "+
+		"get one with `strandline copy %s fetch`", r.Membership().GetName())
+}
+
+// checkReadIndex compares the replica with a confirmed read index, which was asked for when it was in the given state.
+func (r *Reader) checkReadIndex(before *replica.State, claim *wire.Standing) {
+	r.Replica.ExpectAtLeast(before, claim.GetIndex())
+	if state := r.Replica.State(); claim.Checksum != nil && state.History() == r.History() && state.History() == before.History() {
+		r.Replica.Expect(claim.GetIndex(), pages.Checksum(claim.GetChecksum()))
+	}
+}
+
+// recallOwnCommits asks for a read index in the background. If that fails, the next stale read asks again.
+func (r *Reader) recallOwnCommits() {
+	if r.Own.Forgetful() {
+		r.Chore(&r.recalling, func(ctx context.Context) error {
+			_, _ = r.readIndex(ctx)
+			return nil
+		})
+	}
+}

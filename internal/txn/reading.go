@@ -1,0 +1,32 @@
+package txn
+
+import (
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/replica"
+)
+
+// Reading is a snapshot that may be shown to an application. Release it.
+type Reading struct {
+	Snapshot replica.Snapshot
+	Base     engine.Base
+	Env      engine.Env
+	// LacksOwnWrites says that a commit acknowledged to this device has not reached its replica yet, or after a crash may not have.
+	LacksOwnWrites bool
+	// Queued counts the queued writes that Base includes and Snapshot lacks.
+	Queued int
+}
+
+// Release lets go of the snapshot.
+func (r *Reading) Release() { r.Snapshot.Release() }
+
+// Stamp says which state an answer came from.
+type Stamp struct {
+	Position                                   uint64
+	Stale, LacksOwnWrites, Provisional, Remote bool
+	Queued                                     int
+}
+
+// Stamp labels what the reading shows.
+func (r *Reading) Stamp() Stamp {
+	return Stamp{Position: r.Env.Position, Stale: r.Env.Stale, LacksOwnWrites: r.LacksOwnWrites, Provisional: r.Base.Provisional, Queued: r.Queued}
+}

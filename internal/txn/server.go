@@ -1,0 +1,152 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+const (
+	// turnTimeout is how long a remote read waits to be run, so that its sender hears why in time.
+	turnTimeout = 3 * time.Second
+	// slowLinkBytesPerS gives a large result time to arrive.
+	slowLinkBytesPerS = 128 << 10
+)
+
+// Serving is what a node's servers share.
+type Serving struct {
+	turns    *task.Turns[ids.Device]
+	sessions sessions
+}
+
+// NewServing bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
+func NewServing() *Serving {
+	const inAll, perDevice = 8, 2
+	return &Serving{turns: task.NewTurns[ids.Device](inAll, perDevice)}
+}
+
+// Server runs other devices' SQL on a voter. It is safe for concurrent use.
+type Server struct {
+	*local.Strand
+	reader *Reader
+	shared *Serving
+	votes  func() bool
+}
+
+// NewServer returns a Server that answers only while votes says that this device is a voter.
+func NewServer(reader *Reader, shared *Serving, votes func() bool) *Server {
+	return &Server{Strand: reader.Strand, reader: reader, shared: shared, votes: votes}
+}
+
+// Close ends the strand's sessions. No call may be running.
+func (s *Server) Close() { s.shared.sessions.Close(s.ID) }
+
+// Run answers a remote read.
+func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promise local.Promise) (*wire.Reply, error) {
+	r, err := s.readFor(ctx, from, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Release()
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+		outcome := s.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
+		return &wire.Reply{Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index}, outcome.Err
+	})
+}
+
+// Step answers one step of a device's transaction.
+func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, promise local.Promise) (_ *wire.Reply, err error) {
+	owner := caller{Strand: s.ID, Device: from}
+	if step.GetProgram() == nil {
+		s.shared.sessions.End(owner, step.GetSession())
+		return new(wire.Reply), nil
+	}
+	var r *Reading
+	switch {
+	case !step.GetOpen():
+		err = s.CheckMember(from)
+	case step.GetHistory() != s.History():
+		err = replica.ErrCopying
+	default:
+		if r, err = s.readFor(ctx, from, step.GetNeeds()); err == nil {
+			defer r.Release()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) { return s.shared.sessions.Serve(ctx, s.Device.Pool, owner, step, r) })
+}
+
+// readFor returns a fresh snapshot for another device, which may have supplied the read index.
+func (s *Server) readFor(ctx context.Context, reader ids.Device, index uint64) (*Reading, error) {
+	if !s.votes() {
+		return nil, replica.ErrCopying
+	}
+	// The index is only waited for, so that a false one can't reach the feed.
+	if index != 0 && !s.WaitBriefly(ctx, hedgeAfter/4, index) {
+		index = 0
+	}
+	r, err := s.reader.readFresh(ctx, reader, time.Now(), index)
+	if errors.Is(err, failure.Removed) && s.Removed() || passing(err) {
+		err = failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
+	}
+	return r, err
+}
+
+// inTurn runs SQL for another device when the node has room, and keeps that device patient.
+func (s *Server) inTurn(ctx context.Context, from ids.Device, promise local.Promise, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
+	waiting, cancel := context.WithTimeoutCause(ctx, turnTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+	defer cancel()
+	err = s.shared.turns.Do(waiting, from, func() (err error) {
+		defer keepPromising(promise)()
+		reply, err = run()
+		return err
+	})
+	if transfer := time.Duration(len(reply.GetBody())) * time.Second / slowLinkBytesPerS; transfer > hedgeAfter/2 {
+		promise(hedgeAfter + transfer)
+	}
+	return reply, err
+}
+
+// keepPromising spares the other voters from being asked to run the same slow read. No promise follows stop.
+func keepPromising(promise local.Promise) (stop func()) {
+	stopped := make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		for tick := time.Tick(hedgeAfter / 4); ; {
+			select {
+			case <-tick:
+				promise(hedgeAfter)
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() { close(stopped); running.Wait() }
+}
+
+// Outline answers a request for the roster.
+func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, promise local.Promise) (*wire.Reply, error) {
+	if call.GetHistory() != s.History() {
+		return nil, replica.ErrCopying
+	}
+	r, err := s.readFor(ctx, from, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Release()
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+		body, err := r.Snapshot.Roster.Outline(from, call.GetOutline().GetWhole())
+		return &wire.Reply{Body: body}, err
+	})
+}

@@ -1,0 +1,205 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/follow"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Receipt says where a verdict stands in the order.
+type Receipt struct {
+	// Position is that of a commit, and FailedAt that of the state on which a program failed.
+	Position, FailedAt uint64
+	// Index is the log index of the verdict, and is set for a rejection or a conflict too.
+	Index   uint64
+	Results []byte
+}
+
+// Request is one transaction: a program from package engine, or an Op from package roster.
+type Request struct {
+	Program, Op []byte
+	// Key, if set, makes every request of this member with the same key one transaction.
+	Key string
+	// Harmless says that it needn't be known whether it ran, so a doubt is no_quorum and stays out of the outbox.
+	Harmless bool
+}
+
+// Submitter gets verdicts for a device's transactions, and tells their callers what became of them.
+// It is safe for concurrent use.
+type Submitter struct {
+	*local.Strand
+	// Outbox holds the queued writes, and the direct ones that are in doubt. The Submitter's owner must close it.
+	Outbox *outbox.Outbox
+
+	feed    *follow.Feed
+	direct  numbering
+	pending pending
+}
+
+// OpenSubmitter loads the strand's outbox.
+func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err error) {
+	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
+	s.Outbox, err = outbox.Open(outbox.Options{
+		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend,
+		Applied: s.Replica.State().Position, Committed: s.Own.Note, Settled: s.settled,
+	})
+	return s, err
+}
+
+// Submit sends a transaction to the leader and waits for its verdict.
+// Any error but unknown_outcome means that it has not committed and never will.
+func (s *Submitter) Submit(ctx context.Context, r Request) (Receipt, error) {
+	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
+}
+
+func (r Request) transaction() *wire.Transaction {
+	return &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}
+}
+
+// request runs deliver, which gets a verdict by any means, as one of the device's requests.
+func (s *Submitter) request(ctx context.Context, r Request, deliver func(context.Context) (Receipt, error)) (Receipt, error) {
+	ctx, done, err := s.Bind(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	defer done()
+	if !s.Joined() && !s.Removed() {
+		return Receipt{}, errJoining
+	}
+	began := time.Now()
+	receipt, err := deliver(ctx)
+	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
+		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
+	}
+	if r.Key != "" && errors.Is(err, failure.NoQuorum) {
+		err = failure.New(failure.NoQuorum, "%v; an earlier attempt under this key, if there was one, may still have committed", err)
+	}
+	s.Device.Metrics.Observe(err, time.Since(began))
+	return receipt, err
+}
+
+// track is request for an interactive transaction. A doubt about one that writes is settled in the outbox.
+func (s *Submitter) track(ctx context.Context, tx *wire.Transaction, writes bool, deliver func(context.Context) (Receipt, error)) (Receipt, error) {
+	return s.request(ctx, Request{Key: tx.GetKey(), Harmless: !writes}, deliver)
+}
+
+// SubmitOwn sends a transaction that the device makes for itself, and that is harmless to repeat.
+// The device needn't be a member, since this is also how it becomes one.
+func (s *Submitter) SubmitOwn(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
+	return s.deliver(ctx, tx, false)
+}
+
+// submit hands a transaction in doubt to the outbox if settle is set. Otherwise it must be harmless to repeat.
+func (s *Submitter) submit(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
+	if s.Removed() {
+		return Receipt{}, local.ErrRemoved
+	}
+	return s.deliver(ctx, tx, settle)
+}
+
+func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
+	if ctx.Err() != nil {
+		return Receipt{}, context.Cause(ctx)
+	}
+	m, err := s.direct.number(tx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
+	answers, err := s.Courier.Deliver(ctx, m)
+	receipt, err := s.conclude(idIn(m, 0), answers[0], err, settle)
+	if err == nil {
+		committedAt = receipt.Index
+	}
+	s.pending.settle(write, committedAt, s.Replica.State().Index)
+	return receipt, err
+}
+
+// maySend reports whether queued writes can leave the device.
+func (s *Submitter) maySend() bool { return s.Joined() && !s.Device.Suspended.Load() }
+
+func idIn(m *wire.Submit, i int) outbox.ID {
+	return outbox.ID{Incarnation: m.GetIncarnation(), Sequence: m.GetTransactions()[i].GetSequence()}
+}
+
+// conclude turns what became of a transaction into what its caller is told.
+func (s *Submitter) conclude(id outbox.ID, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
+	verdict := answer.Verdict
+	if answer.InDoubt || verdict.GetResultsLost() {
+		return Receipt{}, s.doubt(id, undelivered, settle)
+	}
+	s.settled(id, answer)
+	if verdict == nil {
+		return Receipt{}, undelivered
+	}
+	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), verdict.GetFailure().Err())
+}
+
+func receiptOf(position, index uint64, results []byte, err error) (Receipt, error) {
+	if err != nil {
+		return Receipt{FailedAt: position, Index: index}, err
+	}
+	return Receipt{Position: position, Index: index, Results: results}, nil
+}
+
+func (s *Submitter) doubt(id outbox.ID, cause error, settle bool) error {
+	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results were lost with the leader (id %s)", id)
+	if cause != nil {
+		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
+	}
+	e.ID = id.String()
+	if !settle {
+		s.direct.release(id)
+	} else if err := s.Outbox.Settle(id); err != nil {
+		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
+		e.Message = "the transaction may have committed, and the outbox can't record it: " + err.Error()
+	}
+	return e
+}
+
+// settled notes a transaction's end, whether it was direct or queued.
+func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
+	s.direct.release(id)
+	switch why := answer.Verdict.GetFailure(); {
+	case why.Is(failure.Removed):
+		s.NoteRemoval()
+	case answer.Verdict != nil:
+		s.feed.Wrote(answer.Index)
+		if why == nil {
+			s.Own.Note(answer.Index)
+		}
+	}
+}
+
+// errJoining holds back a device's writes until it knows when it joined. The leader would take them for a removed device's.
+var errJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
+
+// chainDelivery is a chain on its way to the leader.
+type chainDelivery struct {
+	*courier.Delivery
+	submitter *Submitter
+	submit    *wire.Submit
+}
+
+// prepareChain readies transactions that were run one on top of another.
+func (s *Submitter) prepareChain(txs []*wire.Transaction) (*chainDelivery, error) {
+	submit, err := s.direct.number(txs...)
+	if err != nil {
+		return nil, err
+	}
+	submit.Chain = true
+	return &chainDelivery{s.Courier.Prepare(submit), s, submit}, nil
+}
+
+// conclude must be called once for each transaction. undelivered is why it may have no verdict.
+func (d *chainDelivery) conclude(i int, undelivered error, writes bool) (Receipt, error) {
+	return d.submitter.conclude(idIn(d.submit, i), d.Collect(i), undelivered, writes)
+}
