@@ -7,11 +7,13 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -256,12 +258,17 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 }
 
 // concludeProgram refuses a program for which this machine lacks the means. A verdict would be final, and ending the
-// tenure would let any member that sorts much disturb all the others.
+// tenure would let any member that sorts much disturb all the others. A disk that fails does end it, so that another
+// voter leads, unless there is none: the programs that need other pages can then still run.
 func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) {
-	if !engine.IsShortage(o.Err) {
+	switch {
+	case engine.IsShortage(o.Err):
+		h.refuse(o.Err, j)
+	case store.MayPass(o.Err) && len(council.Devices(h.Replica.State().Council())) == 1:
+		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
+	default:
 		return h.conclude(o)
 	}
-	h.refuse(o.Err, j)
 	h.Short(o.Err)
 	return nil, errNoVerdict
 }

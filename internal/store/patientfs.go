@@ -104,6 +104,24 @@ func (p *patientFS) OpenDir(name string) (vfs.File, error) {
 	return patientDir{dir, p}, nil
 }
 
+func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := p.FS.Open(name, options...)
+	if !isTable(name) {
+		return file, err
+	} else if err != nil {
+		return nil, pauseAfter(err)
+	}
+	return tableFile{file, p, name}, nil
+}
+
+// pauseAfter holds back a failure of a table's file, since Pebble repeats a failed flush or compaction at once.
+func pauseAfter(err error) error {
+	if MayPass(err) {
+		time.Sleep(recheck)
+	}
+	return err
+}
+
 // patientDir waits out failed syncs, at which Pebble would panic when it starts a log or a manifest.
 type patientDir struct {
 	vfs.File
@@ -132,13 +150,12 @@ func (f tableFile) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func (f tableFile) SyncData() error {
-	err := f.File.SyncData()
-	if err != nil {
-		time.Sleep(recheck)
-	}
-	return err
+func (f tableFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	return n, pauseAfter(err)
 }
+
+func (f tableFile) SyncData() error { return pauseAfter(f.File.SyncData()) }
 
 // Preallocate does nothing. Pebble would reserve megabytes for the log of every idle node.
 func (tableFile) Preallocate(_, _ int64) error { return nil }

@@ -40,7 +40,7 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { kv.flagDamage(info.Details) },
 			BackgroundError: func(err error) {
 				if err = kv.note(err); !pebble.IsCorruptionError(err) {
-					kv.log.Warn("a flush or compaction failed and will be repeated", "error", err)
+					kv.complaints.Do(func() { kv.log.Warn("a flush or compaction failed and will be repeated", "error", err) })
 				}
 			},
 		},

@@ -404,3 +404,33 @@ func TestFreeSpaceIsTrustedOnlyUntilItCouldHaveBeenFilled(t *testing.T) {
 		})
 	}
 }
+
+func TestACompactionThatCannotReadTriesAgainSlowly(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileReadAt} {
+		bubble.Test(t, func(t *testing.T) {
+			const outage, allowed = 10 * time.Second, 300
+			disk := &faultyDisk{MemFS: vfs.NewMem()}
+			s := open(t, "data", Options{FS: disk.fs()})
+			var failures atomic.Int32
+			disk.set(func(op errorfs.Op) error {
+				if op.Kind == kind && isTable(op.Path) && failures.Add(1) <= 10*allowed { // a loop with no pause would stop the clock
+					return syscall.EIO
+				}
+				return nil
+			})
+			for i := range 8 {
+				ok(t, put(s, "key", fmt.Sprint(i)))
+				ok(t, s.db.Flush())
+			}
+			time.Sleep(outage)
+			if disk.set(nil); failures.Load() == 0 || failures.Load() > allowed {
+				t.Errorf("%d reads failed in %v", failures.Load(), outage)
+			}
+			time.Sleep(time.Second)
+			expect(t, s, "key", "7")
+			if s.db.Metrics().Compact.Count == 0 {
+				t.Error("nothing was compacted afterwards")
+			}
+		})
+	}
+}

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// failReads restarts a device on a disk on which a few pages can't be read while failing is set, and counts the failures.
+func (d *device) failReads(failing *atomic.Bool) *atomic.Int32 {
+	failures := new(atomic.Int32)
+	d.stop()
+	d.adapt = func(config *node.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && failing.Load() && !strings.HasSuffix(op.Path, ".sst") && op.Offset > 500_000 && op.Offset < 600_000 {
+				failures.Add(1)
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	d.start()
+	return failures
+}
+
+func TestASoleLeaderThatCannotReadAPageServesTheOthersAndTriesAgainSlowly(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		const outage, payments = 4 * time.Second, 80 // too short to be taken for a bad sector
+		leader, phone, payer := c.devices[0], c.devices[1], c.devices[2]
+		leader.mustExec("CREATE TABLE cold(v)", "INSERT INTO cold SELECT randomblob(1000) FROM generate_series(1, 1000)")
+		var failing atomic.Bool
+		failures := leader.failReads(&failing)
+		payer.mustExec(increment)
+		failing.Store(true)
+		queued := phone.queue("UPDATE t SET n = n + (SELECT count(v) FROM cold)")
+		var paying sync.WaitGroup
+		for range payments {
+			paying.Go(func() {
+				began := time.Now()
+				if _, err := payer.exec(increment); err != nil || time.Since(began) > 6*oneWay {
+					c.Errorf("a payment took %v, and gave %v", time.Since(began), err)
+				}
+			})
+			time.Sleep(outage / payments)
+		}
+		failing.Store(false)
+		if paying.Wait(); failures.Load() == 0 || failures.Load() > 20 {
+			c.Errorf("%d reads failed in %v", failures.Load(), outage)
+		}
+		if w := phone.settled(queued); w.State != outbox.Committed {
+			c.Fatalf("settled as %+v", w)
+		}
+		phone.wantCount(strand.Fresh, 1001+payments)
+	})
+}
