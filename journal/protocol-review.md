@@ -1,8 +1,8 @@
 # Reviewing the datagram protocol
 
 The transport was read, by someone who hadn't written it, against three sources: the Noise specification (revision 34: payload properties in 7.7, invalid keys in 12.1, out-of-order
-messages in 11.4), WireGuard's paper (timestamps against replayed initiations, the counter window, no work for strangers) and RFC 9000 (sections 8, 9.3 and 10.3). The sources were used from
-memory, but for section 12.1 and the Noise library's code, which were read. The review was a model's, and is no audit.
+messages in 11.4), WireGuard's paper (timestamps against replayed initiations, the counter window, no work for strangers) and RFC 9000 (sections 8, 9.3 and 10.3). That review used its sources mostly from
+memory, so [a second](#against-the-texts) had them open. Both were a model's, and neither is an audit.
 
 The cryptography held. Nearly everything that was wrong had one cause: **a connection's key outlives the relay's memory of it.** That is what makes waking free, and it means that the counter window starts
 empty while old packets are still valid. WireGuard never has this problem, since it makes new keys whenever it has lost state. The old transport had it solved by QUIC.
@@ -40,15 +40,46 @@ The tests marked * were run before the fix, and failed. The others were written 
 - **A table with one place for each hello** was the first memory of outcomes. Two hellos that share a place would evict each other for ever, and about 75 copied ones hold such a pair. The test met that in 3 runs of 12,000, and in none since it became two generations of a map.
 - **WireGuard drops an initiation with an old timestamp.** Here it is answered but not trusted, because phones' clocks do go back, and the review left that as it was.
 
+## Against the texts
+
+The second reader had sections 7.4, 7.7, 11.4 and 14 of the Noise specification (revision 34), sections 8.1, 9.3 to 9.3.2 and 10.3.2 of RFC 9000, and wireguard-go's constants, replay filter and handling of initiations (f333402).
+WireGuard's paper was not read. Tests marked * failed before the fix.
+
+| Source | What didn't hold | Fix | Test |
+|---|---|---|---|
+| RFC 9000, 9.3.2: go back to the last validated address after a spurious move | A copy that outran its original left an idle phone at the copier's address until its next ping, 15 s later. The first review had put the cost at one round trip | The original, though a repeat, moves it back | `CopyThatOutruns`* |
+| Noise, 7.7: all of X can be replayed | The relay answers a copied ticket, so the copier can hold a packet from a run that the device never saw. Shown that later, the device took the **present** run for ended, and ignored its relay for as long as it kept the key. The first review's own fix had made this possible | A run is believed once it answers a later ping. The list of ended runs is gone | `PacketFromAnUnseenRun`* |
+| wireguard-go remembers 8,128 counters | The relay remembered 64, and dropped what a fast transfer had overtaken | About 1,000, for 128 bytes a connection | `PacketThatHundredsHaveOvertaken`* |
+| Noise, 7.4 and 14: the recipient of a one-way pattern must not send, because it adds no fresh key | The relay does send. Its random run stands in for the fresh key, but had 47 bits, and every run counted from zero | The counter starts at random too. This remains a departure from Noise, and is what makes a waking free | |
+| No memory for strangers | A stranger on TCP could draw refusals and never read them: by arithmetic, 1,024 streams of up to 512 KB. A copied hello also counted as showing the pass | A stream counts once a challenge is answered on it, and ends after 1,024 packets without | `StreamThatOnlyDrawsRefusals`, `RepeatedPacketDoesNotCount` |
+
+These differences stay:
+
+- **Source property 1.** Whoever steals a device's key can forge a call's first messages to it. Whoever steals a relay's key can pose to it as any device.
+- **The callee sends before the caller has confirmed the keys,** which saves a cold payment a round trip. Those packets have Noise's destination property 4, not 5.
+- **Keys have no hard age.** wireguard-go refuses a key after 180 s. Here a session whose renewal can't get through, as on a direct path with every relay down, goes on under the old keys, since stopping would cost commits.
+- **No cookies.** WireGuard under load asks for a proof of address before any public-key work. Here the pass does that job, so one who holds it can fill the queue for hellos. Devices with tickets don't use that queue.
+- **One static key signs and exchanges,** which section 14 warns of. A device's id is its Ed25519 key, and released folders fix that.
+
+## Strangers on TCP
+
+With 100 silent connections a second, anyone could hold all 1,024 places, and with 300 all the handshakes. A quota for each address would hold back a carrier's customers even on a quiet day.
+Dropping the oldest connection fails at 1,024 connections in the time of one handshake, which one machine can make. So places and handshakes are shared equally among addresses, and only when they run out.
+A silent connection takes no handshake's turn. `rate.Limiter` was the first pacer, but it doesn't give back the turn of a waiter that is evicted from the middle of its queue, so a flood would have put every turn off for ever.
+
+## Posing as storage
+
+A sender named its own class, and one quorum frame made a relay keep its packets when it dropped others'. Asking for a signed council proves nothing, since anyone can found a strand and be its council.
+What a poser can't get is the word of the server that it wants to reach. So each frame says whether its receiver is a voter, by the sender's own councils, and a relay favours a sender only towards those that have said so of it.
+Sessions use the same councils, where they believed the peer's flag. Two accomplices can still go first with each other, as any strand's storage does, and get one pair's share.
+
 ## Looked at and left
 
-- **Nonces.** A device's counter restarts only with a new key. A relay's nonces start with 47 random bits for each run, so two runs of one relay collide once in 10^14 pairs. A session's are its channel and number, and it stops at 2^27 packets.
+- **Nonces.** A device's counter restarts only with a new key. A relay's nonces start with 47 random bits for each run, and count on from 47 more. A session's are its channel and number, and it stops at 2^27 packets.
   A virtual machine that is restored from a snapshot of its memory would repeat them, as in WireGuard.
 - **Amplification.** A refusal is 18 bytes and answers at least 32. An unproved address gets three times what it sent. A member can aim eight probes at addresses of its choice every 100 ms.
 - **Forward secrecy.** The hop has none: whoever later takes the relay's key learns from a recording what the relay knew. Sessions have it, but for a call's own messages.
-- **Someone on the path** can still forge refusals, or race a copy from another address and so cost the device a round trip. It could drop the packets anyway.
-- **Strangers can fill the 1,024 places for TCP** with 100 connections a second, and keep out devices that have no UDP. Limits by IP address would hurt carriers' customers more.
-- **The window of 64 counters** drops a packet that is overtaken by more. Sessions take that for a loss.
+- **Someone on the path** can still forge refusals, or race a copy from another address and so divert what is sent until the original arrives. It could drop the packets anyway.
 
 ## Fuzzing
 

@@ -71,7 +71,6 @@ The transport's durations are now one table of 34. The other 217 are spread over
 | A rollback with no witness loses commits | After a restart, wait for all voters or a relay's mark, which costs availability |
 | After a `chown`, stale reads wait for a majority | A mark for devices that don't vote, too |
 | A rejected large write's bytes reach members | Stage them under a key that only the commit reveals, which loses the delta's copies |
-| A member can pose as storage to put its traffic first | The relay asks for a council that names it, and so learns who votes together |
 
 ## The worst weaknesses that remain
 

@@ -96,7 +96,7 @@ func TestAFailedReadIsNotTheLast(t *testing.T) {
 func TestAStreamKeepsPacketsApart(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	got := collect(func(handle func([]Packet)) { must(NewAcceptor()).Accept(must(listener.Accept())).Serve(handle) })
+	got := collect(func(handle func([]Packet)) { must(NewAcceptor()).Accept(must(listener.Accept()), atOnce).Serve(handle) })
 	stream := must(Dial(t.Context(), listener.Addr().String()))
 	defer stream.Close()
 	for size := 1; size <= MaxSize; size += 7 {
@@ -108,3 +108,5 @@ func TestAStreamKeepsPacketsApart(t *testing.T) {
 		}
 	}
 }
+
+func atOnce() error { return nil }

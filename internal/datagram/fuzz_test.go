@@ -21,7 +21,7 @@ func FuzzStream(f *testing.F) {
 			_, _ = client.Write(second)
 		}()
 		var read []byte
-		acceptor.Accept(far).Serve(func(packets []Packet) {
+		acceptor.Accept(far, atOnce).Serve(func(packets []Packet) {
 			for _, p := range packets {
 				if read = append(binary.BigEndian.AppendUint16(read, uint16(len(p.Data))), p.Data...); len(p.Data) > MaxSize {
 					t.Errorf("a packet has %d bytes", len(p.Data))

@@ -60,9 +60,11 @@ func NewAcceptor() (Acceptor, error) {
 	}}, err
 }
 
-// Accept wraps a connection. The handshake happens in [Stream.Serve].
-func (a Acceptor) Accept(conn net.Conn) *Stream {
-	return &Stream{tcp: conn, conn: tls.Server(conn, a.config)}
+// Accept wraps a connection. The handshake happens in [Stream.Serve], which calls awaitTurn once the other end has
+// sent its hello, and before any public-key work.
+func (a Acceptor) Accept(conn net.Conn, awaitTurn func() error) *Stream {
+	config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return a.config, awaitTurn() }}
+	return &Stream{tcp: conn, conn: tls.Server(conn, config)}
 }
 
 // Endpoint names the stream's other end.

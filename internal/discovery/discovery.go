@@ -88,7 +88,8 @@ func New(o Options) *Presence { return &Presence{Options: o, detour: ids.NewStra
 
 // CircleOf is the part of the network that a strand uses, as far as its membership alone tells.
 func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
-	return link.Circle{Relays: m.GetRelays(), Peers: council.Devices(m.GetCouncil()), Storage: council.Has(m.GetCouncil(), self)}
+	voters := council.Devices(m.GetCouncil())
+	return link.Circle{Relays: m.GetRelays(), Peers: voters, Stores: voters, Storage: council.Has(m.GetCouncil(), self)}
 }
 
 // Update passes on what the device now knows, and returns the devices that have been removed since the last call.
@@ -141,13 +142,14 @@ func (p *Presence) announce(republish bool) {
 }
 
 func sameCircle(a, b link.Circle) bool {
-	return a.Storage == b.Storage && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers)
+	return a.Storage == b.Storage && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers) && slices.Equal(a.Stores, b.Stores)
 }
 
 // circles returns the strand's own circle, and that of the hints, which is empty unless they are needed.
 func (p *Presence) circles() (circle, hinted link.Circle) {
 	m, r := p.view.Membership, p.view.Roster
-	circle.Peers = append(council.Devices(p.view.Voters), p.foundPeers...)
+	circle.Stores = council.Devices(p.view.Voters)
+	circle.Peers = slices.Concat(circle.Stores, p.foundPeers)
 	if r != nil && !m.GetRemoved() {
 		circle.Peers = slices.Grow(circle.Peers, len(r.Devices))
 		for id, d := range r.Devices {
@@ -163,7 +165,7 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.GetRelayHints(), p.OwnRelays, p.foundRelays))
 	circle.Relays = slices.Concat(m.GetRelays(), aliases)
 	if p.lost && len(others) > 0 && !m.GetRemoved() {
-		hinted = link.Circle{Relays: others, Peers: circle.Peers, Storage: circle.Storage}
+		hinted = link.Circle{Relays: others, Peers: circle.Peers, Stores: circle.Stores, Storage: circle.Storage}
 	}
 	return circle, hinted
 }

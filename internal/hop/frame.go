@@ -39,7 +39,8 @@ type Class uint8
 
 // The classes.
 const (
-	// Quorum is between storage devices, and finishes the work that Live has started.
+	// Quorum is between storage devices, and finishes the work that Live has started. It counts as Live unless
+	// each end has called the other storage.
 	Quorum Class = iota
 	Live
 	Feed
@@ -50,7 +51,8 @@ const (
 func (c Class) String() string { return [Classes]string{"quorum", "live", "feed", "bulk"}[c] }
 
 const (
-	frameHeader = 3
+	frameHeader  = 3
+	toStorageBit = 0x40
 	// MaxBody is the largest body that fits a packet in any frame.
 	MaxBody = MaxUnsealed - DownHeader - frameHeader - 8 - keySize
 	// MaxFirstBody is the largest body of a call that fits beside a hello and a ping.
@@ -59,11 +61,13 @@ const (
 
 // Frame is one unit of a packet. Only some types have a Conn or a Device.
 type Frame struct {
-	Type   Type
-	Class  Class
-	Conn   ConnID
-	Device ids.Device
-	Body   []byte
+	Type  Type
+	Class Class
+	// ToStorage says that the receiver stores one of the sender's strands.
+	ToStorage bool
+	Conn      ConnID
+	Device    ids.Device
+	Body      []byte
 }
 
 func (t Type) hasConn() bool   { return t == TypeSend || t == TypeCalled || t == TypeAbsent }
@@ -83,7 +87,11 @@ func (f *Frame) Size() int {
 
 // Append writes the frame.
 func (f *Frame) Append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint16(append(b, byte(f.Class)<<4|byte(f.Type)), uint16(len(f.Body)))
+	first := byte(f.Class)<<4 | byte(f.Type)
+	if f.ToStorage {
+		first |= toStorageBit
+	}
+	b = binary.BigEndian.AppendUint16(append(b, first), uint16(len(f.Body)))
 	if f.Type.hasConn() {
 		b = binary.BigEndian.AppendUint64(b, uint64(f.Conn))
 	}
@@ -97,7 +105,7 @@ func (f *Frame) Append(b []byte) []byte {
 func Frames(b []byte) iter.Seq[Frame] {
 	return func(yield func(Frame) bool) {
 		for len(b) >= frameHeader {
-			f := Frame{Type: Type(b[0] & 0xf), Class: Class(b[0] >> 4)}
+			f := Frame{Type: Type(b[0] & 0xf), Class: Class(b[0] &^ toStorageBit >> 4), ToStorage: b[0]&toStorageBit != 0}
 			size := int(binary.BigEndian.Uint16(b[1:]))
 			if f.Type >= types || f.Class >= Classes || size > MaxBody || len(b) < f.Size()+size {
 				return

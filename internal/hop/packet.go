@@ -162,7 +162,8 @@ func (k Key) OpenUp(up Up, scratch *Nonce) (frames []byte, ok bool) {
 }
 
 // Run makes a relay's nonces. A replayed packet can bring a key back after a restart, so they start with a
-// random name for this run, and go on with one counter for all connections.
+// random name for this run, and go on with one counter for all connections. That starts at random too, so two runs
+// share no nonce even if they should share a name.
 type Run struct {
 	name    uint64
 	counter atomic.Uint64
@@ -172,7 +173,9 @@ type Run struct {
 func NewRun() *Run {
 	var name [runSize]byte
 	rand.Read(name[:])
-	return &Run{name: readCounter(name[:]) | 1}
+	r := &Run{name: readCounter(name[:]) | 1}
+	r.counter.Store(FirstCounter())
+	return r
 }
 
 // AppendHeader starts a packet for a device.

@@ -47,6 +47,8 @@ type Circle struct {
 	Relays []string
 	// Peers may learn this device's addresses and send it large messages.
 	Peers []ids.Device
+	// Stores are the strand's voters. Relays put their packets to this device first.
+	Stores []ids.Device
 	// Storage asks for a standby reservation, and for idle paths to other storage to be kept open.
 	Storage bool
 }

@@ -183,6 +183,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 
 func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	p, m := c.peer, c.peer.mesh
+	c.Quorum = m.directory.storing > 0 && p.isStorage()
 	for ; packets < turnPackets; packets++ {
 		packet, channel := c.Next(now, m.awake.scratch(), queue, m.flags())
 		if packet == nil {
@@ -195,7 +196,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		case channel == session.Bulk:
 			class = hop.Bulk
 			c.bulkPackets++
-		case m.flags()&p.flags&session.Storage != 0:
+		case c.Quorum:
 			class = hop.Quorum
 		case channel == session.Steady && m.directory.storesFor(p.id):
 			class = hop.Feed
@@ -217,8 +218,8 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 			batch.Packets[i].Data = append(append(batch.Packets[i].Data, hop.Version, byte(hop.KindDirect)), packet...)
 		}
 	case way.conn != 0:
-		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, Conn: way.conn, Body: packet})
+		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: to != nil && to.isStorage(), Conn: way.conn, Body: packet})
 	default:
-		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, Device: to.id, Body: packet})
+		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: to.isStorage(), Device: to.id, Body: packet})
 	}
 }

@@ -28,9 +28,9 @@ type pool struct {
 }
 
 type circle struct {
-	pool    *pool
-	peers   []ids.Device
-	storage bool
+	pool          *pool
+	peers, stores []ids.Device
+	storage       bool
 }
 
 // tie counts the circles of one pool that hold a device, and how many of those this device stores.
@@ -48,12 +48,14 @@ type directory struct {
 	circles map[ids.Strand]circle
 	ties    map[ids.Device][]tie
 	storing int
+	// stores counts the circles that each device stores.
+	stores map[ids.Device]int
 }
 
 func newDirectory(self ids.Device, standing []string) *directory {
 	d := &directory{
 		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]circle{},
-		ties: map[ids.Device][]tie{},
+		ties: map[ids.Device][]tie{}, stores: map[ids.Device]int{},
 	}
 	d.count(circle{pool: d.pool(standing)}, 1)
 	return d
@@ -98,7 +100,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), c.Storage}
+		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), c.Storage}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
@@ -115,6 +117,11 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 	p.circles, p.storing = p.circles+change, p.storing+storing
 	if d.pools[p.key] = p; p.circles == 0 {
 		delete(d.pools, p.key)
+	}
+	for _, device := range c.stores {
+		if d.stores[device] += change; d.stores[device] == 0 {
+			delete(d.stores, device)
+		}
 	}
 	for _, device := range c.peers {
 		ties := d.ties[device]

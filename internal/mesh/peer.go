@@ -58,6 +58,9 @@ type peer struct {
 
 func (p *peer) known() bool { return p.mesh.directory.knows(p.id) }
 
+// isStorage goes by the strands' councils, and not by what the peer says of itself.
+func (p *peer) isStorage() bool { return p.mesh.directory.stores[p.id] > 0 }
+
 func (p *peer) limits() session.Limits {
 	if p.known() {
 		return memberLimits

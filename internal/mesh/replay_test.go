@@ -336,3 +336,31 @@ func TestRelayOfAnotherVersionIsExplained(t *testing.T) {
 		}
 	})
 }
+
+// A relay answers a copied ticket at the copier's address. So the copier can hold a packet from a run that the device
+// has never heard of, and which is long over.
+func TestPacketFromAnUnseenRunOfTheRelayCutsNobodyOff(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r, take := startOwnRelay(t), record(t)
+		a, b := pair(t, []string{r.Address()}, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		a.Suspend()
+		b.Suspend()
+		_ = r.Close()
+		r = startRelay(t, r.config)
+		replay(t, slices.DeleteFunc(take(), func(p recorded) bool { return p.from.Port() == 4710 }))
+		unseen := slices.DeleteFunc(take(), func(p recorded) bool { return p.from.Port() != 4710 })
+		_ = r.Close()
+		startRelay(t, r.config)
+		a.Resume()
+		b.Resume()
+		b.awaitHomes(t, 1).reach(t, a.awaitHomes(t, 1).id, time.Second)
+		for _, p := range unseen {
+			worldOf(t).Inject(p.from, a.socket().Local(), p.data)
+		}
+		time.Sleep(time.Second)
+		if b.reach(t, a.id, 50*time.Millisecond); len(unseen) == 0 || a.relayFailures() > 0 {
+			t.Errorf("%d old packets made the relay fail %d times", len(unseen), a.relayFailures())
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,10 +72,15 @@ func startDevice(t testing.TB, name string, o Options) *device {
 	return d
 }
 
+// voterNames are the devices that every other takes for storage.
+var voterNames = []string{"x", "y", "z", "hub", "host", "server", "storage"}
+
 func (d *device) join(relays []string, storage bool, peers ...string) *device {
 	c := link.Circle{Relays: relays, Storage: storage}
 	for _, name := range peers {
-		c.Peers = append(c.Peers, idOf(name))
+		if c.Peers = append(c.Peers, idOf(name)); slices.Contains(voterNames, name) {
+			c.Stores = append(c.Stores, idOf(name))
+		}
 	}
 	d.SetCircle(testStrand, c)
 	return d

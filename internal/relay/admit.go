@@ -23,41 +23,40 @@ var reasonNames = map[hop.Reason]string{
 }
 
 // admit handles a packet for a connection that the relay doesn't know. It costs a few hashes at most.
-// It reports whether the packet showed a credential.
-func (t *turn) admit(up hop.Up, p *datagram.Packet) bool {
+func (t *turn) admit(up hop.Up, p *datagram.Packet) {
 	switch {
 	case up.Kind == hop.KindUp:
 		t.refuse(p, up.Conn, hop.Unknown)
 	case up.Kind == hop.KindTicket:
 		if identity, ok := t.checker.OpenTicket(up, t.now); ok {
-			return t.enter(identity, up, p)
+			t.enter(identity, up, p)
+		} else {
+			t.refuse(p, up.Conn, hop.BadTicket)
 		}
-		t.refuse(p, up.Conn, hop.BadTicket)
 	case !t.checker.HasPass(up):
 		t.refuse(p, up.Conn, hop.WrongPass)
 	default:
 		if h := t.opened.find(up.Conn); h != nil {
-			return t.welcome(h, up, p)
+			t.welcome(h, up, p)
+			return
 		}
 		select {
 		case t.hellos <- datagram.Packet{Data: bytes.Clone(p.Data), Peer: p.Peer}:
 		default:
 			t.refuse(p, up.Conn, hop.Busy)
 		}
-		return true
 	}
-	return false
 }
 
 // enter keeps a connection only if the packet is authentic, since anyone on the path can copy a credential.
-func (t *turn) enter(identity hop.Identity, up hop.Up, p *datagram.Packet) bool {
+func (t *turn) enter(identity hop.Identity, up hop.Up, p *datagram.Packet) {
 	frames, ok := identity.Key.OpenUp(up, &t.nonce)
 	if !ok {
-		return false
+		return
 	}
 	if t.bans.has(identity.Device) {
 		t.refuse(p, up.Conn, hop.Banned)
-		return false
+		return
 	}
 	fresh := &guest{id: up.Conn, Identity: identity}
 	fresh.heard.Store(t.now.UnixNano())
@@ -67,10 +66,10 @@ func (t *turn) enter(identity hop.Identity, up hop.Up, p *datagram.Packet) bool 
 	}
 	if g == nil {
 		t.refuse(p, up.Conn, hop.Busy)
-		return false
+		return
 	}
 	t.metrics.connected.Inc()
-	return t.read(g, up, p, frames)
+	t.read(g, up, p, frames)
 }
 
 // checkHellos does the public-key work. It rests for as long as it has worked, so that even on one core the
@@ -121,12 +120,12 @@ func (t *turn) checkHello(p *datagram.Packet) {
 	t.welcome(h, up, p)
 }
 
-func (t *turn) welcome(h *openedHello, up hop.Up, p *datagram.Packet) bool {
+func (t *turn) welcome(h *openedHello, up hop.Up, p *datagram.Packet) {
 	if h.err != nil {
 		t.refuse(p, up.Conn, hop.WrongKey)
-		return false
+	} else {
+		t.enter(h.Identity, up, p)
 	}
-	return t.enter(h.Identity, up, p)
 }
 
 func (t *turn) refuse(p *datagram.Packet, conn hop.ConnID, reason hop.Reason) {

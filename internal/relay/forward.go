@@ -74,7 +74,7 @@ func (s *Server) serve(socket datagram.Socket) {
 	})
 }
 
-// take handles one packet, and reports whether it was authentic and new.
+// take handles one packet. It reports whether that keeps its stream open, as only a new one from a proved address does.
 func (t *turn) take(p *datagram.Packet) bool {
 	up, ok := hop.ParseUp(p.Data)
 	if !ok {
@@ -94,16 +94,20 @@ func (t *turn) take(p *datagram.Packet) bool {
 		frames, ok := g.Key.OpenUp(up, &t.nonce)
 		return ok && t.read(g, up, p, frames)
 	}
-	return t.admit(up, p)
+	t.admit(up, p)
+	return false
 }
 
-// read acts on the frames of an authentic packet, and reports whether it was new.
+// read acts on the frames of an authentic packet, and reports as [turn.take] does.
 func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool {
-	fresh, newest, owesStatus := g.arrive(p, up.Counter, t.now)
-	if !fresh {
+	a := g.arrive(p, up.Counter, t.now)
+	if a.returned {
+		t.release(g)
+	}
+	if !a.fresh {
 		return false
 	}
-	var stamp uint64
+	stamp, owesStatus := uint64(0), a.doubted
 	for f := range hop.Frames(frames) {
 		switch f.Type {
 		case hop.TypeSend, hop.TypeCall:
@@ -117,16 +121,16 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 			t.request(g, f.Body)
 		case hop.TypeBye:
 			// A goodbye that was overtaken is from before the device woke again.
-			if newest {
+			if a.newest {
 				t.remove(g)
 			}
-			return true
+			return false
 		}
 	}
 	if owesStatus {
 		t.status(g, stamp, up.Kind == hop.KindHello)
 	}
-	return true
+	return p.Peer.Stream != nil && g.isProvedAt(p.Peer)
 }
 
 func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
@@ -144,12 +148,15 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 		t.send(from, f)
 		return
 	}
-	if t.shedder != nil && t.shedder.sheds(f.Class, pairOf(from, to), waited) {
+	if f.ToStorage {
+		t.vouches.add(from, to)
+	}
+	if f.Class == hop.Quorum && (!f.ToStorage || !t.vouches.has(to, from)) {
+		f.Class = hop.Live
+	}
+	if s := t.shedder; s != nil && (s.sheds(f.Class, pairOf(from, to), waited) || s.isStale(waited) && !t.vouches.has(to, from)) {
 		t.metrics.dropped[f.Class].Inc()
 		return
-	}
-	if f.Class == hop.Quorum && !from.storage.Load() {
-		from.storage.Store(true)
 	}
 	if f.Conn = from.id; f.Type == hop.TypeCall {
 		f.Type, f.Device = hop.TypeCalled, from.Device
@@ -190,8 +197,7 @@ func (t *turn) send(g *guest, f *hop.Frame) {
 
 // ping changes a reservation only once the address is proved, which a replayed packet can't do.
 func (t *turn) ping(g *guest, ping hop.Ping, counter uint64, from datagram.Endpoint) {
-	counts, held := g.prove(from, counter, ping.Challenge, &t.held)
-	if !counts {
+	if !g.prove(from, counter, ping.Challenge) {
 		return
 	}
 	if displaced := t.registry.reserve(g, ping.Reserve, t.now); displaced != nil {
@@ -199,8 +205,13 @@ func (t *turn) ping(g *guest, ping hop.Ping, counter uint64, from datagram.Endpo
 	} else if t.registry.standing(g) == hop.Full {
 		t.metrics.full.Inc()
 	}
-	for i := range held {
-		t.send(g, &held[i])
+	t.release(g)
+}
+
+// release sends the frames that were waiting for the address to be proved.
+func (t *turn) release(g *guest) {
+	for _, f := range g.takeHeld(&t.held) {
+		t.send(g, &f)
 	}
 }
 

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,18 +32,20 @@ type guest struct {
 	superseded atomic.Bool
 	// proven is set once any challenge has come back. Until then, every packet may have been a replay.
 	proven atomic.Bool
-	// storage is set once it has sent a frame of a quorum's.
+	// storage is set once another connection has vouched for it.
 	storage atomic.Bool
+
+	// gone is set once the relay has forgotten the connection, for which nothing may then be held.
+	gone atomic.Bool
 
 	mu     sync.Mutex
 	window window
-	at     datagram.Endpoint
+	// at is where its packets go, and proved the latest address that has answered a challenge.
+	at, proved datagram.Endpoint
 	// challenge is nonzero until it has come back from the address. Until then, credit is what may be sent there.
 	challenge uint64
 	credit    int
 	held      []hop.Frame
-	// gone is set once the relay has forgotten the connection, for which nothing may then be held.
-	gone bool
 	// pinged is the counter of the latest ping that was acted on.
 	pinged uint64
 
@@ -52,62 +53,68 @@ type guest struct {
 	standing hop.Standing
 }
 
-// window tells new packets from repeats, as in RFC 6479, with one word of history.
-type window struct {
-	highest uint64
-	seen    uint64
+// arrival is what a packet was to its connection.
+type arrival struct {
+	// fresh says that it has not come before, and newest that no later one has.
+	fresh, newest bool
+	// doubted says that the connection's address has yet to be proved, and returned that it is back at one that was.
+	doubted, returned bool
 }
 
-func (w *window) admit(counter uint64) (fresh, newest bool) {
-	if counter > w.highest {
-		w.highest, w.seen = counter, w.seen<<(counter-w.highest)|1
-		return true, true
-	}
-	bit := uint64(1) << (w.highest - counter)
-	fresh = bit != 0 && w.seen&bit == 0
-	w.seen |= bit
-	return fresh, false
-}
-
-// arrive notes an authentic packet. Only one that is newer than all others moves the connection, so a replay can't.
-func (g *guest) arrive(p *datagram.Packet, counter uint64, now time.Time) (fresh, newest, doubted bool) {
+// arrive notes an authentic packet. Only the newest moves the connection, so a replay can't. A copy that outruns its
+// original does, and then the original moves it back (RFC 9000, section 9.3.2).
+func (g *guest) arrive(p *datagram.Packet, counter uint64, now time.Time) (a arrival) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	fresh, newest = g.window.admit(counter)
-	if !fresh {
-		return false, false, false
-	}
-	if newest && p.Peer != g.at {
+	a.fresh, a.newest = g.window.admit(counter)
+	switch {
+	case p.Peer == g.at:
+	case p.Peer == g.proved && counter == g.window.highest:
+		g.at, g.challenge, a.returned = p.Peer, 0, true
+	case a.newest:
 		g.at, g.challenge, g.credit = p.Peer, ids.Nonce(), 0
 	}
-	if g.challenge != 0 && p.Peer == g.at {
+	if !a.fresh {
+		return a
+	}
+	if a.doubted = g.challenge != 0; a.doubted && p.Peer == g.at {
 		g.credit += amplification * len(p.Data)
 	}
 	g.heard.Store(now.UnixNano())
 	g.superseded.Store(false)
-	return true, newest, g.challenge != 0
+	return a
 }
 
-// prove takes a ping's answer to the challenge, and returns the frames that were waiting for it.
-// A ping counts if the address is proved, and no later ping has counted.
-func (g *guest) prove(from datagram.Endpoint, counter, answer uint64, allHeld *atomic.Int32) (counts bool, held []hop.Frame) {
+// isProvedAt reports whether the connection is at an address, and has shown that it receives there.
+func (g *guest) isProvedAt(address datagram.Endpoint) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.challenge == 0 && g.at == address
+}
+
+// prove takes a ping's answer to the challenge, and reports whether the ping counts.
+// It does if the address is proved, and no later ping has counted.
+func (g *guest) prove(from datagram.Endpoint, counter, answer uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.challenge == answer && from == g.at {
-		g.challenge = 0
+		g.challenge, g.proved = 0, from
 	}
 	if g.challenge != 0 || counter < g.pinged {
-		return false, nil
+		return false
 	}
 	g.pinged = counter
 	// A key outlasts the relay's memory of it, so an earlier packet may have been acted on before and forgotten.
 	if !g.proven.Swap(true) {
-		g.window.seen |= math.MaxUint64 << (g.window.highest - counter)
+		g.window.floor = counter
 	}
-	return true, g.takeHeld(allHeld)
+	return true
 }
 
+// takeHeld returns the frames that were waiting for a proof.
 func (g *guest) takeHeld(allHeld *atomic.Int32) (held []hop.Frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if held, g.held = g.held, nil; len(held) > 0 {
 		allHeld.Add(-int32(len(held)))
 	}
@@ -131,7 +138,7 @@ func (g *guest) spend(f *hop.Frame, allHeld *atomic.Int32) (datagram.Endpoint, b
 		g.credit -= cost
 		return g.at, true
 	}
-	if f.Type != hop.TypeStatus && !g.gone && len(g.held) < heldFrames && allHeld.Load() < allHeldFrames {
+	if f.Type != hop.TypeStatus && !g.gone.Load() && len(g.held) < heldFrames && allHeld.Load() < allHeldFrames {
 		held := *f
 		held.Body = bytes.Clone(f.Body)
 		g.held = append(g.held, held)

@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"bytes"
 	"context"
+	"net"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/timing"
@@ -127,8 +130,52 @@ func TestRepeatedPacketDoesNotCount(t *testing.T) {
 		v := r.visitor("a").connect(true)
 		turn := r.startTurn(r.sockets[0])
 		defer turn.finish()
-		if turn.take(packetFrom(elsewhere, v.sent[1])) || !turn.take(packetFrom(elsewhere, v.seal(hop.KindUp, nil))) {
+		conn, _ := net.Pipe()
+		stream := must(datagram.NewAcceptor()).Accept(conn, nil)
+		stream.Close()
+		counts := func(packet []byte) bool {
+			return turn.take(&datagram.Packet{Data: bytes.Clone(packet), Peer: datagram.Endpoint{Stream: stream}})
+		}
+		if counts(v.sent[1]) || counts(v.seal(hop.KindUp, nil)) {
+			t.Error("a packet counted before the stream had answered a challenge")
+		}
+		proof := v.seal(hop.KindUp, nil, hop.Ping{Challenge: r.registry.guest(v.hello.Conn).challenge}.Frame())
+		if !counts(proof) || counts(proof) || !counts(v.seal(hop.KindUp, nil)) {
 			t.Error("only a new packet should count")
+		}
+	})
+}
+
+// RFC 9000, section 9.3.2: a copy that outruns its original must not leave the connection at the copier's address.
+func TestCopyThatOutrunsItsOriginalCutsNobodyOff(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		server, phone := r.visitor("server").connect(true), r.visitor("phone").connect(true)
+		packet := phone.seal(hop.KindUp, nil, callTo(server, 10))
+		r.replay(packet)
+		server.send(callTo(phone, 1000))
+		phone.exchange(packet)
+		if frames, _ := phone.take(); len(frames) != 1 || !server.reaches(phone) {
+			t.Errorf("the phone got %d frames, and is no longer reachable", len(frames))
+		}
+		if frames, _ := server.take(); len(frames) != 1 {
+			t.Errorf("the packet was forwarded %d times", len(frames))
+		}
+	})
+}
+
+func TestPacketThatHundredsHaveOvertakenIsTakenOnce(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		server, phone := r.visitor("server").connect(true), r.visitor("phone").connect(true)
+		forgotten := phone.seal(hop.KindUp, nil, callTo(server, 1))
+		phone.counter += 2000
+		late := phone.seal(hop.KindUp, nil, callTo(server, 2))
+		phone.counter += 900
+		phone.send()
+		for _, packet := range [][]byte{forgotten, late, late} {
+			phone.exchange(packet)
+		}
+		if frames, _ := server.take(); len(frames) != 1 || len(frames[0].Body) != 2 {
+			t.Errorf("forwarded %v", frames)
 		}
 	})
 }

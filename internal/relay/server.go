@@ -71,6 +71,7 @@ type Server struct {
 	hellos   chan datagram.Packet
 	opened   openedHellos
 	registry *registry
+	vouches  *vouches
 	board    rendezvous.Board
 	shaper   *shaper
 	meter    *meter
@@ -103,6 +104,7 @@ func Start(c Config) (*Server, error) {
 		run:        hop.NewRun(),
 		hellos:     make(chan datagram.Packet, helloQueue),
 		registry:   newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
+		vouches:    newVouches(),
 		oldRelease: rate.Sometimes{Interval: time.Hour},
 	}
 	s.bans.dir = c.Dir
@@ -216,9 +218,7 @@ func (s *Server) sweep() {
 func (s *Server) remove(g *guest) {
 	s.registry.leave(g)
 	s.meter.collect(g)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.gone = true
+	g.gone.Store(true)
 	g.takeHeld(&s.held)
 }
 

@@ -116,3 +116,29 @@ func TestShedderIgnoresAPauseAndStopsWithTheQueue(t *testing.T) {
 		t.Error("it sheds from a queue that has gone")
 	}
 }
+
+func TestOnlyTheReceiversWordPutsASenderFirst(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		server, voter, poser := r.visitor("server").connect(true), r.visitor("voter").connect(true), r.visitor("poser").connect(true)
+		accomplice := r.visitor("accomplice").connect(true)
+		claim := func(to *visitor) hop.Frame {
+			return hop.Frame{Type: hop.TypeSend, Class: hop.Quorum, ToStorage: true, Conn: to.hello.Conn}
+		}
+		server.send(claim(voter))
+		accomplice.send(claim(poser))
+		for v, want := range map[*visitor]hop.Class{voter: hop.Quorum, poser: hop.Live} {
+			v.send(claim(server))
+			if frames, _ := server.take(); len(frames) != 1 || frames[0].Class != want {
+				t.Errorf("got %v, want one of class %v", frames, want)
+			}
+			behind, p := r.startTurn(r.sockets[0]), packetFrom(v.socket.Local(), v.seal(hop.KindUp, nil, claim(server)))
+			behind.shedder, p.Waited = standingQueue(time.Second), time.Second
+			behind.take(p)
+			behind.finish()
+			settle()
+			if frames, _ := server.take(); (len(frames) == 1) != (v == voter) {
+				t.Errorf("a relay that is far behind passed on %d frames of class %v", len(frames), want)
+			}
+		}
+	})
+}

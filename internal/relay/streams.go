@@ -6,25 +6,19 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
 
-const (
-	// streamsPerSecond keeps TLS handshakes, which a stranger can ask for, to a tenth of a core.
-	streamsPerSecond = 300
-	// unprovenStreams bounds those that have yet to show a credential.
-	unprovenStreams = 1024
-)
+// unprovenPackets bounds what a stream may bring before a proof, and so the refusals that can pile up unread.
+const unprovenPackets = 1024
 
 // acceptStreams serves the devices that can't use UDP. Each costs a goroutine, and the kernel's buffers.
 func (s *Server) acceptStreams(acceptor datagram.Acceptor) {
-	pace, unproven := rate.NewLimiter(streamsPerSecond, streamsPerSecond), make(chan struct{}, unprovenStreams)
-	for pace.Wait(s.ctx) == nil {
+	waiting := newLobby()
+	for {
 		conn, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -32,36 +26,40 @@ func (s *Server) acceptStreams(acceptor datagram.Acceptor) {
 			task.Sleep(s.ctx, timing.PingGap) // most likely it is out of file descriptors
 			continue
 		}
-		select {
-		case unproven <- struct{}{}:
-			s.running.Go(func() { s.serveStream(conn, acceptor.Accept(conn), unproven) })
-		default:
+		ctx, end := context.WithCancel(s.ctx)
+		p, evicted := waiting.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), end)
+		if evicted {
 			s.metrics.refusals[hop.Busy].Inc()
-			_ = conn.Close()
 		}
+		s.running.Go(func() {
+			defer end()
+			defer p.leave()
+			stream := acceptor.Accept(conn, func() error { return p.awaitTurn(ctx) })
+			context.AfterFunc(ctx, stream.Close)
+			s.serveStream(stream, p, end)
+		})
 	}
 }
 
-// serveStream ends a stream that brings nothing authentic for too long.
-func (s *Server) serveStream(conn net.Conn, stream *datagram.Stream, unproven <-chan struct{}) {
-	defer context.AfterFunc(s.ctx, stream.Close)()
-	proven := false
-	_ = conn.SetReadDeadline(time.Now().Add(timing.Dial)) // if it is closed, the read says so
+// serveStream ends a stream on which no device has proved its address, or that has brought nothing new for too long.
+func (s *Server) serveStream(stream *datagram.Stream, p *place, end func()) {
+	idle := time.AfterFunc(timing.Dial, end)
+	defer idle.Stop()
+	proven, brought := false, 0
 	stream.Serve(func(packets []datagram.Packet) {
-		t, authentic := s.startTurn(s.sockets[0]), false
+		t, counts := s.startTurn(s.sockets[0]), false
+		defer t.finish()
 		for i := range packets {
-			authentic = t.take(&packets[i]) || authentic
+			counts = t.take(&packets[i]) || counts
 		}
-		if authentic {
-			_ = conn.SetReadDeadline(t.now.Add(timing.ConnIdle))
+		if counts {
+			idle.Reset(timing.ConnIdle)
 		}
-		if authentic && !proven {
+		if brought += len(packets); counts && !proven {
 			proven = true
-			<-unproven
+			p.leave()
+		} else if !proven && brought > unprovenPackets {
+			end()
 		}
-		t.finish()
 	})
-	if !proven {
-		<-unproven
-	}
 }

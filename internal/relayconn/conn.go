@@ -193,10 +193,11 @@ func (c *Conn) close(now time.Time) {
 // receive takes a packet of [hop.KindDown], and passes on the frames that aren't the connection's own business.
 func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
 	frames, serial, ok := c.hello.Key.OpenDown(p.Data)
-	if !ok || !c.active || c.hasEnded(serial.Run) {
+	if !ok || !c.active || serial.Run != c.run && !c.isLaterRun(frames) {
 		return
 	}
-	if c.enter(serial.Run) {
+	if serial.Run != c.run {
+		c.order = order{run: serial.Run, stamp: c.stamp}
 		c.set.Restarted = append(c.set.Restarted, c)
 	}
 	if serial.Counter > c.highest {
@@ -232,6 +233,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 }
 
 func (c *Conn) noteStatus(now time.Time, s hop.Status) {
+	c.stamp = max(c.stamp, s.Stamp)
 	if len(s.Ticket) > 0 {
 		c.ticket, c.passWorks = bytes.Clone(s.Ticket), true
 	}

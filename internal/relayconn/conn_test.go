@@ -70,15 +70,16 @@ func TestRelayCannotNameSuccessorsWithoutEnd(t *testing.T) {
 }
 
 func TestRelaysPacketIsNewsOnceAndOnlyInItsRun(t *testing.T) {
-	var o order
-	o.enter(1)
+	o := order{run: 1, stamp: 5}
 	for counter := uint64(10); counter <= 1000; counter += 10 {
 		o.advance(counter)
 	}
 	if !o.advance(995) || o.advance(995) || o.advance(1000) || o.advance(10) || o.advance(15) {
 		t.Error("only a recent packet that has not come before is news")
 	}
-	if !o.enter(2) || !o.advance(1) || !o.hasEnded(1) || o.hasEnded(2) {
-		t.Error("a new run should end the last, and count afresh")
+	for stamp, want := range map[uint64]bool{0: false, 5: false, 6: true} {
+		if status := (&hop.Status{Stamp: stamp}).Frame(); o.isLaterRun(status.Append(nil)) != want {
+			t.Errorf("another run's answer to ping %d: later = %v", stamp, !want)
+		}
 	}
 }

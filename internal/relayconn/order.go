@@ -1,37 +1,38 @@
 package relayconn
 
-import "slices"
+import (
+	"slices"
 
-const (
-	// rememberedRuns is how many of a relay's earlier runs are known to be over.
-	rememberedRuns = 16
-	// rememberedPackets is by how many of the relay's own words one may be overtaken, and still be news.
-	rememberedPackets = 16
+	"github.com/strandline/strandline/internal/hop"
 )
+
+// rememberedPackets is by how many of the relay's own words one may be overtaken, and still be news.
+const rememberedPackets = 16
 
 // order tells a relay's new packets from old ones that are repeated. Sessions look after their own packets, but what
 // the relay says itself, such as goodbye, must not be believed twice.
 type order struct {
-	run   uint64
-	ended []uint64
+	run uint64
+	// stamp is that of the latest ping that the relay has answered.
+	stamp uint64
 	// highest is the counter of the run's newest packet.
 	highest uint64
 	// latest holds the highest counters of the packets in which the relay itself spoke, lowest first.
 	latest [rememberedPackets]uint64
 }
 
-func (o *order) hasEnded(run uint64) bool { return run != o.run && slices.Contains(o.ended, run) }
-
-// enter reports whether the run is a new one.
-func (o *order) enter(run uint64) bool {
-	if run == o.run {
-		return false
+// isLaterRun reports whether a packet of another run shows that the relay has restarted. Runs have random names, so
+// only the answer to a later ping than the present run has answered can show that.
+func (o *order) isLaterRun(frames []byte) bool {
+	for f := range hop.Frames(frames) {
+		if f.Type != hop.TypeStatus {
+			continue
+		}
+		if status, ok := hop.ParseStatus(f.Body); ok && status.Stamp > o.stamp {
+			return true
+		}
 	}
-	if o.run != 0 {
-		o.ended = append(o.ended[max(0, len(o.ended)+1-rememberedRuns):], o.run)
-	}
-	o.run, o.highest, o.latest = run, 0, [rememberedPackets]uint64{}
-	return true
+	return o.run == 0
 }
 
 // advance reports whether a counter is recent, and has not come before.

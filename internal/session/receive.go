@@ -47,7 +47,6 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 	}
 	s.flight.packet, s.flight.due = nil, false // the peer has the keys
 	a.Flags, a.Newest = Flags(plain[0]), r.isNewest(number)
-	s.Peer.Flags = a.Flags
 	if c == signals {
 		r.add(number)
 		a.Signal = plain[1:]

@@ -33,7 +33,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 			continue
 		}
 		out := s.sender(c)
-		out.quorum = c != Bulk && flags&s.Peer.Flags&Storage != 0
+		out.quorum = c != Bulk && s.Quorum
 		if out.maySend(now) {
 			return s.sealPacket(s.fill(now, b, c, q, flags)), c
 		}

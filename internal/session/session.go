@@ -69,6 +69,8 @@ type Session struct {
 	Index uint32
 	// Peer is what the other side said in the handshake.
 	Peer Greeting
+	// Quorum says that both ends are storage. The owner keeps it current.
+	Quorum bool
 
 	seal, open cipher.AEAD
 	nonce      [12]byte

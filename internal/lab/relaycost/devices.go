@@ -45,7 +45,7 @@ type device struct {
 	id      ids.Device
 	key     ed25519.PrivateKey
 	// peers are a phone's two servers and its partner, or a server's phones.
-	peers []ids.Device
+	peers, stores []ids.Device
 	// answers is set while it has woken for them.
 	answers atomic.Pointer[chan struct{}]
 }
@@ -66,7 +66,7 @@ func (s *Scenario) connect(ctx context.Context, env rig.Env, relay string) (*net
 		for _, server := range []*device{n.servers[i%s.Servers], n.servers[(i+1)%s.Servers]} {
 			d.peers, server.peers = append(d.peers, server.id), append(server.peers, d.id)
 		}
-		d.peers = append(d.peers, n.phones[i^1].id)
+		d.stores, d.peers = d.peers, append(d.peers, n.phones[i^1].id)
 	}
 	if err := crowd.Each(ctx, slices.Concat(n.servers, n.phones), func(ctx context.Context, d *device) error {
 		return d.start(ctx, "127.0.0.1", relay, slices.Contains(n.servers, d))
@@ -95,7 +95,7 @@ func (d *device) start(ctx context.Context, host, relay string, storage bool) (e
 	if d.Mesh, err = mesh.New(d.key, d, mesh.Options{Listen: host + ":0", RelayedOnly: true}); err != nil {
 		return err
 	}
-	d.SetCircle(ids.Strand{1}, link.Circle{Relays: []string{relay}, Peers: d.peers, Storage: storage})
+	d.SetCircle(ids.Strand{1}, link.Circle{Relays: []string{relay}, Peers: d.peers, Stores: d.stores, Storage: storage})
 	return d.wake(ctx)
 }
 
