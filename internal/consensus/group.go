@@ -354,6 +354,11 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		return
 	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (g.Host.DiskFull() || len(g.toAppend) > maxQueuedAppends):
 		// The leader sends them again when it next calls.
+	case kind == raftpb.MsgVoteResp && m.GetTerm() == g.term:
+		// Raft would lead on the others' votes alone, before its own term is durable. After a crash it could then win that
+		// term again, and write other entries in it. So their votes wait for the disk, as its own does.
+		g.store(&raftpb.Message{Responses: []*raftpb.Message{m}})
+		g.flush()
 	default:
 		_ = g.node.Step(m) // fails only for a response from outside the configuration
 		g.flush()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,8 @@ type member struct {
 	group  *Group
 	device ids.Device
 	heard  sync.Map // times, by device
+	// behind says that the group has halted in order to copy pages.
+	behind atomic.Bool
 }
 
 // memoryLog starts after entry 1.
@@ -36,6 +39,7 @@ type memoryLog struct {
 	mu      sync.Mutex
 	hard    *raftpb.HardState
 	entries []*raftpb.Entry // from index 1
+	leaptTo uint64
 }
 
 func newMemoryLog() *memoryLog {
@@ -90,18 +94,27 @@ func (m *memoryLog) State() *wire.LogState {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	last := m.entries[len(m.entries)-1]
-	return &wire.LogState{Term: m.hard.GetTerm(), Vote: m.hard.GetVote(), BaseIndex: 1, BaseTerm: 1, LastIndex: last.GetIndex(), LastTerm: last.GetTerm()}
+	return &wire.LogState{
+		Term: m.hard.GetTerm(), Vote: m.hard.GetVote(),
+		BaseIndex: 1, BaseTerm: 1, LeaptTo: m.leaptTo, LastIndex: last.GetIndex(), LastTerm: last.GetTerm(),
+	}
 }
 
 func (m *memoryLog) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if lo <= m.leaptTo {
+		return nil, raft.ErrCompacted
+	}
 	return slices.Clone(m.entries[lo-1 : hi-1]), nil
 }
 
 func (m *memoryLog) Term(index uint64) (uint64, error) {
 	entries, err := m.Entries(index, index+1, 0)
-	return entries[0].GetTerm(), err
+	if err != nil {
+		return 0, err
+	}
+	return entries[0].GetTerm(), nil
 }
 
 func (m *memoryLog) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
@@ -149,13 +162,19 @@ func (m *member) Delay(ids.Device) time.Duration { return 2 * time.Millisecond }
 
 func (m *member) Apply([]*raftpb.Entry) (*wire.Config, error) { return m.config, nil }
 
-func (*member) Lead(Tenure)               {}
-func (*member) Yield()                    {}
-func (*member) Lonely()                   {}
-func (*member) Halt(_ Trouble, err error) { panic(err) }
-func (*member) DiskFull() bool            { return false }
-func (*member) Cramped(ids.Device) bool   { return false }
-func (*member) Distance() time.Duration   { return 0 }
+func (*member) Lead(Tenure)             {}
+func (*member) Yield()                  {}
+func (*member) Lonely()                 {}
+func (*member) DiskFull() bool          { return false }
+func (*member) Cramped(ids.Device) bool { return false }
+func (*member) Distance() time.Duration { return 0 }
+
+func (m *member) Halt(why Trouble, err error) {
+	if why != Behind {
+		panic(err)
+	}
+	m.behind.Store(true)
+}
 
 func (m *member) tenure() (t Tenure) {
 	m.group.do(func() { t = m.group.tenure })

@@ -52,12 +52,15 @@ func (s storage) Term(index uint64) (uint64, error) { return s.g.Log.Term(index)
 func (s storage) LastIndex() (uint64, error)        { return s.g.Log.State().GetLastIndex(), nil }
 func (s storage) FirstIndex() (uint64, error)       { return s.g.Log.State().GetBaseIndex() + 1, nil }
 
-// Snapshot only says where the log starts. Its receiver never steps it.
+// Snapshot only names the first index from which the log can bring a member on. Its receiver never steps it.
+// If this device was fed leaps before it voted, that is the first whole entry after them.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	saved := s.g.Log.State()
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: new(saved.GetBaseIndex()), Term: new(saved.GetBaseTerm()), ConfState: s.confState(),
-	}}, nil
+	index := saved.GetBaseIndex()
+	if saved.GetLeaptTo() > index {
+		index = saved.GetLeaptTo() + 1
+	}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index}}, nil
 }
 
 // store gives the appender what Raft wants written. A commit index alone can wait for the next entries.
