@@ -173,7 +173,9 @@ func (n *Network) plan(role Role) (*Process, error) {
 		p.URL = p.BaseURL + "/strands/" + n.options.Strand + "/"
 		p.Command = append(p.Command, "node", "--api", at.API)
 		for _, relay := range withRole(n.processes, Relay) {
-			p.Command = append(p.Command, "--relay", relay.Address)
+			if !relay.superseded {
+				p.Command = append(p.Command, "--relay", relay.Address)
+			}
 		}
 		if n.options.Relayed {
 			p.Command = append(p.Command, "--relayed-only")
@@ -200,6 +202,23 @@ func (n *Network) place(name string, role Role) (at Placement, err error) {
 	}
 	return at, err
 }
+
+// Supersede ends a relay for good. From its next start on, each node that was given its address is given the successor's.
+// No node may be starting meanwhile.
+func (n *Network) Supersede(relay, successor *Process) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	relay.superseded = true
+	for _, p := range n.processes {
+		if i := slices.Index(p.Command, relay.Address); i >= 0 {
+			p.Command[i] = successor.Address
+		}
+	}
+	return relay.Kill()
+}
+
+// Program returns the strandline executable that the processes run.
+func (n *Network) Program() string { return n.options.Program }
 
 // Strand returns the name of the strand that the nodes share.
 func (n *Network) Strand() string { return n.options.Strand }

@@ -37,6 +37,8 @@ type Process struct {
 
 	env    []string
 	client *client.Client
+	// superseded marks a relay that new nodes are not given.
+	superseded bool
 
 	mu      sync.Mutex
 	current *run

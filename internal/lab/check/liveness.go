@@ -99,7 +99,8 @@ func (c *checker) checkAnswers() {
 			fits = c.suffered(op.Node, op.Start, op.End, Down) || c.closedByDrop(op)
 		case failure.Removed, failure.Forbidden:
 			from, asked := causes[op.Code][op.Device]
-			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read) || op.Code == failure.Forbidden && c.trespasses(op)
+			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read) || op.Code == failure.Forbidden && c.trespasses(op) ||
+				op.Code == failure.Removed && c.suffered(op.Node, op.Start, op.End, Evicted)
 		case failure.Conflict:
 			// A restart ends the reads that were open. checkSettled judges verdicts.
 			fits = len(op.Saw) > 0 || op.Kind == Settle || (op.Kind == Read || op.Kind == Look) && c.suffered(op.Node, op.Start, op.End, Down)
@@ -117,9 +118,20 @@ func (c *checker) checkAnswers() {
 		}
 		c.expect(fits, Answered, "no fault explains this failure", op)
 		if op.Kind == Read && op.Level == Stale && op.Code != failure.Removed {
-			works := op.succeeded() || op.Code == NoReply || op.Code == NotSent || op.Code == TimedOut ||
-				c.suffered(op.Node, op.Start, op.End, Down, DiskLost, Copying, NoCopy, IOErrors)
-			c.expect(works, StaleWorks, "a node with a whole replica refused a stale read", op)
+			c.expect(op.succeeded() || c.excusesStaleRead(op), StaleWorks, "a node with a whole replica refused a stale read", op)
 		}
+	}
+}
+
+// excusesStaleRead reports whether a fault explains this very failure of a stale read.
+func (c *checker) excusesStaleRead(op *Op) bool {
+	during := func(effects ...Effect) bool { return c.suffered(op.Node, op.Start, op.End, effects...) }
+	switch {
+	case op.Code == NoReply, op.Code == NotSent, op.Code == TimedOut: // checkAnswers judges these
+		return true
+	case op.Code == failure.CatchingUp && during(Copying, NoCopy), op.Code == failure.Invalid && during(NoCopy):
+		return true
+	default:
+		return c.closedByDrop(op) || during(Down, DiskLost, IOErrors)
 	}
 }

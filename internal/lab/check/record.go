@@ -164,6 +164,8 @@ const (
 	Copying Effect = "copying"
 	// NoCopy: the node had dropped its replica, and so had no stale reads. End is when it had one again.
 	NoCopy Effect = "no_copy"
+	// Evicted: the node, a host, had deleted the strand. End is when it had been taken back.
+	Evicted Effect = "evicted"
 	// DiskFull: the node had no space.
 	DiskFull Effect = "disk_full"
 	// IOErrors: some of the node's system calls failed, though its disk lost nothing. End is when it had recovered.

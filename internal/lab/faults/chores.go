@@ -66,10 +66,14 @@ func (f *fault) enlarge() {
 	}
 }
 
-// fillBallast writes a quarter of a megabyte.
-func (f *fault) fillBallast(slot int) {
+func (f *fault) fillBallast(slot int) { f.chore(ballast(slot)...) }
+
+// ballastBytes is what one slot of ballast holds.
+const ballastBytes = 64 * 4000
+
+func ballast(slot int) []client.Stmt {
 	const fill = `REPLACE INTO ballast SELECT ?1 * 64 + value, randomblob(4000) FROM generate_series(0, 63)`
-	f.chore(createBallast, client.SQL(fill, slot))
+	return []client.Stmt{createBallast, client.SQL(fill, slot)}
 }
 
 var createBallast = client.SQL(`CREATE TABLE IF NOT EXISTS ballast(id INTEGER PRIMARY KEY, bytes BLOB)`)

@@ -25,24 +25,31 @@ const strandName = "faults"
 // cluster is a session whose nodes are our own processes, so that things can be done to them.
 type cluster struct {
 	*session
+	*site
+
+	phones []*phone
+	// quiet holds the other strands, of which the first devices are the voters.
+	quiet []*session
+	// histories holds the records of the strands that the side lane made.
+	histories []*check.Record
+	// turn is shared by faults that may overlap, and held by one that must be alone.
+	turn sync.RWMutex
+
+	rosterMu sync.Mutex
+	machines []*machine
+}
+
+// site is where the processes of a run live, whichever cluster they belong to.
+type site struct {
 	options Options
 	network *devnet.Network
 	bed     *testbed.Bed // nil without root
 	volumes sync.Map     // data folder → *volume
 
-	phones []*phone
-	// quiet holds the other strands, of which the first devices are the voters.
-	quiet []*session
-	// histories holds the records of the strands that recoverAgain made.
-	histories []*check.Record
-
 	// starting serialises new processes, and guards what place is to give the next one.
 	starting sync.Mutex
 	copyFrom string
 	flags    []string
-
-	rosterMu sync.Mutex
-	machines []*machine
 }
 
 // machine is a process and its disk. A relay's node has only a name.
@@ -58,7 +65,7 @@ type machine struct {
 }
 
 func startCluster(ctx context.Context, o Options, profile netlab.Profile) (_ *cluster, err error) {
-	c := &cluster{options: o}
+	c := &cluster{site: &site{options: o}}
 	layout := devnet.Options{
 		Dir: o.Dir, Program: o.Program, Relays: o.Relays, Storage: o.Storage, Devices: o.Devices,
 		Relayed: o.Relayed, Strand: strandName, Can: "admin", Place: c.place,
@@ -333,4 +340,20 @@ func (c *cluster) setTransient(m *machine, transient bool) {
 	c.rosterMu.Lock()
 	defer c.rosterMu.Unlock()
 	m.transient = transient
+}
+
+// keep makes machines lasting members, which other faults strike and which must converge.
+func (c *cluster) keep(machines ...*machine) {
+	for _, m := range machines {
+		c.admit(m.node)
+		c.setTransient(m, false)
+	}
+}
+
+// setAside undoes keep.
+func (c *cluster) setAside(machines ...*machine) {
+	for _, m := range machines {
+		c.dismiss(m.node)
+		c.setTransient(m, true)
+	}
 }

@@ -115,12 +115,10 @@ func (f *fault) recoverAlone(s *session, voter *node) bool {
 func (f *fault) useAndAudit(s *session) *check.Record {
 	_ = each(s.nodes(), func(n *node) error {
 		if s.await(f.ctx, check.Converges, n.name+" to read", func(context.Context) error { return failureOf(s.read(n, check.Fresh)) }) {
-			s.load(n, f.options.ratePerNode()/4)
+			s.load(n, f.options.ratePerNode()/sideShare)
 		}
 		return nil
 	})
 	f.wait(time.Second/2, 2*time.Second)
-	record := s.converge(f.ctx)
-	f.histories = append(f.histories, record)
-	return record
+	return f.auditHistory(s)
 }

@@ -160,31 +160,33 @@ func (f *fault) withInvitation(lifetime time.Duration, try func(*machine, strand
 
 // addVoter returns once a new storage device votes, unless there is a breach.
 func (f *fault) addVoter() error {
-	i, ok := f.invite("write,schema,storage", time.Hour)
-	if !ok {
-		return nil
+	newcomer, err := f.recruit(devnet.Storage, "write,schema,storage")
+	if newcomer != nil {
+		f.settleIn(newcomer)
 	}
-	newcomer, err := f.add(f.ctx, devnet.Storage, "")
-	if err != nil || !f.join(newcomer, i) {
-		return err
-	}
-	f.seat(newcomer)
-	return nil
+	return err
 }
 
-// seat makes a new storage device a lasting one, and waits until it votes.
-func (f *fault) seat(newcomer *machine) {
+// recruit makes a new node a lasting member. It returns nil after a breach.
+func (f *fault) recruit(role devnet.Role, can string) (*machine, error) {
+	i, ok := f.invite(can, time.Hour)
+	if !ok {
+		return nil, nil //nolint:nilnil // the breach has been recorded
+	}
+	newcomer, err := f.add(f.ctx, role, "")
+	if err != nil || !f.join(newcomer, i) {
+		return nil, err
+	}
 	f.note("%s joined", newcomer.name)
-	f.admit(newcomer.node)
-	f.setTransient(newcomer, false)
-	f.settleIn(newcomer)
+	f.keep(newcomer)
+	return newcomer, nil
 }
 
 func (f *fault) replaceVoter() error { return f.replaceBy(f.addVoter) }
 
 // replaceBy adds a storage device and removes an old one, often the leader.
 func (f *fault) replaceBy(add func() error) error {
-	if err := add(); err != nil || f.breached.Load() || f.ctx.Err() != nil {
+	if err := add(); err != nil || f.stopped() {
 		return err
 	}
 	old := f.claim(devnet.Storage)
@@ -197,16 +199,18 @@ func (f *fault) replaceBy(add func() error) error {
 
 // remove removes a device that is under load, and goes on loading it. Sometimes it sleeps through its removal.
 func (f *fault) remove(m *machine) error {
+	return f.expel(m, f.random.IntN(3) == 0, func() check.Op { return f.requestRemoval(m) })
+}
+
+func (f *fault) requestRemoval(m *machine) check.Op {
 	admin := f.admin()
 	remove := admin.strand.Remove
 	if m.rights == mayRead {
 		remove = admin.strand.RemoveHost
 	}
-	return f.expel(m, f.random.IntN(3) == 0, func() check.Op {
-		return f.insist(admin.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
-			op.Position, err = remove(ctx, m.device)
-			return err
-		})
+	return f.insist(admin.node, check.Op{Kind: check.Remove, Subject: m.device}, func(ctx context.Context, op *check.Op) (err error) {
+		op.Position, err = remove(ctx, m.device)
+		return err
 	})
 }
 
@@ -230,6 +234,11 @@ func (f *fault) expel(m *machine, asleep bool, request func() check.Op) error {
 	f.wait(time.Second, longestFault/2)
 	m.stopLoad()
 	f.awaitVerdicts(f.ctx, m.node)
+	return f.searchDisk(m, canary)
+}
+
+// searchDisk ends a removed device, and looks on its disk for what was written after its removal.
+func (f *fault) searchDisk(m *machine, canary []byte) error {
 	m.down.Store(true)
 	if err := m.process.Kill(); err != nil {
 		return err

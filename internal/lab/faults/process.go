@@ -154,20 +154,25 @@ func (f *fault) keepAway(m *machine, way string, meanwhile func()) error {
 func (f *fault) outlast() (err error) {
 	voter, way := f.claim(devnet.Storage), f.wayToLose()
 	demandProgress := func() {
-		_ = each(f.nodes(), func(n *node) error {
-			if u := f.newUser(n); n != voter.node {
-				f.await(f.ctx, check.Converges, n.name+" to work while "+voter.name+" is "+way, func(context.Context) error {
-					return errors.Join(failureOf(u.useMajority()), failureOf(u.freshRead()))
-				})
-			}
-			return nil
-		})
+		others := slices.DeleteFunc(f.nodes(), func(n *node) bool { return n == voter.node })
+		f.awaitWork(voter.name+" is "+way, others...)
 	}
 	if f.options.Relays < 2 {
 		return f.keepAway(voter, way, demandProgress)
 	}
 	lost := f.keepAway(f.claim(devnet.Relay), f.wayToLose(), func() { err = f.keepAway(voter, way, demandProgress) })
 	return errors.Join(lost, err)
+}
+
+// awaitWork waits until each node has committed, if it may, and made a fresh read.
+func (f *fault) awaitWork(while string, nodes ...*node) {
+	_ = each(nodes, func(n *node) error {
+		u := f.newUser(n)
+		f.await(f.ctx, check.Converges, n.name+" to work while "+while, func(context.Context) error {
+			return errors.Join(failureOf(u.useMajority()), failureOf(u.freshRead()))
+		})
+		return nil
+	})
 }
 
 func (f *fault) watchOutage(watched []*machine, restarted *machine) error {

@@ -38,7 +38,7 @@ func (f *fault) recoverStrand() error {
 	if !recovered || !f.grant(admin, "admin") {
 		return nil
 	}
-	for i := 0; i < doomed && !f.breached.Load() && f.ctx.Err() == nil; i++ {
+	for i := 0; i < doomed && !f.stopped(); i++ {
 		if err := f.addVoter(); err != nil {
 			return err
 		}

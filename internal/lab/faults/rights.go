@@ -87,25 +87,3 @@ func (f *fault) hostTeller() (err error) {
 	f.wait(time.Second, longestFault)
 	return f.remove(teller)
 }
-
-// replaceVoterByHost leaves a host among the voters, to lead and to suffer like them.
-func (f *fault) replaceVoterByHost() error { return f.replaceBy(f.addHost) }
-
-func (f *fault) addHost() error {
-	host, err := f.add(f.ctx, devnet.Storage, "", "--host")
-	if err != nil {
-		return err
-	}
-	host.rights = mayRead
-	enlisted := f.await(f.ctx, check.Converges, host.name+" to be enlisted", func(ctx context.Context) error {
-		status, err := host.client.Status(ctx)
-		if err != nil {
-			return err
-		}
-		return f.admin().strand.AddHost(ctx, status.HostAddress)
-	})
-	if enlisted {
-		f.seat(host)
-	}
-	return nil
-}

@@ -29,7 +29,7 @@ const (
 	loadLane
 	choreLane
 	phoneLane
-	historyLane // it brings its own nodes and strand
+	sideLane // its faults bring their own nodes and strand, or replace a relay beneath those
 	// These stop the other lanes, because their faults rely on knowing the whole cluster's state.
 	aloneLane
 	outlastLane
@@ -43,7 +43,7 @@ var lanes = []struct {
 	{processLane, 12 * time.Second}, {processLane, 16 * time.Second}, {networkLane, 8 * time.Second},
 	{clockLane, 20 * time.Second}, {diskLane, 10 * time.Second}, {guestLane, 12 * time.Second},
 	{loadLane, 40 * time.Second}, {choreLane, 30 * time.Second}, {phoneLane, 12 * time.Second},
-	{historyLane, 60 * time.Second}, {aloneLane, 90 * time.Second}, {outlastLane, 150 * time.Second},
+	{sideLane, 40 * time.Second}, {aloneLane, 90 * time.Second}, {outlastLane, 150 * time.Second},
 }
 
 // kind is a fault that the schedule can draw. inject returns once it has undone it, with an error only if the rig failed.
@@ -70,6 +70,8 @@ var kinds = []kind{
 	{"new-address", networkLane, true, (*fault).renumber},
 	{"wake-offline", networkLane, true, (*fault).wakeOffline},
 	{"boot-offline", networkLane, true, (*fault).bootOffline},
+	{"relay-ban", networkLane, false, (*fault).ban},
+	{"relay-cap", networkLane, false, (*fault).capRelay},
 	{"clock-jump", clockLane, false, (*fault).jumpClock},
 	{"restored-disk", diskLane, false, (*fault).restoreDisk},
 	{"emptied-disk", diskLane, false, (*fault).emptyDisk},
@@ -77,6 +79,7 @@ var kinds = []kind{
 	{"clone", diskLane, false, (*fault).clone},
 	{"replace-voter", diskLane, false, (*fault).replaceVoter},
 	{"host", diskLane, false, (*fault).replaceVoterByHost},
+	{"evict", diskLane, false, (*fault).replaceVoterByEvictedHost},
 	{"teller", guestLane, false, (*fault).hostTeller},
 	{"guest", guestLane, false, (*fault).hostGuest},
 	{"lost-device", guestLane, false, (*fault).loseDevice},
@@ -95,7 +98,11 @@ var kinds = []kind{
 	{"background-sync", phoneLane, false, (*fault).syncInBackground},
 	{"drop-copy", phoneLane, false, (*fault).dropCopy},
 	{"roam", phoneLane, true, (*fault).roam},
-	{"recover-again", historyLane, false, (*fault).recoverAgain},
+	{"recover-again", sideLane, false, (*fault).recoverAgain},
+	{"restore", sideLane, false, (*fault).restoreExport},
+	{"ex-admin", sideLane, false, (*fault).recoverAsFormerAdmin},
+	{"full-hosts", sideLane, false, (*fault).fillHosts},
+	{"relay-successor", sideLane, false, (*fault).retireRelay},
 	{"outlast", outlastLane, false, (*fault).outlast},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
 	{"recover", aloneLane, false, (*fault).recoverStrand},
@@ -129,17 +136,13 @@ func (c *cluster) schedule(ctx context.Context) (counts map[string]int, err erro
 	running, stop := context.WithTimeout(ctx, c.options.Duration)
 	defer stop()
 	var (
-		turn     sync.RWMutex
 		countsMu sync.Mutex
 		group    errgroup.Group
 	)
 	counts = map[string]int{}
 	for _, l := range lanes {
 		random, deck := c.random(), c.deck(l.lane)
-		hold := turn.RLocker()
-		if l.lane >= aloneLane {
-			hold = &turn
-		}
+		hold := c.lockFor(l.lane)
 		// In a short run every lane still gets its turn.
 		rest := min(l.rest, c.options.Duration/3)
 		group.Go(func() (err error) {
@@ -166,6 +169,18 @@ func (c *cluster) schedule(ctx context.Context) (counts map[string]int, err erro
 	<-running.Done()
 	err = group.Wait()
 	return counts, err
+}
+
+// lockFor returns what a lane holds during each of its faults.
+func (c *cluster) lockFor(l lane) sync.Locker {
+	switch {
+	case l >= aloneLane:
+		return &c.turn
+	case l == sideLane:
+		return new(sync.Mutex) // its faults are long, and would keep every other lane waiting behind one that must be alone
+	default:
+		return c.turn.RLocker()
+	}
 }
 
 func (c *cluster) deck(l lane) []kind {

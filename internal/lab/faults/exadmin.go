@@ -1,0 +1,90 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// recoverAsFormerAdmin has a removed admin recover during an outage, and take in a device that slept through the removal.
+// Once the voters are back, that device must return to them, report what it lost, and send its queued writes again, once.
+// The false history is judged by itself.
+func (f *fault) recoverAsFormerAdmin() error {
+	return f.aside(2, nil, func(f *fault) error {
+		devices := f.lasting(devnet.Device)
+		former, sleeper := devices[1], devices[2]
+		if !f.grant(former, "admin") {
+			return nil
+		}
+		shared := f.useAndAudit(f.session)
+		wake := f.putAway([]*machine{former, sleeper})
+		f.setAside(former, sleeper)
+		f.requestRemoval(former)
+		canary := f.writeCanary()
+		trueHistory := f.useAndAudit(f.session)
+
+		others := f.lasting(devnet.Storage, devnet.Device)
+		endOutage := f.putAway(others)
+		f.setAside(others...)
+		err := wake()
+		if err != nil || f.stopped() {
+			return errors.Join(err, endOutage())
+		}
+		f.Rewind(shared)
+		f.keep(former, sleeper)
+		forked, queued := f.fork(former, sleeper)
+		if err := endOutage(); err != nil || f.stopped() {
+			return err
+		}
+
+		f.Rewind(trueHistory)
+		f.setAside(former, sleeper)
+		f.keep(others...)
+		for _, op := range queued {
+			f.Add(op)
+		}
+		if err := f.amidReturn(sleeper, forked); err != nil || f.stopped() {
+			return err
+		}
+		f.useAndAudit(f.session)
+		return f.searchDisk(former, canary)
+	})
+}
+
+// fork returns the record of the false history, and writes that the sleeper queued after it, whose verdicts nobody has seen.
+func (f *fault) fork(former, sleeper *machine) (forked *check.Record, queued []check.Op) {
+	f.await(f.ctx, check.Converges, "a false recovery", func(ctx context.Context) error {
+		_, err := former.strand.Recover(ctx)
+		return err
+	})
+	if f.stopped() || !f.awaitCommit(sleeper.node) {
+		return nil, nil
+	}
+	forked = f.useAndAudit(f.session)
+	for u := f.newUser(sleeper.node); len(queued) < 8; {
+		queued = append(queued, u.queue())
+	}
+	f.wait(0, time.Second)
+	return forked, queued
+}
+
+// amidReturn waits for the sleeper to leave the false history while the real one goes on, and nodes fail, the sleeper too.
+func (f *fault) amidReturn(sleeper *machine, forked *check.Record) error {
+	for _, n := range f.nodes() {
+		f.load(n, f.options.ratePerNode()/sideShare)
+	}
+	f.setTransient(sleeper, false)
+	err := f.amid(func() {
+		f.awaitReport(sleeper, forked.Audit.Ledger[len(forked.Audit.Ledger)-1].Transfer)
+		f.wait(0, time.Second)
+	})
+	for _, n := range f.nodes() {
+		n.stopLoad()
+	}
+	f.admit(sleeper.node)
+	f.note("%s is back", sleeper.name)
+	return err
+}
