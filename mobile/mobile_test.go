@@ -176,8 +176,8 @@ func TestSyncOnceKeepsItsDeadline(t *testing.T) {
 func TestAMeteredNetworkHoldsBackTheCopyButNotPayments(t *testing.T) {
 	p := startPair(t)
 	must(p.server.Exec(sql("CREATE TABLE photos(photo BLOB)")))
-	for range 4 { // small copies are let through
-		must(p.server.Exec(sql("INSERT INTO photos VALUES (randomblob(4e6))")))
+	for range 3 { // just over the 8 MiB that are let through
+		must(p.server.Exec(sql("INSERT INTO photos VALUES (randomblob(3e6))")))
 	}
 	node := open(t, t.TempDir(), "")
 	node.NetworkChanged(true)
@@ -185,7 +185,7 @@ func TestAMeteredNetworkHoldsBackTheCopyButNotPayments(t *testing.T) {
 	must(phone.Exec(take(1)))
 	equal(t, coins(phone, mobile.ReadRemote), 9)
 	if phone.WaitReady(1500, nil) == nil {
-		t.Fatal("16 MB was copied over a metered network")
+		t.Fatal("9 MB was copied over a metered network")
 	}
 
 	node.NetworkChanged(false)

@@ -54,7 +54,18 @@ func TestOnlySmallMessagesShareASlot(t *testing.T) {
 		offsets = append(offsets, source.offset(sub, large))
 	}
 	slices.Sort(offsets)
-	if slots := len(slices.Compact(offsets)); slots != slotGroups {
-		t.Errorf("13 large messages leave in %d slots", slots)
+	for i := range offsets[2:] {
+		if offsets[i+2] == offsets[i] {
+			t.Errorf("three of 13 large messages leave together, at %v", offsets[i])
+		}
+	}
+	slots := slices.Compact(offsets)
+	for i := range slots[1:] {
+		if gap := slots[i+1] - slots[i]; gap < writerPace/13/2 {
+			t.Errorf("two slots are %v apart", gap)
+		}
+	}
+	if len(slots) < 8 {
+		t.Errorf("13 large messages leave in %d slots", len(slots))
 	}
 }
