@@ -414,6 +414,18 @@ var stories = []struct {
 		s.fault("a", NoMajority, time.Minute)
 		s.read("a", Stale, 0).Code = pick(flawed, failure.NoQuorum, "")
 	}},
+	{"stale read during a copy fails for another reason", StaleWorks, func(s *story, flawed bool) {
+		s.fault("a", Copying, time.Minute)
+		s.read("a", Stale, 0).Code = pick(flawed, failure.NoQuorum, failure.CatchingUp)
+	}},
+	{"stale read with no copy fails for another reason", StaleWorks, func(s *story, flawed bool) {
+		s.fault("a", NoCopy, time.Minute)
+		s.read("a", Stale, 0).Code = pick(flawed, failure.Overloaded, failure.Invalid)
+	}},
+	{"host is turned away without an eviction", Answered, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), Evicted, time.Minute)
+		s.read("a", Fresh, 0).Code = failure.Removed
+	}},
 	{"hang", Answered, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "b", "a"), Stalled, time.Minute)
 		s.fail(TimedOut, 1)
