@@ -426,6 +426,15 @@ var stories = []struct {
 		s.fault(pick(flawed, "b", "a"), Evicted, time.Minute)
 		s.read("a", Fresh, 0).Code = failure.Removed
 	}},
+	{"read conflicts across a restart", Answered, func(s *story, flawed bool) {
+		s.fault("a", Down, time.Minute)
+		op := s.read("a", Fresh, 0)
+		op.Code, op.HeldOpen = pick(flawed, failure.Conflict, failure.SnapshotExpired), true
+	}},
+	{"single query loses its snapshot", Answered, func(s *story, flawed bool) {
+		op := s.read("a", Fresh, 0)
+		op.Code, op.HeldOpen = failure.SnapshotExpired, !flawed
+	}},
 	{"hang", Answered, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "b", "a"), Stalled, time.Minute)
 		s.fail(TimedOut, 1)

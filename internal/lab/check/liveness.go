@@ -102,8 +102,9 @@ func (c *checker) checkAnswers() {
 			fits = asked && from < op.End && (op.Code == failure.Removed || op.Kind != Read) || op.Code == failure.Forbidden && c.trespasses(op) ||
 				op.Code == failure.Removed && c.suffered(op.Node, op.Start, op.End, Evicted)
 		case failure.Conflict:
-			// A restart ends the reads that were open. checkSettled judges verdicts.
-			fits = len(op.Saw) > 0 || op.Kind == Settle || (op.Kind == Read || op.Kind == Look) && c.suffered(op.Node, op.Start, op.End, Down)
+			fits = len(op.Saw) > 0 || op.Kind == Settle // checkSettled judges verdicts
+		case failure.SnapshotExpired:
+			fits = len(op.Saw) > 0 || op.HeldOpen
 		case failure.DiskFull:
 			// It may be the leader's disk.
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)

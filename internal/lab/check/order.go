@@ -86,7 +86,7 @@ func (c *checker) events() (events []*event) {
 		case op.Kind == Look && op.succeeded() && op.Level.current():
 			e.to, e.from = c.seqsAt(op.Position)
 			e.promise = FreshRead
-		case op.Kind != Look && op.Code == failure.Conflict && op.SawAt > 0 && !c.suffered(op.Node, op.Start, op.End, Down):
+		case op.Kind != Look && op.Code == failure.Conflict && op.SawAt > 0:
 			e.saw, e.conflict = op.Saw, true
 			e.from, _ = c.seqsAt(op.SawAt)
 		default:

@@ -31,7 +31,7 @@ func (u *user) guarded() (op check.Op) {
 			}
 			return saw, u.node.statements(t)
 		}))
-		if op.Code != failure.Conflict {
+		if !failure.BeginAgain(op.Code) {
 			break
 		}
 		t.ID = u.transfer().ID

@@ -126,7 +126,7 @@ func (s *session) stampeding() bool { return s.now() < time.Duration(s.stampedeU
 
 // served reports whether the strand did its job for a request, which includes saying no.
 func served(op check.Op) bool {
-	return op.Code == "" || op.Code == failure.Rejected || op.Code == failure.Conflict || op.Code == check.GaveUp ||
+	return op.Code == "" || op.Code == failure.Rejected || failure.BeginAgain(op.Code) || op.Code == check.GaveUp ||
 		op.Trespass && op.Code == failure.Forbidden
 }
 
@@ -307,6 +307,7 @@ func (u *user) splitRead() check.Op {
 		if err != nil {
 			return err
 		}
+		op.HeldOpen = true
 		time.Sleep(pause)
 		second, err := tx.Exec(ctx, check.SelectBalances)
 		if err != nil {

@@ -60,6 +60,7 @@ func (u *user) trespass() check.Op {
 			tx := u.db(client.Level(check.Optimistic)).BeginImmediate()
 			defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 			if _, err = tx.Run(ctx, statements...); err == nil {
+				op.HeldOpen = true
 				reply, err = tx.Commit(ctx)
 			}
 		} else {
