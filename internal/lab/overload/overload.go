@@ -159,6 +159,7 @@ func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error)
 	meters := n.meter(ctx, calm.To, steps[1].Window, steps[3].Window)
 	busy, quiet := n.offer(ctx, whole, steps...)
 	cores, memoryRatio := meters()
+	trace(whole, busy, quiet)
 
 	t.Calm, t.MemoryRatio = load.Summarize(busy, calm), memoryRatio
 	for i := range t.Pulses {
