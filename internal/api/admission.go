@@ -2,15 +2,11 @@ package api
 
 import (
 	"errors"
-	"math/rand/v2"
-	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
-
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -18,11 +14,13 @@ const (
 	startsPerCore = 48
 	// maxWait is how long a request may wait to start before it is refused.
 	maxWait = 200 * time.Millisecond
-	// A refusal costs up to half as much as a payment, so a flood could take all the time just by being refused.
+	// Even a refusal costs two system calls, so a flood could take all the time just by being refused.
 	// A round therefore answers only so many, and a client that keeps on sending waits ever longer to be told.
-	refusalsPerCore = 16
-	// comeBackAfter is the least time that a refused client is told to stay away. Jitter adds up to as much again.
-	comeBackAfter = 500 * time.Millisecond
+	refusalsPerCore = 4 * startsPerCore
+	// longLine is how many requests may wait on each core before the gate takes connections back.
+	longLine = 8 * startsPerCore
+	// rememberedKeys is the size of the table of refused keys, in which a newer one may replace an older.
+	rememberedKeys = 1 << 12
 )
 
 // admission starts requests no faster than the processor finishes them, and refuses those that wait too long.
@@ -34,22 +32,41 @@ const (
 type admission struct {
 	// The pipes take turns. A goroutine that read back its own byte would find it there without waiting for its turn.
 	pipes [2]struct{ in, out *os.File }
-	ended task.Signal
 
 	mu sync.Mutex
 	// cores is as of the last round's end, and started counts the requests since. The byte leaves when half have started.
 	cores, started int
 	inPipe         bool
 	rounds         int
-	// waiting are the requests that have yet to start, and refused those that have yet to be told that they never will.
-	// Both are oldest first, and hold at most one request of each connection.
-	waiting, refused []*waiter
-	lastRefusal      time.Time
+	// Each strand with requests that have yet to start has a line, and the lines take turns. waiting counts those requests.
+	lines   []*line
+	waiting int
+	// refused are the requests that have yet to be told that they will never start, oldest first.
+	// With the lines, it holds at most one request of each connection.
+	refused     []*waiter
+	lastRefusal time.Time
+	// toldAway holds the keys of refused requests, and until when their callers were told to stay away.
+	toldAway *[rememberedKeys]absence
 }
 
+// claim is hashes of the strand that a request names, and of its idempotency key. That is 0 if it has none.
+type claim struct{ strand, key uint64 }
+
 type waiter struct {
+	key      uint64
 	since    time.Time
 	admitted chan bool
+}
+
+// line is one strand's waiting requests, oldest first.
+type line struct {
+	strand  uint64
+	waiters []*waiter
+}
+
+type absence struct {
+	key   uint64
+	until time.Time
 }
 
 func newAdmission() (*admission, error) {
@@ -73,48 +90,51 @@ func (a *admission) close() (err error) {
 	return err
 }
 
-// pacedListener takes one connection a round while refusals wait. Clients that get no answer open more connections,
-// and each costs more than a payment.
-type pacedListener struct {
-	net.Listener
-	admission *admission
+// admit waits until a request may start, and reports false if it is refused.
+func (a *admission) admit(c claim) bool {
+	w := a.arrive(time.Now(), c)
+	return w == nil || <-w.admitted
 }
 
-func (l pacedListener) Accept() (net.Conn, error) {
-	a := l.admission
-	ended := a.ended.Next()
-	a.mu.Lock()
-	behind := len(a.refused) > 0
-	a.mu.Unlock()
-	if behind {
-		<-ended
-	}
-	return l.Listener.Accept()
-}
-
-// admit returns nil once a request may start, or else an overloaded error.
-func (a *admission) admit() error {
-	if w := a.arrive(time.Now()); w == nil || <-w.admitted {
-		return nil
-	}
-	return &failure.Error{
-		Code: failure.Overloaded, Message: "this node has more requests than it can serve; nothing was run",
-		RetryAfter: comeBackAfter + rand.N(comeBackAfter),
-	}
-}
-
-// arrive returns nil if a request may start at once.
-func (a *admission) arrive(now time.Time) *waiter {
+// isSwamped reports whether a new request is likely to be refused.
+func (a *admission) isSwamped() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.inPipe && a.started >= startsPerCore*a.cores {
-		w := &waiter{now, make(chan bool, 1)}
-		a.waiting = append(a.waiting, w)
+	return a.waiting > longLine*a.cores || a.isRefusing(time.Now())
+}
+
+func (a *admission) isRefusing(now time.Time) bool { return now.Sub(a.lastRefusal) < maxWait }
+
+// arrive returns nil if a request may start at once.
+func (a *admission) arrive(now time.Time, c claim) *waiter {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.inPipe || a.started < startsPerCore*a.cores {
+		a.started++
+		a.sendByte()
+		return nil
+	}
+	w := &waiter{c.key, now, make(chan bool, 1)}
+	if a.isEarly(now, c.key) {
+		a.refused = append(a.refused, w)
 		return w
 	}
-	a.started++
-	a.sendByte()
-	return nil
+	i := slices.IndexFunc(a.lines, func(l *line) bool { return l.strand == c.strand })
+	if i < 0 {
+		i, a.lines = len(a.lines), append(a.lines, &line{strand: c.strand})
+	}
+	a.lines[i].waiters, a.waiting = append(a.lines[i].waiters, w), a.waiting+1
+	return w
+}
+
+// isEarly reports whether a refused request has come back sooner than it was told to. It gets no place in a line:
+// that would reward ignoring the advice, and serve callers who have waited for seconds in place of new ones.
+func (a *admission) isEarly(now time.Time, key uint64) bool {
+	if key == 0 || a.toldAway == nil {
+		return false
+	}
+	told := a.toldAway[key%rememberedKeys]
+	return told.key == key && now.Before(told.until)
 }
 
 func (a *admission) sendByte() {
@@ -125,44 +145,62 @@ func (a *admission) sendByte() {
 }
 
 func (a *admission) awaitBytes(pipe *os.File) {
-	defer a.ended.Broadcast()
 	for b := make([]byte, 1); ; {
 		if _, err := pipe.Read(b); err != nil {
 			break
 		}
 		a.endRound(time.Now(), runtime.GOMAXPROCS(0))
-		a.ended.Broadcast()
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, w := range append(a.waiting, a.refused...) {
-		w.admitted <- false
+	for _, l := range a.lines {
+		a.refused = append(a.refused, l.waiters...)
 	}
-	a.waiting, a.refused, a.inPipe = nil, nil, false
+	a.tellRefused(time.Now(), len(a.refused))
+	a.lines, a.waiting, a.inPipe = nil, 0, false
 }
 
 func (a *admission) endRound(now time.Time, cores int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.cores, a.inPipe, a.rounds = cores, false, a.rounds+1
-	a.started = min(len(a.waiting), startsPerCore*cores)
-	var starting []*waiter
-	if rest := len(a.waiting) - a.started; now.Sub(a.lastRefusal) < maxWait {
+	for a.started = 0; a.started < startsPerCore*cores && a.waiting > 0; a.started++ {
+		a.takeTurn(now).admitted <- true
+	}
+	a.lines = slices.DeleteFunc(a.lines, func(l *line) bool {
+		for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > maxWait {
+			a.refused, l.waiters = append(a.refused, l.waiters[0]), l.waiters[1:]
+			a.waiting, a.lastRefusal = a.waiting-1, now
+		}
+		return len(l.waiters) == 0
+	})
+	a.tellRefused(now, min(len(a.refused), refusalsPerCore*cores))
+	a.sendByte()
+}
+
+// takeTurn takes a request from the first line, which then goes to the back.
+func (a *admission) takeTurn(now time.Time) (w *waiter) {
+	l := a.lines[0]
+	if last := len(l.waiters) - 1; a.isRefusing(now) {
 		// Some will be refused whatever the order, so those that are served may as well be served at once.
-		a.waiting, starting = a.waiting[:rest], a.waiting[rest:]
+		w, l.waiters = l.waiters[last], l.waiters[:last]
 	} else {
-		starting, a.waiting = a.waiting[:a.started], a.waiting[a.started:]
+		w, l.waiters = l.waiters[0], l.waiters[1:]
 	}
-	for _, w := range starting {
-		w.admitted <- true
+	if a.lines, a.waiting = a.lines[1:], a.waiting-1; len(l.waiters) > 0 {
+		a.lines = append(a.lines, l)
 	}
-	for len(a.waiting) > 0 && now.Sub(a.waiting[0].since) > maxWait {
-		a.refused, a.waiting, a.lastRefusal = append(a.refused, a.waiting[0]), a.waiting[1:], now
+	return w
+}
+
+// tellRefused answers the n that have waited longest.
+func (a *admission) tellRefused(now time.Time, n int) {
+	if n > 0 && a.toldAway == nil {
+		a.toldAway = new([rememberedKeys]absence)
 	}
-	told := min(len(a.refused), refusalsPerCore*cores)
-	for _, w := range a.refused[:told] {
+	for _, w := range a.refused[:n] {
+		a.toldAway[w.key%rememberedKeys] = absence{w.key, now.Add(comeBackAfter)}
 		w.admitted <- false
 	}
-	a.refused = a.refused[told:]
-	a.sendByte()
+	a.refused = a.refused[n:]
 }

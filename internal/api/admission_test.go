@@ -26,7 +26,7 @@ func stalledAdmission(t *testing.T) *admission {
 // offer makes n requests at a time, and returns those that have to wait.
 func (a *admission) offer(n int, at time.Time) (waiting []*waiter) {
 	for range n {
-		if w := a.arrive(at); w != nil {
+		if w := a.arrive(at, claim{}); w != nil {
 			waiting = append(waiting, w)
 		}
 	}
@@ -84,6 +84,34 @@ func TestAStandingQueueServesTheNewestAndRefusesAtAPace(t *testing.T) {
 	}
 	for _, w := range earlier {
 		<-w.admitted
+	}
+}
+
+func TestAQuietStrandIsServedBesideAFlood(t *testing.T) {
+	a, now := stalledAdmission(t), time.Now()
+	a.offer(1000, now)
+	quiet := []*waiter{a.arrive(now, claim{strand: 1}), a.arrive(now, claim{strand: 1})}
+	a.offer(1000, now)
+	a.endRound(now.Add(2*maxWait), 1)
+	if admitted, _ := told(quiet); admitted != len(quiet) {
+		t.Error("only", admitted, "of its requests were admitted")
+	}
+}
+
+func TestACallerThatComesBackEarlyGetsNoPlaceInLine(t *testing.T) {
+	a, now := stalledAdmission(t), time.Now()
+	a.offer(2*startsPerCore, now)
+	first := a.arrive(now, claim{key: 7})
+	now = now.Add(2 * maxWait)
+	a.endRound(now, 1)
+	early, other := a.arrive(now, claim{key: 7}), a.arrive(now, claim{key: 8})
+	a.endRound(now, 1)
+	a.offer(startsPerCore-1, now)
+	now = now.Add(comeBackAfter)
+	punctual := a.arrive(now, claim{key: 7})
+	a.endRound(now, 1)
+	if <-first.admitted || <-early.admitted || !<-other.admitted || !<-punctual.admitted {
+		t.Error("the first and the early try should be refused, and no other")
 	}
 }
 

@@ -22,7 +22,7 @@ func newConnections(keep int) *connections {
 	return &connections{keep: keep, open: map[net.Conn]*linked.Element{}}
 }
 
-// track is an [http.Server.ConnState].
+// track notes a change of state, and closes the connection that this makes surplus.
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	if surplus := c.note(conn, state); surplus != nil {
 		_ = surplus.Close() // its client opens another if it wants one

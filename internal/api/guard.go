@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
@@ -31,13 +32,17 @@ func (g guard) check(w http.ResponseWriter, r *http.Request) (status int, refusa
 	if origin := r.Header.Get("Origin"); origin != "" && origin != "http://"+r.Host {
 		return http.StatusForbidden, failure.New(failure.Forbidden, "web pages from %.100q may not use this node", origin)
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(token), []byte(g.token)) != 1 {
+	if !g.isAuthorized([]byte(r.Header.Get("Authorization"))) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return http.StatusUnauthorized, failure.New(failure.Forbidden,
 			"the bearer token is missing or wrong; it is in the file %s in the node's data folder", jsonapi.TokenFile)
 	}
 	return 0, nil
+}
+
+func (g guard) isAuthorized(header []byte) bool {
+	scheme, token, _ := bytes.Cut(header, []byte(" "))
+	return is(scheme, "Bearer") && subtle.ConstantTimeCompare(token, []byte(g.token)) == 1
 }
 
 // isOurHost defeats DNS rebinding, in which a page points a name of its own at this machine.

@@ -28,7 +28,7 @@ func (pipes) Addr() net.Addr { return new(net.TCPAddr) }
 // Clients open spare connections, and keep them for a minute or two. One that the node closed first could take a write with it.
 func TestASpareConnectionLastsAsLongAsAnIdleOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s := &Server{guard: guard{token: "t"}, routes: http.NewServeMux(), logger: slog.New(slog.DiscardHandler)}
+		s := &Server{guard: guard{token: "t"}, admission: new(admission), routes: http.NewServeMux(), logger: slog.New(slog.DiscardHandler)}
 		listener := make(pipes)
 		s.start(listener, nil)
 		defer s.http.Close()

@@ -71,12 +71,17 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		return err
 	}
 	if pipeline.Baton == "" { // what has been started is finished
-		if err := s.admission.admit(); err != nil {
+		if err := s.admit(r, p.name); err != nil {
 			return err
 		}
 	}
 	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
 	if err != nil {
+		return err
+	}
+	if err := checkAwaited(r); err != nil {
+		stream.close() // the client will never get the next baton
+		s.streams.put(stream)
 		return err
 	}
 	reply := s.runPipeline(r.Context(), stream, r.Header.Get(hrana.KeyHeader), pipeline.Requests, w.Header())
@@ -136,12 +141,16 @@ func writeBody(w http.ResponseWriter, body []byte) {
 
 func writeHranaError(w http.ResponseWriter, status int, err error) {
 	setRetryAfter(w.Header(), err)
+	writeJSON(w, status, hranaErrorBody(err))
+}
+
+func hranaErrorBody(err error) any {
 	e := hrana.ErrorFrom(err)
 	if errors.Is(err, errStreamExpired) {
 		e.Code = hrana.StreamExpired // as libSQL says it
 	}
-	writeJSON(w, status, struct {
+	return struct {
 		*hrana.Error
 		Text string `json:"error"` // all that libSQL's Go driver shows
-	}{e, e.Code + ": " + e.Message})
+	}{e, e.Code + ": " + e.Message}
 }

@@ -2,14 +2,17 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"io"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -66,8 +69,35 @@ func withTimeout(r *http.Request) (_ *http.Request, cancel func(), _ error) {
 	if err != nil || milliseconds == 0 {
 		return r, func() {}, failure.New(failure.Invalid, "the header %s is a whole number of milliseconds above 0, not %.40q", jsonapi.TimeoutHeader, text)
 	}
-	ctx, cancel := context.WithTimeoutCause(r.Context(), time.Duration(milliseconds)*time.Millisecond, errTimeout)
+	arrived := cmp.Or(passageOf(r).arrived, time.Now())
+	ctx, cancel := context.WithDeadlineCause(r.Context(), arrived.Add(time.Duration(milliseconds)*time.Millisecond), errTimeout)
 	return r.WithContext(ctx), cancel, nil
+}
+
+// admit returns nil once a request may start SQL in a strand, or else an overloaded error.
+func (s *Server) admit(r *http.Request, strand string) error {
+	c := claim{strand: maphash.String(hashSeed, strand)}
+	if key := r.Header.Get(hrana.KeyHeader); key != "" {
+		c.key = maphash.String(hashSeed, key)
+	}
+	if passageOf(r).admitted || s.admission.admit(c) {
+		return nil
+	}
+	return errSwamped()
+}
+
+var errHungUp = failure.New(failure.Invalid, "the client closed its side of the connection before the request started; nothing was run")
+
+// checkAwaited returns an error if nobody waits for a request any more. Its body must have been read.
+// Package http notices a closed connection only in the background, which on a busy node is after the commit.
+func checkAwaited(r *http.Request) error {
+	if hungUp(passageOf(r).Conn) {
+		return errHungUp
+	}
+	if errors.Is(context.Cause(r.Context()), errTimeout) {
+		return errTimeout
+	}
+	return nil
 }
 
 // explainTimeout replaces an error that says only what a request was waiting for when its time ran out.

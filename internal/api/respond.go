@@ -75,9 +75,13 @@ func setStamp(h http.Header, stamp strandline.Stamp) {
 
 // setRetryAfter passes an error's time to come back on to clients that know only HTTP, which counts whole seconds.
 func setRetryAfter(h http.Header, err error) {
-	if wait := failure.From(err).RetryAfter; wait > 0 {
-		h.Set("Retry-After", strconv.Itoa(int((wait+time.Second-1)/time.Second)))
+	if failure.From(err).RetryAfter > 0 {
+		h.Set("Retry-After", retryAfterSeconds(err))
 	}
+}
+
+func retryAfterSeconds(err error) string {
+	return strconv.Itoa(int((failure.From(err).RetryAfter + time.Second - 1) / time.Second))
 }
 
 func writeJSON(w http.ResponseWriter, status int, v any) {

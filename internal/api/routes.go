@@ -119,6 +119,9 @@ func with[Body any](h func(context.Context, call, Body) (any, error)) handler {
 		if recycle(buffer); err != nil {
 			return nil, malformed(err)
 		}
+		if err := checkAwaited(c.Request); err != nil {
+			return nil, err
+		}
 		return h(ctx, c, body)
 	}
 }
@@ -126,7 +129,7 @@ func with[Body any](h func(context.Context, call, Body) (any, error)) handler {
 // admitted runs a handler unless the node has more to do than it can.
 func (s *Server) admitted(h handler) handler {
 	return func(ctx context.Context, c call) (any, error) {
-		if err := s.admission.admit(); err != nil {
+		if err := s.admit(c.Request, c.PathValue("strand")); err != nil {
 			discardLargeBody(c.w, c.Request)
 			return nil, err
 		}

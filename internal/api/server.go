@@ -20,7 +20,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -91,7 +90,7 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 	if err := secretfile.Write(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served
 		s.logger.Warn("commands won't find this node through its data folder", "url", s.url, "error", err)
 	}
-	s.start(pacedListener{listener, admission}, c.Metrics)
+	s.start(listener, c.Metrics)
 	return s, nil
 }
 
@@ -128,16 +127,18 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.routeJSON()
 	s.routeDiagnostics(metrics)
+	gate := newGate(listener, s.guard, s.admission)
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
-		ConnState:         newConnections(keptConnections).track,
+		ConnState:         gate.track,
+		ConnContext:       withPassage,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	go func() {
-		if err := s.http.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.http.Serve(gate); !errors.Is(err, http.ErrServerClosed) {
 			s.logger.Error("the API stopped", "error", err)
 		}
 	}()

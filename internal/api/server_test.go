@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"os"
@@ -80,3 +81,15 @@ func TestARequestNamesItsOwnTimeout(t *testing.T) {
 	d.raw(t, "POST", "/v1/strands/bank/sql", endless, jsonapi.TimeoutHeader, "50").want(t, 503, "overloaded")
 	d.raw(t, "POST", "/v1/strands/bank/sql", endless, jsonapi.TimeoutHeader, "5s").want(t, 400, "milliseconds")
 }
+
+func TestAConnectionThatIsNotMadeInTimeIsNoAbsentNode(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	d.Close() // so that it must dial
+	wantCode(t, errOf(d.DB("bank", client.Fresh).Exec(lapsed{t.Context()}, debit)), failure.Overloaded)
+}
+
+// lapsed is a context whose deadline has passed, though its timer has yet to fire.
+type lapsed struct{ context.Context } //nolint:containedctx // it is one
+
+func (lapsed) Deadline() (time.Time, bool) { return time.Now().Add(-time.Second), true }

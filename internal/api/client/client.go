@@ -22,6 +22,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 // The messages that callers handle.
@@ -94,6 +95,10 @@ func (c *Client) Through(dial Dialer) *Client {
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
+		// The port of a node that isn't running refuses at once.
+		return nil, failure.New(failure.Overloaded, "the node at %s did not take the connection in time; nothing was sent", address)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w at %s: %w", ErrNoNode, address, err)
 	}

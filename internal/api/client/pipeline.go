@@ -6,13 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -24,7 +27,7 @@ func (db *DB) Pipeline(ctx context.Context, p hrana.Pipeline, key string) (reply
 	}
 	reusable := true
 	defer func() { db.pool.put(c, reusable && ctx.Err() == nil) }()
-	request, err := db.encode(&c.buffer, p, key)
+	request, err := db.encode(ctx, &c.buffer, p, key)
 	if err != nil {
 		return reply, stamp, failure.New(failure.Invalid, "%v", err)
 	}
@@ -45,7 +48,7 @@ func (db *DB) Pipeline(ctx context.Context, p hrana.Pipeline, key string) (reply
 }
 
 // encode writes the HTTP request for p into buffer.
-func (db *DB) encode(buffer *bytes.Buffer, p hrana.Pipeline, key string) ([]byte, error) {
+func (db *DB) encode(ctx context.Context, buffer *bytes.Buffer, p hrana.Pipeline, key string) ([]byte, error) {
 	if !httpguts.ValidHeaderFieldValue(key) {
 		return nil, errors.New("a key can't hold control characters")
 	}
@@ -56,6 +59,10 @@ func (db *DB) encode(buffer *bytes.Buffer, p hrana.Pipeline, key string) ([]byte
 	request := append(body, db.head...) //nolint:gocritic // body stays whole
 	if key != "" {
 		request = fmt.Appendf(request, "%s: %s\r\n", hrana.KeyHeader, key)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		// It is rounded up, so that the node never gives up before its caller.
+		request = fmt.Appendf(request, "%s: %d\r\n", jsonapi.TimeoutHeader, min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
 	}
 	request = fmt.Appendf(request, "Content-Length: %d\r\n\r\n", len(body))
 	return append(request, body...)[len(body):], err
