@@ -26,7 +26,7 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		} else if c, ok := s.remoteRunAt(steps, i); ok {
 			i = s.runRemotely(ctx, c, steps, outcomes)
 		} else if result, err := s.execute(ctx, &steps[i].Stmt); err != nil {
-			outcomes[i].Err = hrana.ErrorFrom(explainTimeout(ctx, err))
+			outcomes[i].Err = hrana.ErrorFrom(explainEnd(ctx, err))
 		} else {
 			outcomes[i].Result = result
 		}

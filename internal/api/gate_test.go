@@ -133,9 +133,19 @@ func TestARequestWhoseCallerHasLeftIsNotRun(t *testing.T) {
 	}
 	c.start()
 	for _, g := range gone {
-		g.expect(http.StatusBadRequest, "nothing was run")
+		g.expect(http.StatusBadRequest, "closed its side")
 	}
 	c.want(0)
+}
+
+func TestAClientThatHangsUpInMidRequestCausesNoInternalError(t *testing.T) {
+	c := newCounter(t, stalledAdmission(t))
+	c.start()
+	one := c.dial()
+	one.send(post("/v1/strands/s/sql", `{"sql":"SELECT count(*) FROM generate_series(1, 1000000000000)"}`))
+	time.Sleep(100 * time.Millisecond) // if it hasn't started by then, the answer is the same
+	c.must(one.conn.CloseWrite())
+	one.expect(http.StatusBadRequest, "closed its side")
 }
 
 // swamp fills the round of a stalled admission. The function that it returns refuses the next n requests.

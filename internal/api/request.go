@@ -86,7 +86,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	return errSwamped()
 }
 
-var errHungUp = failure.New(failure.Invalid, "the client closed its side of the connection before the request started; nothing was run")
+var errHungUp = failure.New(failure.Invalid, "the client closed its side of the connection before the request was done; nothing was committed")
 
 // checkAwaited returns an error if nobody waits for a request any more. Its body must have been read.
 // Package http notices a closed connection only in the background, which on a busy node is after the commit.
@@ -100,11 +100,14 @@ func checkAwaited(r *http.Request) error {
 	return nil
 }
 
-// explainTimeout replaces an error that says only what a request was waiting for when its time ran out.
-func explainTimeout(ctx context.Context, err error) error {
+// explainEnd replaces an error that says only what a request was waiting for when its time ran out, or its client left.
+func explainEnd(ctx context.Context, err error) error {
 	vague := errors.Is(err, failure.CatchingUp) || errors.Is(err, context.DeadlineExceeded) && failure.From(err).Code == failure.Internal
 	if vague && errors.Is(context.Cause(ctx), errTimeout) {
 		return errTimeout
+	}
+	if errors.Is(err, context.Canceled) && failure.From(err).Code == failure.Internal && ctx.Err() != nil {
+		return errHungUp
 	}
 	return err
 }

@@ -94,7 +94,7 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 		reply, err = h(r.Context(), c)
 	}
 	if err != nil {
-		writeFailure(w, explainTimeout(r.Context(), err))
+		writeFailure(w, explainEnd(r.Context(), err))
 	} else if source, ok := reply.(eventSource); ok {
 		s.serveEvents(w, r, source)
 	} else {

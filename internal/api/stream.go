@@ -118,7 +118,7 @@ func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 		s.close()
 	}
 	if err != nil {
-		return hrana.Response{Err: hrana.ErrorFrom(explainTimeout(ctx, err))}
+		return hrana.Response{Err: hrana.ErrorFrom(explainEnd(ctx, err))}
 	}
 	return response
 }
