@@ -17,9 +17,8 @@ import (
 type Options struct {
 	Strand ids.Strand
 	// Send never blocks, and may deliver to the local device before it returns.
-	Send   func(Message)
-	Paths  Paths
-	Budget *Budget
+	Send  func(Message)
+	Paths Paths
 	// Council is the newest set of voters known so far.
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.
@@ -49,7 +48,7 @@ type Courier struct {
 // New returns a courier that knows no leader yet.
 func New(o Options) *Courier {
 	m := newMachine(time.Now(), ids.Nonce(), o.Council)
-	m.paths, m.budget, m.joinedAt, m.jitter = o.Paths, o.Budget, o.JoinedAt, rand.N[time.Duration]
+	m.paths, m.joinedAt, m.jitter = o.Paths, o.JoinedAt, rand.N[time.Duration]
 	return &Courier{options: o, chaining: task.NewLongLock(), machine: m}
 }
 

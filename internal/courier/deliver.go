@@ -216,7 +216,6 @@ func (m *machine) send(now time.Time, d *delivery) {
 		}
 	}
 	if d.sends++; d.sends == 1 {
-		m.budget.earn()
 		d.aliveAt, m.departed = now, append(m.departed, d)
 	}
 	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)

@@ -18,7 +18,8 @@
 //
 // The network resends lost packets, so a transaction is sent again only on evidence: there is a new leader, or
 // the leader has refused it or says that it doesn't have it. Every wait is a multiple of the network's own estimate of
-// the delay, and every repeated probe is paid for from the device's [Budget]. A slow network thus gets no more work.
+// the delay, and a voter is not probed again while the network is still delivering the last probe. A slow network thus
+// gets no more work. Nothing else limits a search, since it must not end in no_quorum for want of asking.
 //
 // # Holding back
 //

@@ -67,7 +67,6 @@ type request struct {
 // machine is the protocol. After each event its owner calls advance, and then takes the output.
 type machine struct {
 	paths    Paths
-	budget   *Budget
 	joinedAt func() uint64
 	// jitter returns a random duration below its argument.
 	jitter func(time.Duration) time.Duration
@@ -165,6 +164,12 @@ func (m *machine) searchEnds(began time.Time) time.Time {
 
 func (m *machine) noQuorum(now time.Time) error {
 	answering, voters := m.answering(now), len(m.council.GetDevices())
+	for d, a := range m.answers {
+		// A voter that is about to be asked again has not failed to answer.
+		if a.GetVoting() && !m.isRecent(now, a) && a.round >= m.probed[d].round && now.Sub(a.at) < GiveUpAfter {
+			answering++
+		}
+	}
 	switch {
 	case m.crowded:
 		return failure.New(failure.NoQuorum,

@@ -145,7 +145,6 @@ func (m *machine) firstTry(now time.Time) {
 	if m.insist {
 		need = wire.Probe_INSISTENT
 	}
-	m.budget.earn()
 	m.askFor(now, targets, need, func(d ids.Device) bool {
 		return now.Sub(m.timeOf(m.probed[d].round)) < m.probePatience() || !m.isDelivering(now, d)
 	})
@@ -160,7 +159,13 @@ func (m *machine) askFor(now time.Time, voters []ids.Device, need wire.Probe_Nee
 // isDelivering reports whether the network may still be trying to bring a voter its latest probe.
 func (m *machine) isDelivering(now time.Time, d ids.Device) bool {
 	sent := m.probed[d].round
-	return sent > m.answers[d].round && now.Sub(m.timeOf(sent)) < ProbeLife && m.paths.Delivering(d, link.Early)
+	age := now.Sub(m.timeOf(sent))
+	if sent <= m.answers[d].round || age >= ProbeLife || !m.paths.Delivering(d, link.Early) {
+		return false
+	}
+	// Between two servers the lane is seldom empty. If it is flowing, what it holds by now is other strands' messages.
+	flowing := m.paths.Unsent(d, link.Early) == 0 && now.Sub(m.paths.Heard(d)) < minPatience
+	return !flowing || age < max(askAgainAfter, 4*m.paths.Delay(d))
 }
 
 // worthAsking reports whether another probe could get more from a voter than its last one has, or will.
@@ -173,7 +178,7 @@ func (m *machine) worthAsking(now time.Time, d ids.Device, wanted round, need wi
 	return old || last.round < wanted || last.need < need
 }
 
-// retry follows up an overdue round. Widening a narrow one is free, since it is the first try for those that were spared.
+// retry follows up an overdue round.
 func (m *machine) retry(now time.Time, wanted round) {
 	m.measureDelay()
 	patience := m.probePatience()
@@ -188,7 +193,7 @@ func (m *machine) retry(now time.Time, wanted round) {
 		need = wire.Probe_INSISTENT
 	}
 	worthAsking := func(d ids.Device) bool { return m.worthAsking(now, d, wanted, need) }
-	if slices.ContainsFunc(voters, worthAsking) && (m.narrow || m.budget.spend(now)) {
+	if slices.ContainsFunc(voters, worthAsking) {
 		m.askFor(now, voters, need, worthAsking)
 	} else {
 		m.lookUpIfLost(now, need)

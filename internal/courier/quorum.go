@@ -98,8 +98,15 @@ func (m *machine) standing(now time.Time, from ids.Device, s *wire.Standing) boo
 		return false
 	}
 	r := round(s.GetProbeSent() - m.mark)
-	if r <= m.forgotten || r > m.issued || r < m.answers[from].round {
+	if r <= m.forgotten || r > m.issued {
 		return true
+	}
+	if latest := m.answers[from]; r < latest.round {
+		// The winner of an election answers the probe that asked for a leader again, whatever it has answered since.
+		if !s.GetLeading() || latest.GetLeading() || s.GetTerm() < latest.GetTerm() {
+			return true
+		}
+		m.probed[from] = probed{r, m.probed[from].need}
 	}
 	m.answers[from] = answer{s, r, now}
 	if m.timeOf(m.answeredByMajority(anyTerm)).Compare(m.unansweredSince) >= 0 {
@@ -235,11 +242,15 @@ func (m *machine) proven(now, began time.Time) bool {
 // answering counts the voters that have just answered.
 func (m *machine) answering(now time.Time) (n int) {
 	for _, a := range m.answers {
-		if a.GetVoting() && now.Sub(a.at) < answerLife+m.delay && now.Sub(m.timeOf(a.round)) < GiveUpAfter+answerLife {
+		if a.GetVoting() && m.isRecent(now, a) {
 			n++
 		}
 	}
 	return n
+}
+
+func (m *machine) isRecent(now time.Time, a answer) bool {
+	return now.Sub(a.at) < answerLife+m.delay && now.Sub(m.timeOf(a.round)) < GiveUpAfter+answerLife
 }
 
 // vouched returns the voters' answers of the last trustedFor, if they are a majority.

@@ -24,8 +24,9 @@ import (
 //
 //	start [voters=N] [led]              a new machine; if led, v1 has just been confirmed in term 1 by round 1
 //	delay d=D; heard V; unsent V n=N    what the network says; unsent takes steady for that lane
+//	flowing                             other strands' messages are always on their way, and are answered
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
-//	read; find; poll; warm; fed; forget; crowded; drain-budget
+//	read; find; poll; warm; fed; forget; crowded; curious
 //	council voters=(V, ...)
 //	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied]]
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing]; verdict V [busy] [not-leading]
@@ -58,6 +59,7 @@ type story struct {
 	m          *machine
 	now, wake  time.Time
 	delay      time.Duration
+	flowing    bool
 	heard      map[ids.Device]time.Time
 	unsent     map[[2]int]int
 	rounds     []uint64
@@ -68,12 +70,21 @@ type story struct {
 }
 
 func (s *story) Delay(ids.Device) time.Duration { return s.delay }
-func (s *story) Heard(d ids.Device) time.Time   { return s.heard[d] }
+
+func (s *story) Heard(d ids.Device) time.Time {
+	if s.flowing {
+		return s.now
+	}
+	return s.heard[d]
+}
+
 func (s *story) Unsent(d ids.Device, lane link.Lane) int {
 	return s.unsent[[2]int{int(d[0]), int(lane)}]
 }
 
-func (s *story) Delivering(d ids.Device, lane link.Lane) bool { return s.Unsent(d, lane) > 0 }
+func (s *story) Delivering(d ids.Device, lane link.Lane) bool {
+	return s.flowing || s.Unsent(d, lane) > 0
+}
 
 func arg[T any](s *story, key string, otherwise T) T {
 	s.line.MaybeScanArgs(s.t, key, &otherwise)
@@ -116,7 +127,8 @@ func (s *story) play() {
 			lane := map[bool]link.Lane{false: link.Early, true: link.Steady}[s.line.HasArg("steady")]
 			s.unsent[[2]int{int(s.voter(s.line.CmdArgs[0].Key)[0]), int(lane)}] = arg(s, "n", 0)
 		},
-		"drain-budget": func() { s.m.budget.spent, s.m.budget.at = maxRetries, s.now.Add(time.Hour) },
+		"curious": func() { s.m.poll(s.now, wire.Probe_CURIOUS) },
+		"flowing": func() { s.flowing = true },
 	}
 	if commands[s.line.Cmd] == nil {
 		s.line.Fatalf(s.t, "unknown command")
@@ -134,7 +146,7 @@ func (s *story) start() {
 		voters = append(voters, ids.Device{byte(i + 1)})
 	}
 	s.m = newMachine(s.now, 1<<40, council.New(0, 0, voters...))
-	s.m.paths, s.m.budget = s, new(Budget)
+	s.m.paths = s
 	s.m.joinedAt, s.m.jitter = func() uint64 { return 1 }, func(time.Duration) time.Duration { return 0 }
 	if s.line.HasArg("led") {
 		s.delay = 60 * time.Millisecond

@@ -78,7 +78,7 @@ func (m *machine) watchLeader(now time.Time) {
 		return
 	}
 	since := task.Later(deliveryAt(oldest).sentAt, m.progressAt)
-	silent := !m.suspected && m.due(now, task.Later(since, m.paths.Heard(m.route.leader)).Add(patience)) && m.budget.spend(now)
+	silent := !m.suspected && m.due(now, task.Later(since, m.paths.Heard(m.route.leader)).Add(patience))
 	if silent || m.due(now, since.Add(min(max(freshFor, patience), GiveUpAfter/2))) {
 		m.doubt, m.insist, m.suspected = m.issued+1, silent, true
 		m.due(now, now.Add(min(patience, freshFor)))
@@ -108,7 +108,7 @@ func (m *machine) checkOverdue(now time.Time) {
 		m.due(now, d.checkAt)
 	})
 	for lane, overdue := range checks {
-		if len(overdue) > 0 && m.budget.spend(now) {
+		if len(overdue) > 0 {
 			m.messages = append(m.messages, Message{
 				To: m.route.leader, Lane: link.Lane(lane), Deadline: now.Add(GiveUpAfter),
 				Envelope: &wire.Envelope{Body: &wire.Envelope_Check{Check: &wire.Check{Transactions: overdue}}},

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/catchup"
-	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -34,8 +33,6 @@ type Device struct {
 	Metrics *Metrics
 	// Call sends one request and waits for its reply. Only a remote read is promised anything.
 	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
-
-	retries courier.Budget
 
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.
