@@ -176,6 +176,8 @@ type Status struct {
 	Stamp uint64
 	// Challenge, unless zero, must come back before the relay believes the device's address.
 	Challenge uint64
+	// Time is what the relay's clock says, in Unix seconds.
+	Time uint32
 	// Observed is the address from which the relay sees the device's UDP packets come.
 	Observed netip.AddrPort
 	// Ticket answers a hello.
@@ -191,7 +193,7 @@ func (s *Status) Frame() Frame {
 		b[1] = 1
 	}
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.Stamp), s.Challenge)
-	b = AppendAddress(b, s.Observed)
+	b = AppendAddress(binary.BigEndian.AppendUint32(b, s.Time), s.Observed)
 	b = append(append(b, byte(len(s.Ticket))), s.Ticket...)
 	return Frame{Type: TypeStatus, Body: append(b, s.Successor...)}
 }
@@ -201,7 +203,7 @@ func ParseStatus(b []byte) (s Status, ok bool) {
 	in := cryptobyte.String(b)
 	var leaving uint8
 	ok = in.ReadUint8((*uint8)(&s.Standing)) && in.ReadUint8(&leaving) && in.ReadUint64(&s.Stamp) && in.ReadUint64(&s.Challenge) &&
-		ReadAddress(&in, &s.Observed) && in.ReadUint8LengthPrefixed((*cryptobyte.String)(&s.Ticket))
+		in.ReadUint32(&s.Time) && ReadAddress(&in, &s.Observed) && in.ReadUint8LengthPrefixed((*cryptobyte.String)(&s.Ticket))
 	s.Leaving, s.Successor = leaving == 1, string(in)
 	return s, ok && (len(s.Ticket) == 0 || len(s.Ticket) == ticketSize)
 }

@@ -57,6 +57,9 @@ type Circle struct {
 type Handler interface {
 	// Receive takes ownership of a message from an authenticated device, which may be a stranger.
 	Receive(from ids.Device, lane Lane, message []byte)
+	// Displaced says that a relay has given this device's reservation to another connection with its key.
+	// It must not call the network.
+	Displaced()
 }
 
 // The kinds of [Path].
@@ -91,6 +94,8 @@ type RelayState struct {
 	// Replacement is a whole address, with its pass, to list in place of this one. Either the relay has named it as its
 	// successor, or it has refused the listed pass and taken this one at the same host.
 	Replacement string `json:"-"`
+	// Time is what the relay's clock says by now, to the second. It is zero until the relay has answered.
+	Time time.Time `json:"-"`
 }
 
 // Network carries messages between devices, encrypted end to end.

@@ -15,6 +15,8 @@ import (
 // committer answers each message after the time that a quorum takes.
 type committer struct{ *Mesh }
 
+func (*committer) Displaced() {}
+
 func (c *committer) Receive(from ids.Device, _ link.Lane, message []byte) {
 	time.AfterFunc(60*time.Millisecond, func() { c.Send(from, link.Message{Lane: link.Urgent, Data: message}) })
 }

@@ -44,6 +44,10 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 			}
 		}
 	}
+	if m.relays.Displaced {
+		m.relays.Displaced = false
+		m.handler.Displaced()
+	}
 	m.deliver()
 	m.flush(a)
 }

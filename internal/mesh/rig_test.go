@@ -37,6 +37,8 @@ type device struct {
 	ready         chan struct{}
 }
 
+func (*device) Displaced() {}
+
 func (d *device) Receive(from ids.Device, lane link.Lane, message []byte) {
 	<-d.ready
 	if len(message) > 0 && message[0] == '?' {

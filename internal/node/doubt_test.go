@@ -65,19 +65,38 @@ func (n relayed) Publish(secret [32]byte, at []string, record []byte) {
 func (n relayed) Lookup(ctx context.Context, secret [32]byte, at []string, found func(ids.Device, []byte)) error {
 	time.Sleep(10 * oneWay) // long enough for an election, if the voter didn't wait
 	n.mu.Lock()
-	down, record := n.down[at[0]], n.records[filing{at[0], secret, n.self}]
+	var answers [][]byte
+	for _, address := range at {
+		if !n.down[address] {
+			answers = append(answers, n.records[filing{address, secret, n.self}])
+		}
+	}
 	n.mu.Unlock()
-	if down {
+	if answers == nil {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	if record != nil {
-		found(n.self, record)
+	for _, record := range answers {
+		if record != nil {
+			found(n.self, record)
+		}
 	}
 	return nil
 }
 
-// restart makes a relay forget its records, and leaves it up or down.
+// Relays gives each relay that is up the true time.
+func (n relayed) Relays(ids.Strand) (states []link.RelayState) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, address := range n.addresses {
+		if !n.down[address] {
+			states = append(states, link.RelayState{Address: address, Time: time.Now()})
+		}
+	}
+	return states
+}
+
+// restart makes a relay lose its records, and leaves it up or down.
 func (r *relays) restart(i int, down bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -87,6 +106,13 @@ func (r *relays) restart(i int, down bool) {
 			delete(r.records, f)
 		}
 	}
+}
+
+// setDown stops or starts a relay, which keeps its records.
+func (r *relays) setDown(i int, down bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.down[r.addresses[i]] = down
 }
 
 // runRelayed is run for a strand with three relays. Each device is first given to prepare, unless that is nil.
@@ -207,18 +233,23 @@ func TestARollbackThatNobodySawLeavesNoStrandStuck(t *testing.T) {
 	}
 }
 
-func TestAnOrdinaryRestartNeedsNoRelayAndOnlyAMajority(t *testing.T) {
-	for _, voters := range []int{1, 3} {
-		t.Run(fmt.Sprint(voters), func(t *testing.T) {
-			runRelayed(t, voters, nil, func(c *cluster, r *relays) {
+func TestAnOrdinaryRestartNeedsOnlyAMajorityAndTheRelaysWord(t *testing.T) {
+	for name, test := range map[string]struct {
+		voters    int
+		meanwhile func(*relays)
+	}{
+		"an only voter needs no relay": {1, func(r *relays) { r.restart(0, true); r.restart(1, true); r.restart(2, true) }},
+		"one relay has the marks":      {3, func(r *relays) { r.restart(0, true); r.restart(1, true) }},
+		"all relays have lost them":    {3, func(r *relays) { r.restart(0, false); r.restart(1, false); r.restart(2, false) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, test.voters, nil, func(c *cluster, r *relays) {
 				c.devices[0].mustExec(increment)
 				for _, d := range c.devices {
 					d.crash()
 				}
-				r.restart(0, true)
-				r.restart(1, true)
-				r.restart(2, voters == 1)
-				for _, d := range c.devices[:voters/2+1] {
+				test.meanwhile(r)
+				for _, d := range c.devices[:test.voters/2+1] {
 					d.start()
 				}
 				c.devices[0].wantCount(strand.Fresh, 1)

@@ -116,7 +116,10 @@ func Open(c Config) (*Node, error) {
 		},
 		Cores: cmp.Or(c.Cores, new(sequencer.Cores)), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
 	}
-	n.device.Storing = sync.OnceFunc(func() { n.spawn(n.mendRelays) })
+	n.device.Storing = sync.OnceFunc(func() {
+		n.spawn(n.mendRelays)
+		n.spawn(func() { n.device.Witness.KeepTime(n.ctx, n.device.Awake) })
+	})
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()

@@ -29,6 +29,9 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 	}
 }
 
+// Displaced implements [link.Handler].
+func (n *Node) Displaced() { n.device.Witness.Displaced() }
+
 // handle acts on a message. It may wait for the disk.
 func (n *Node) handle(a arrival) {
 	from, lane, e := a.from, a.lane, new(wire.Envelope)

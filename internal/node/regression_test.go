@@ -194,6 +194,8 @@ func TestASleeperIgnoresAnExAdminsRecovery(t *testing.T) {
 
 type deaf struct{}
 
+func (deaf) Displaced() {}
+
 func (deaf) Receive(ids.Device, link.Lane, []byte) {}
 
 func TestAnOldCommitInTheFeedIsNoSignOfAQuorum(t *testing.T) {

@@ -216,7 +216,7 @@ func (t *turn) release(g *guest) {
 }
 
 func (t *turn) status(g *guest, stamp uint64, withTicket bool) {
-	s := hop.Status{Standing: t.registry.standing(g), Leaving: t.leaving.Load(), Stamp: stamp}
+	s := hop.Status{Standing: t.registry.standing(g), Leaving: t.leaving.Load(), Stamp: stamp, Time: uint32(t.now.Unix())}
 	g.mu.Lock()
 	if s.Challenge = g.challenge; g.at.Stream == nil {
 		s.Observed = g.at.Addr

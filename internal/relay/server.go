@@ -37,7 +37,7 @@ const noticesTogether = 100
 
 // Config says how to run a relay.
 type Config struct {
-	// Dir keeps the relay's key and pass, its bans and its counts of traffic.
+	// Dir keeps the relay's key and pass, its bans, its counts of traffic and the marks of storage devices.
 	Dir string
 	// Listen is HOST:PORT, for UDP and TCP. Port 0 picks a free one.
 	Listen string
@@ -134,6 +134,11 @@ func (s *Server) start(c Config) (err error) {
 	if s.address.HostPort, err = announced(c.Announce, s.sockets[0].Local()); err != nil {
 		return err
 	}
+	lasting, err := openLastingLog(c.Dir, &s.board)
+	if err != nil {
+		return err
+	}
+	s.running.Go(func() { s.keepLasting(lasting) })
 	if c.Bandwidth > 0 {
 		s.shaper = newShaper(c.Bandwidth, func(class hop.Class) { s.metrics.dropped[class].Inc() })
 		s.running.Go(s.shape)

@@ -41,6 +41,8 @@ type Conn struct {
 	successor       *Conn
 	successorsNamed int
 	observed        netip.AddrPort
+	// relayTime is what the relay's clock said at relayTimeAt.
+	relayTime, relayTimeAt time.Time
 	order
 
 	sentAt, heardAt, usedAt time.Time
@@ -240,9 +242,11 @@ func (c *Conn) noteStatus(now time.Time, s hop.Status) {
 	if s.Observed.IsValid() {
 		c.observed = s.Observed
 	}
+	c.relayTime, c.relayTimeAt = time.Unix(int64(s.Time), 0), now
 	if s.Standing != c.standing {
 		c.standing, c.set.rehome = s.Standing, true
 		if s.Standing == hop.Displaced {
+			c.set.Displaced = true
 			c.set.Log.Warn("another copy of this device is running; stop one of them", "relay", c.Address().HostPort)
 		}
 	}

@@ -69,6 +69,9 @@ func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
 		Crowded: now.Before(c.busyUntil), Problem: c.problem,
 	}
+	if !c.relayTimeAt.IsZero() {
+		s.Time = c.relayTime.Add(now.Sub(c.relayTimeAt))
+	}
 	if c.active {
 		s.RoundTrip = c.trip
 	}

@@ -45,6 +45,8 @@ type Set struct {
 	Counts struct{ Opened, Failed int64 }
 	// Restarted lists the connections whose relay has a new run, until the owner empties it.
 	Restarted []*Conn
+	// Displaced says that a newer connection with this key has taken a reservation, until the owner clears it.
+	Displaced bool
 
 	began time.Time
 	conns map[ids.Device]*Conn

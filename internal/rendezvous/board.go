@@ -38,6 +38,7 @@ type Board struct {
 	bytes   int
 	filed   uint64
 
+	lasting lasting
 	uploads uploads
 }
 
@@ -47,6 +48,7 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 	defer b.mu.Unlock()
 	if b.entries == nil {
 		b.entries, b.usage = map[Tag][]entry{}, map[ids.Device]int{}
+		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}}
 	}
 	b.remove(f.Tag, func(e entry) bool { return e.publisher == publisher })
 	if len(f.Sealed) == 0 {
@@ -56,6 +58,13 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 	fresh := entry{publisher, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
 	if len(f.Sealed) > MaxSealed || b.bytes+fresh.cost() > boardBytes || b.usage[publisher]+fresh.cost() > publisherBytes {
 		return false
+	}
+	if f.Tag.lasts() {
+		if !b.makeRoomToLast(fresh) {
+			return false
+		}
+		fresh.expires = now.Add(LastingLifetime).Unix()
+		b.lasting.add(place{publisher, f.Tag})
 	}
 	if present := b.entries[f.Tag]; len(present) == MaxPerTag {
 		oldest := present[0].publisher
@@ -102,6 +111,9 @@ func (b *Board) remove(tag Tag, unwanted func(entry) bool) {
 			return false
 		}
 		b.charge(e.publisher, -e.cost())
+		if tag.lasts() {
+			b.lasting.drop(place{e.publisher, tag})
+		}
 		return true
 	})
 	if len(kept) == 0 {

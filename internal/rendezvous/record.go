@@ -34,7 +34,7 @@ const (
 // Secret is known to those who may find and read a record.
 type Secret [32]byte
 
-// Tag is what a record is filed under. It differs from relay to relay and from week to week.
+// Tag is what a record is filed under. It differs from relay to relay, and from week to week unless the record is [Lasting].
 type Tag [16]byte
 
 // Filing is a sealed record under its tag. An empty one withdraws what its publisher had filed there.
@@ -51,6 +51,9 @@ func (s Secret) derive(purpose string, context []byte) []byte {
 }
 
 func (s Secret) tag(relay ids.Device, at time.Time) Tag {
+	if s.lasts() {
+		return Tag(append([]byte(lastingPrefix), s.derive("tag", relay[:])...))
+	}
 	// Each secret changes tags at its own moment of the week.
 	offset := int64(binary.BigEndian.Uint32(s.derive("phase", nil)))
 	number := (at.Unix() + offset) / int64(period.Seconds())
@@ -114,6 +117,9 @@ func NewSearch(secret Secret) *Search { return &Search{secret, map[ids.Device]in
 
 // Tags returns what to ask a relay for.
 func (s *Search) Tags(relay ids.Device, now time.Time) []Tag {
+	if s.secret.lasts() {
+		return []Tag{s.secret.tag(relay, now)}
+	}
 	return []Tag{s.secret.tag(relay, now.Add(period)), s.secret.tag(relay, now), s.secret.tag(relay, now.Add(-period))}
 }
 

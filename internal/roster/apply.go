@@ -30,8 +30,11 @@ type Context struct {
 	Actor  ids.Device
 	Now    time.Time
 	// Latest is how late it may really be, when the voters' clocks disagree. It is before Now if a clock once ran ahead.
-	Latest   time.Time
-	Position uint64
+	Latest time.Time
+	// Sole is zero unless the strand has one voter. ActorsClock is the time that a joiner claims.
+	Sole        SoleClock
+	ActorsClock time.Time
+	Position    uint64
 	// Applied is a recent log index, from before the Op.
 	Applied uint64
 	// Seated reports whether a device may still be in the Raft group.

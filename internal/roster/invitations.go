@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
+	"github.com/strandline/strandline/internal/task"
 )
 
 func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
@@ -62,7 +63,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	}
 	v = Invitation{
 		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
-		Expires: after(c.Now), byClocks: after(c.Latest),
+		Expires: after(c.Now), byClocks: after(task.Later(c.Latest, c.Sole.Steady)),
 	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
@@ -213,6 +214,8 @@ func (c *change) mayRedeem(v Invitation) error {
 	switch {
 	case c.expired(v):
 		return errExpired
+	case c.mayHaveMissedTime(v) && !c.outsideTime().Before(v.Expires):
+		return errExpiredOutside
 	case !c.Latest.Before(v.Expires):
 		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")
 	case returning && v.position <= known.Since:
@@ -242,7 +245,9 @@ func (c *change) whyClosed(id string) error {
 	}
 }
 
-func (c *change) expired(v Invitation) bool { return v.lapsed() || v.left(c.Now, c.Latest) <= 0 }
+func (c *change) expired(v Invitation) bool {
+	return v.lapsed() || v.left(c.Now, c.Latest) <= 0 || !c.Sole.Steady.Before(v.byClocks)
+}
 
 // RecoveryKeys returns the recovery keys that would work.
 func (r *Roster) RecoveryKeys() []Invitation {

@@ -10,13 +10,16 @@ import (
 )
 
 // Write replaces a file with one line. Whenever the power fails, the file is either as it was or whole.
-func Write(path, line string) error {
+func Write(path, line string) error { return WriteBytes(path, []byte(line+"\n")) }
+
+// WriteBytes is [Write] for any content.
+func WriteBytes(path string, content []byte) error {
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(f.Name())
-	_, err = f.WriteString(line + "\n")
+	_, err = f.Write(content)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

@@ -280,6 +280,9 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	}
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
 	context.Applied = h.Replica.State().Index
+	if h.SoleClock != nil {
+		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
+	}
 	var done roster.Outcome
 	err := h.writer.System(func(s engine.System) (err error) {
 		done, err = h.roster.Apply(s, context, j.tx.GetOp())

@@ -52,9 +52,11 @@ type Options struct {
 	Oversized *Oversized
 	Seated    func(ids.Device) bool
 	// Now bounds the real time by the voters' clocks.
-	Now    func() (earliest, latest time.Time)
-	Send   wire.Sender
-	Logger *slog.Logger
+	Now func() (earliest, latest time.Time)
+	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
+	SoleClock func() roster.SoleClock
+	Send      wire.Sender
+	Logger    *slog.Logger
 }
 
 // Sequencer serves one tenure of one leader. It is safe for concurrent use.

@@ -2,6 +2,7 @@ package strand
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 // catch up and take a new seat. Or it can call the roll: every commit is on a majority, so if all voters answer and
 // fewer than a majority have lost anything, the best of their logs holds every commit, and the highest of their terms
 // covers every vote. The voter then takes its old seat again, and votes only in later terms and for logs as good.
+//
+// A voter whose relays can't say whether its disk is old calls the roll too, and votes once it or they have answered.
 
 // rollCallTime is how long the voters have to answer a roll call.
 const rollCallTime = 2 * time.Second
@@ -27,7 +30,26 @@ const rollCallTime = 2 * time.Second
 // inDoubt reports whether this device has a seat that its disk can't answer for.
 func (s *Strand) inDoubt() bool {
 	seat := s.membership.Load().GetSeat()
-	return seat != 0 && s.facts().Seat() == 0 && s.replica.State().Seat(seat) != nil
+	return seat != 0 && (s.facts().Seat() == 0 || s.unwitnessed()) && s.replica.State().Seat(seat) != nil
+}
+
+// unwitnessed reports whether this device waits for word on its disk that its relays have so far failed to give.
+func (s *Strand) unwitnessed() bool { return !s.diskChecked() && s.device.Witness.Unwitnessed() }
+
+var errUnwitnessed = errors.New("neither a relay nor all the other storage devices have vouched for this device's disk")
+
+// seekVouching calls the roll for as long as this device is unwitnessed.
+func (s *Strand) seekVouching() {
+	if !s.unwitnessed() {
+		return
+	}
+	s.chore(&s.voting.seeking, func(ctx context.Context) error {
+		if s.reclaimSeat(ctx); s.unwitnessed() && s.inDoubt() {
+			s.probeSoon() // the voters may have changed
+			return errUnwitnessed
+		}
+		return nil
+	})
 }
 
 // reclaimSeat calls the roll if this device is in doubt, and takes its seat again if the answers allow.
@@ -39,7 +61,7 @@ func (s *Strand) reclaimSeat(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
 	defer cancel()
 	before, disk, voters := s.membership.Load(), s.device.Witness.Disk(), s.courier.Voters()
-	if !s.device.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 {
+	if !s.device.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 && !s.device.Witness.HasRival(before.GetSeatDisk()) {
 		// News of a rollback has come late. The seat was taken after it, for instance by a recovery.
 		_ = s.remember(func(m *wire.Membership) { // if this fails, the caller tries again
 			if m.GetSeat() == before.GetSeat() {
@@ -71,6 +93,7 @@ func (s *Strand) reclaimSeat(ctx context.Context) {
 	if err = consensus.Abstain(s.replica.Log(), term); err == nil {
 		err = s.remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
 	}
+	s.voting.vouchedFor.Store(err == nil)
 	s.log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
 }
 
@@ -110,6 +133,9 @@ func (s *Strand) callRoll(ctx context.Context, voters *wire.Council) (roll, erro
 				reply, err := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}}, nil)
 				if err != nil {
 					return err
+				}
+				if d != s.device.Self {
+					s.device.Witness.Online()
 				}
 				return wire.Unmarshal(reply.GetBody(), &replies[i])
 			})
@@ -182,7 +208,10 @@ func (s *Strand) answerRollCall(ctx context.Context, from ids.Device) (*wire.Rep
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
 	defer cancel()
-	if err := s.replica.Advanced().Until(ctx, s.diskChecked); err != nil {
+	if from != s.device.Self {
+		s.device.Witness.Online()
+	}
+	if err := s.replica.Advanced().Until(ctx, func() bool { return s.device.Witness.Asked(s.isOnlyVoter()) }); err != nil {
 		return nil, err
 	}
 	if from != s.device.Self && s.inDoubt() {
@@ -213,10 +242,13 @@ func (s *Strand) answerRollCall(ctx context.Context, from ids.Device) (*wire.Rep
 	return &wire.Reply{Body: wire.Marshal(answer)}, s.replica.Log().Sync()
 }
 
-// diskChecked reports whether the relays have had their chance to show that this device's disk is old.
+// diskChecked reports whether there is as much evidence as can be had that this device's disk is not old.
+// A seat that was taken in this run needs none.
 func (s *Strand) diskChecked() bool {
-	return s.device.Witness.Checked(len(s.courier.Voters().GetDevices()) == 1)
+	return s.device.Witness.Checked(s.isOnlyVoter()) || s.voting.vouchedFor.Load() || !s.device.OldSeats[s.membership.Load().GetSeat()]
 }
+
+func (s *Strand) isOnlyVoter() bool { return len(s.courier.Voters().GetDevices()) == 1 }
 
 // markAt has the node keep its mark at a strand's relays for as long as it stores the strand.
 func (s *Strand) markAt(circle link.Circle) {

@@ -31,10 +31,11 @@ func (s *Strand) roomForCopy() uint32 {
 
 // redemption has the leader check that the strand fits on this device before the invitation is used up.
 func (s *Strand) redemption(op []byte) *wire.Transaction {
-	if s.KeepsNoCopy() {
-		return &wire.Transaction{Op: op}
+	tx := &wire.Transaction{Op: op, Clock: s.device.Now().Unix()}
+	if !s.KeepsNoCopy() {
+		tx.RoomPages = max(s.roomForCopy(), 1)
 	}
-	return &wire.Transaction{Op: op, RoomPages: max(s.roomForCopy(), 1)}
+	return tx
 }
 
 // tellRoom adds this voter's room to a message. A leader also says whether it is keeping to the receiver's.

@@ -98,6 +98,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(state.Roster != nil && !s.verified(), "this device's data may have been restored or copied, so it neither answers nor votes "+
 		"until it has caught up with a majority of the storage members, or all of them are running. "+
 		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
+	warn(s.unwitnessed(), "this device has restarted, and no relay within reach can show that its disk is not an old one. It votes once "+
+		"its relays answer, or all the storage members are running. If both are gone for good, an admin can run `strandline recover`")
 	if cause := s.voting.failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}

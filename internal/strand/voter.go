@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -53,7 +54,9 @@ type halt struct {
 // voting is what outlasts a strand's voters.
 type voting struct {
 	callingRoll atomic.Bool
-	setback     atomic.Pointer[setback]
+	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
+	vouchedFor, seeking atomic.Bool
+	setback             atomic.Pointer[setback]
 }
 
 // setback is the latest of a run of failures, which ends once a voter has lasted for longestSetback.
@@ -79,7 +82,11 @@ func (v *voting) failure() error {
 // vote starts the Raft group, unless the disk is still being checked or the last group has only just failed.
 // Either way the steward is kicked when that is over.
 func (s *Strand) vote(seat uint64) {
-	if b := s.voting.setback.Load(); !s.diskChecked() || b != nil && time.Since(b.at) < b.pause() {
+	if !s.diskChecked() {
+		s.seekVouching()
+		return
+	}
+	if b := s.voting.setback.Load(); b != nil && time.Since(b.at) < b.pause() {
 		return
 	}
 	state, m := s.replica.State(), s.membership.Load()
@@ -205,7 +212,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Abandon:   func() { v.group.Abandon(t) },
 		Short:     v.short,
 		Room:      v,
-		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, Send: v.send, Logger: v.log,
+		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.replica.State().Position), Send: v.send, Logger: v.log,
 	}))
 	v.device.Metrics.Tenures.Inc()
 	v.spawn(v.answerAskers)
@@ -266,6 +273,22 @@ func (v *voter) Cramped(d ids.Device) bool { return v.rooms.Of(d) <= v.replica.P
 
 func (s *Strand) votersTime() (earliest, latest time.Time) {
 	return s.device.Witness.Time(s.otherVoters())
+}
+
+// soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
+func (s *Strand) soleClock(leadsSince uint64) func() roster.SoleClock {
+	return func() (c roster.SoleClock) {
+		if len(s.otherVoters()) > 0 {
+			return c
+		}
+		c.Steady, c.LeadsSince = s.device.Witness.SteadyTime(), leadsSince
+		for _, relay := range s.device.Network.Relays(s.id) {
+			if !relay.Time.IsZero() {
+				c.Relays = append(c.Relays, relay.Time)
+			}
+		}
+		return c
+	}
 }
 
 func (s *Strand) otherVoters() []ids.Device {

@@ -1057,6 +1057,8 @@ type Transaction struct {
 	Doomed bool `protobuf:"varint,7,opt,name=doomed,proto3" json:"doomed,omitempty"`
 	// With a redemption: the largest strand for which the joiner has room. 0 if it keeps no copy.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	// With a redemption: what the joiner's clock says, in Unix seconds.
+	Clock int64 `protobuf:"varint,41,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a queued write: the latest one that its device holds as committed. If the strand lacks that, this one is refused as a conflict.
 	After         *TransactionId `protobuf:"bytes,40,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1145,6 +1147,13 @@ func (x *Transaction) GetDoomed() bool {
 func (x *Transaction) GetRoomPages() uint32 {
 	if x != nil {
 		return x.RoomPages
+	}
+	return 0
+}
+
+func (x *Transaction) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -2984,7 +2993,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\"\x89\x02\n" +
+	"deadlineMs\"\x9f\x02\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -2995,7 +3004,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12\x16\n" +
 	"\x06doomed\x18\a \x01(\bR\x06doomed\x12\x1d\n" +
 	"\n" +
-	"room_pages\x18\x14 \x01(\rR\troomPages\x124\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x14\n" +
+	"\x05clock\x18) \x01(\x03R\x05clock\x124\n" +
 	"\x05after\x18( \x01(\v2\x1e.strandline.wire.TransactionIdR\x05after\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +

@@ -92,7 +92,11 @@ type Lineage struct {
 	// The disk of such an original.
 	Rival uint64 `protobuf:"fixed64,2,opt,name=rival,proto3" json:"rival,omitempty"`
 	// The disk that this folder is a copy of, if a relay showed that it had stopped where the copy starts.
-	Moved         uint64 `protobuf:"fixed64,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved uint64 `protobuf:"fixed64,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Another copy of the folder has been seen to run, and this one has not voted since.
+	Cloned bool `protobuf:"varint,4,opt,name=cloned,proto3" json:"cloned,omitempty"`
+	// The latest runs and the counts that they started from, oldest first.
+	Runs          []*Stamp `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +150,20 @@ func (x *Lineage) GetMoved() uint64 {
 		return x.Moved
 	}
 	return 0
+}
+
+func (x *Lineage) GetCloned() bool {
+	if x != nil {
+		return x.Cloned
+	}
+	return false
+}
+
+func (x *Lineage) GetRuns() []*Stamp {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
 }
 
 // Attendance answers a roll call.
@@ -245,11 +263,13 @@ const file_witness_proto_rawDesc = "" +
 	"\x04Mark\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"E\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\"\x89\x01\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\x06R\x05moved\"\xc2\x01\n" +
+	"\x05moved\x18\x03 \x01(\x06R\x05moved\x12\x16\n" +
+	"\x06cloned\x18\x04 \x01(\bR\x06cloned\x12*\n" +
+	"\x04runs\x18\x05 \x03(\v2\x16.strandline.wire.StampR\x04runs\"\xc2\x01\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -277,15 +297,17 @@ var file_witness_proto_goTypes = []any{
 	(*Mark)(nil),       // 0: strandline.wire.Mark
 	(*Lineage)(nil),    // 1: strandline.wire.Lineage
 	(*Attendance)(nil), // 2: strandline.wire.Attendance
-	(*Council)(nil),    // 3: strandline.wire.Council
+	(*Stamp)(nil),      // 3: strandline.wire.Stamp
+	(*Council)(nil),    // 4: strandline.wire.Council
 }
 var file_witness_proto_depIdxs = []int32{
-	3, // 0: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	4, // 1: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -18,10 +19,12 @@ const (
 	// markEvery is the least time between two marks.
 	markEvery = time.Second
 	// relayPatience is how long a relay has to answer, once the network is known to work. A relay that is slower
-	// holds up no vote, but is asked until it answers.
+	// holds up no vote if another has shown a mark, but is asked until it answers.
 	relayPatience               = 2 * time.Second
 	firstAskAgain, lastAskAgain = relayPatience / 8, time.Minute
-	// lastMarkTime is how long a node that stops waits for a relay to show its last mark.
+	// rivalTime is how long a run that is still alive has to move its mark, once a copy of it has come to its relays.
+	rivalTime = time.Second
+	// lastMarkTime is how long a node that stops waits for the relays, before its last mark and again after it.
 	lastMarkTime = 500 * time.Millisecond
 )
 
@@ -32,7 +35,8 @@ type Rendezvous interface {
 }
 
 // marks keeps the node's count at the relays of the strands that it stores. A mark is signed, and holds only a count
-// that was durable, so a relay can hide a rollback but can't invent one.
+// that was durable, so a relay can hide a rollback but can't invent one. It is read before each time that it is
+// written, since a copy of the node may have left its own there.
 type marks struct {
 	w         *Witness
 	ctx       context.Context //nolint:containedctx // the witness's lifetime
@@ -44,8 +48,7 @@ type marks struct {
 	// online is closed once a relay or a storage member has been heard in this run.
 	online     chan struct{}
 	goneOnline sync.Once
-	// checked and tried only ever become true. See [Witness.Checked].
-	checked, tried atomic.Bool
+	progress   atomic.Uint32
 
 	mu       sync.Mutex
 	network  Rendezvous // nil until Start
@@ -53,6 +56,16 @@ type marks struct {
 	byStrand map[ids.Strand][]string
 	relays   map[string]*markedRelay
 }
+
+// progress is how far the question to the relays has got. Its flags are only ever set.
+type progress uint32
+
+const (
+	allTried progress = 1 << iota
+	allAnswered
+	markShown
+	patienceOver
+)
 
 type markedRelay struct {
 	strands int
@@ -65,11 +78,7 @@ func newMarks(w *Witness) *marks {
 	m := &marks{w: w, online: make(chan struct{}), byStrand: map[ids.Strand][]string{}, relays: map[string]*markedRelay{}}
 	m.firstLineage = w.lineage.Load().GetId()
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.publisher = task.NewWorker(func() {
-		if m.publish(false) != nil {
-			task.Sleep(m.ctx, markEvery)
-		}
-	})
+	m.publisher = task.NewWorker(m.renew)
 	return m
 }
 
@@ -77,7 +86,6 @@ func newMarks(w *Witness) *marks {
 func (w *Witness) UseRelays(strand ids.Strand, relays []string) {
 	m := w.marks
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	for _, address := range relays {
 		if m.relays[address] == nil {
 			m.relays[address] = new(markedRelay)
@@ -85,17 +93,22 @@ func (w *Witness) UseRelays(strand ids.Strand, relays []string) {
 		}
 		m.relays[address].strands++
 	}
+	dropped := false
 	for _, address := range m.byStrand[strand] {
 		relay := m.relays[address]
 		if relay.strands--; relay.strands == 0 {
 			delete(m.relays, address)
-			if relay.stop != nil {
+			if dropped = relay.stop != nil; dropped {
 				relay.stop()
 			}
 		}
 	}
 	if m.byStrand[strand] = relays; len(relays) == 0 {
 		delete(m.byStrand, strand)
+	}
+	m.mu.Unlock()
+	if dropped {
+		m.review()
 	}
 }
 
@@ -105,39 +118,74 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.network, m.awake = network, awake
+	if len(m.relays) == 0 {
+		m.progress.Store(uint32(allTried | allAnswered))
+		return
+	}
 	for address := range m.relays {
 		m.startAsking(address)
-	}
-	if m.review(); m.checked.Load() {
-		return
 	}
 	m.askers.Go(func() {
 		select {
 		case <-m.online:
-			if task.Sleep(m.ctx, relayPatience) && !m.checked.Swap(true) {
-				w.changed()
+			if task.Sleep(m.ctx, relayPatience) {
+				m.advance(patienceOver)
 			}
 		case <-m.ctx.Done():
 		}
 	})
 }
 
-// Checked reports whether the relays have had their chance to show that this run began on an old disk. Until then the
-// node must not vote. A strand's only voter works without a network, so for it, having asked is enough.
+// Checked reports whether the relays have said all that can be had from them on whether this run began on an old disk:
+// each has answered, or one has shown a mark. Until then the node must not vote, unless all its fellow voters vouch for it.
+// A strand's only voter works without a network, so for it, having asked is enough.
 func (w *Witness) Checked(onlyVoter bool) bool {
-	return w.marks.checked.Load() || onlyVoter && w.marks.tried.Load()
+	m := w.marks
+	return m.reached(allAnswered) || m.reached(markShown|patienceOver) || onlyVoter && m.reached(allTried)
 }
 
-func (m *marks) networkWorks() { m.goneOnline.Do(func() { close(m.online) }) }
+// Asked reports whether the relays have had their chance to answer, though they may not have taken it.
+func (w *Witness) Asked(onlyVoter bool) bool {
+	return w.Checked(onlyVoter) || w.marks.reached(patienceOver)
+}
 
-// review reports whether the relays' answers so far have changed what Checked says. The caller holds m.mu.
-func (m *marks) review() (changed bool) {
-	tried, answered := true, true
-	for _, relay := range m.relays {
-		tried, answered = tried && relay.tried, answered && relay.answered
+// Unwitnessed reports whether some relay has failed to answer, and no other has a mark.
+func (w *Witness) Unwitnessed() bool {
+	m := w.marks
+	return !m.reached(allAnswered) && !m.reached(markShown) && (m.reached(allTried) || m.reached(patienceOver))
+}
+
+// Online says that another device has been heard, so that the relays' time to answer has begun.
+func (w *Witness) Online() { w.marks.goneOnline.Do(func() { close(w.marks.online) }) }
+
+// Displaced says that a relay has given this node's place to another with its key. The mark then moves, which shows
+// the other that it is a second copy.
+func (w *Witness) Displaced() { w.counter.Kick() }
+
+func (m *marks) reached(p progress) bool { return progress(m.progress.Load())&p == p }
+
+func (m *marks) advance(p progress) {
+	settled := m.w.Checked(false)
+	if progress(m.progress.Or(uint32(p)))&p != p && !settled {
+		m.w.counter.Kick() // which leaves this run's first mark, if it may now
+		m.w.changed()
 	}
-	changed = tried && !m.tried.Swap(true)
-	return answered && !m.checked.Swap(true) || changed
+}
+
+// review draws the conclusions from the relays' answers so far.
+func (m *marks) review() {
+	m.mu.Lock()
+	p := allTried | allAnswered
+	for _, relay := range m.relays {
+		if !relay.tried {
+			p &^= allTried
+		}
+		if !relay.answered {
+			p &^= allAnswered
+		}
+	}
+	m.mu.Unlock()
+	m.advance(p)
 }
 
 func (m *marks) startAsking(address string) {
@@ -152,7 +200,7 @@ func (m *marks) startAsking(address string) {
 		online := m.online
 		for failures := 1; m.awake(ctx) == nil && ctx.Err() == nil && !m.ask(ctx, address, relay); failures++ {
 			pause := task.Backoff(failures, firstAskAgain, lastAskAgain)
-			if !m.checked.Load() {
+			if !m.w.Checked(false) {
 				pause = min(pause, relayPatience)
 			}
 			select {
@@ -165,70 +213,92 @@ func (m *marks) startAsking(address string) {
 	})
 }
 
-// ask reports whether the relay answered.
+// ask reports whether the relay answered. A mark of a run that never said that it stopped is read twice: that run
+// either crashed, or is the original of this copy, and then it moves its mark meanwhile.
 func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) bool {
-	ctx, cancel := context.WithTimeout(ctx, relayPatience)
-	defer cancel()
-	answered := m.lookUp(ctx, m.firstLineage, address, m.w.judge) == nil
+	at := []string{address}
+	mark, err := m.lookUp(ctx, relayPatience, m.firstLineage, at)
+	if err == nil {
+		m.w.Online()
+	}
+	if mark != nil && mark.GetRun() != m.w.run {
+		m.w.judge(mark)
+		if !mark.GetStopped() && task.Sleep(ctx, rivalTime) {
+			var later *wire.Mark
+			if later, err = m.lookUp(ctx, relayPatience, m.firstLineage, at); later.GetCounter() != mark.GetCounter() {
+				m.w.judgeNews(later)
+			}
+		}
+		m.advance(markShown)
+	}
 	m.mu.Lock()
-	relay.tried, relay.answered = true, answered
-	changed := m.review()
+	relay.tried, relay.answered = true, err == nil && ctx.Err() == nil
 	m.mu.Unlock()
-	if answered {
-		m.networkWorks()
-		m.w.Worked() // which leaves this run's first mark there
+	m.review()
+	if err == nil {
+		m.w.counter.Kick() // which leaves a mark there too
 	}
-	if changed {
-		m.w.changed()
-	}
-	return answered
+	return err == nil
 }
 
-func (m *marks) lookUp(ctx context.Context, lineage uint64, relay string, found func(*wire.Mark)) error {
+// lookUp returns the furthest mark that some relays give within a time, or nil.
+func (m *marks) lookUp(ctx context.Context, within time.Duration, lineage uint64, relays []string) (furthest *wire.Mark, err error) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
 	self := ids.DeviceOf(m.w.disk.Key())
-	return m.network.Lookup(ctx, m.secret(lineage), []string{relay}, func(publisher ids.Device, record []byte) {
-		if mark := new(wire.Mark); publisher == self && wire.Unmarshal(record, mark) == nil {
-			found(mark)
+	err = m.network.Lookup(ctx, m.secret(lineage), relays, func(publisher ids.Device, record []byte) {
+		if mark := new(wire.Mark); publisher == self && wire.Unmarshal(record, mark) == nil && mark.GetCounter() > furthest.GetCounter() {
+			furthest = mark
 		}
 	})
+	return furthest, err
 }
 
 // secret is known to this device alone, so its marks tell nobody anything.
 func (m *marks) secret(lineage uint64) [32]byte {
-	return sha256.Sum256(fmt.Appendf(nil, "strandline mark %x %x", m.w.disk.Key().Seed(), lineage))
+	return rendezvous.Lasting(sha256.Sum256(fmt.Appendf(nil, "strandline mark %x %x", m.w.disk.Key().Seed(), lineage)))
 }
 
-// judge draws the conclusions from a mark that a relay has kept.
-func (w *Witness) judge(mark *wire.Mark) {
-	if mark.GetRun() == w.run {
-		return
+// markable returns the relays at which this run may leave a mark now.
+func (m *marks) markable() (relays []string) {
+	if !m.w.mayMark() {
+		return nil
 	}
-	ahead := mark.GetCounter() > w.startedFrom
-	switch original := w.disk.CopiedFrom() ^ w.firstSalt; {
-	case w.disk.CopiedFrom() == 0:
-	case ahead || !mark.GetStopped():
-		// The original may still be running. It keeps its marks, which this copy's would prove old.
-		w.lineage.Store(&wire.Lineage{Id: w.disk.DiskID(), Rival: original})
-	case mark.GetCounter() == w.startedFrom:
-		if old := w.lineage.Load(); old.GetRival() != original {
-			w.lineage.CompareAndSwap(old, &wire.Lineage{Id: old.GetId(), Moved: original})
-		}
-	}
-	if ahead {
-		w.disown("a relay", mark.GetCounter())
-	}
-}
-
-// publish leaves a mark at the relays that have answered, and returns them.
-func (m *marks) publish(stopped bool) (relays []string) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	for address, relay := range m.relays {
 		if relay.answered {
 			relays = append(relays, address)
 		}
 	}
-	m.mu.Unlock()
-	if slices.Sort(relays); relays != nil {
+	slices.Sort(relays)
+	return relays
+}
+
+// renew moves the mark to the present count, however long the relays take to be reached.
+func (m *marks) renew() {
+	for failures := 1; m.markable() != nil && m.awake(m.ctx) == nil; failures++ {
+		began := time.Now()
+		if m.publish(m.ctx, relayPatience, false) != nil {
+			task.Sleep(m.ctx, markEvery-time.Since(began))
+			return
+		}
+		if !task.Sleep(m.ctx, task.Backoff(failures, firstAskAgain, lastAskAgain)) {
+			return
+		}
+	}
+}
+
+// publish reads the mark and leaves a new one. It returns the relays at which it has, if any.
+func (m *marks) publish(ctx context.Context, within time.Duration, stopped bool) (relays []string) {
+	if relays = m.markable(); relays == nil {
+		return nil
+	}
+	found, err := m.lookUp(ctx, within, m.w.lineage.Load().GetId(), relays)
+	if m.w.judgeNews(found); err != nil {
+		return nil
+	}
+	if relays = m.markable(); relays != nil {
 		mark := &wire.Mark{Run: m.w.run, Counter: m.w.count.Load(), Stopped: stopped}
 		m.network.Publish(m.secret(m.w.lineage.Load().GetId()), relays, wire.Marshal(mark))
 	}
@@ -241,10 +311,11 @@ func (m *marks) close() {
 	m.mu.Unlock()
 	m.askers.Wait()
 	m.publisher.Close()
+	relays := m.publish(context.Background(), lastMarkTime, true)
 	ctx, cancel := context.WithTimeout(context.Background(), lastMarkTime)
 	defer cancel()
 	var filing sync.WaitGroup
-	for _, address := range m.publish(true) {
+	for _, address := range relays {
 		filing.Go(func() { m.awaitLastMark(ctx, address) })
 	}
 	filing.Wait()
@@ -252,10 +323,9 @@ func (m *marks) close() {
 
 // awaitLastMark returns once a relay shows that this run has stopped, or can't be asked.
 func (m *marks) awaitLastMark(ctx context.Context, address string) {
-	shown := false
-	note := func(mark *wire.Mark) { shown = shown || mark.GetRun() == m.w.run && mark.GetStopped() }
-	for m.lookUp(ctx, m.w.lineage.Load().GetId(), address, note) == nil && !shown {
-		if !task.Sleep(ctx, lastMarkTime/20) {
+	for {
+		mark, err := m.lookUp(ctx, lastMarkTime, m.w.lineage.Load().GetId(), []string{address})
+		if err != nil || mark.GetRun() == m.w.run && mark.GetStopped() || !task.Sleep(ctx, lastMarkTime/20) {
 			return
 		}
 	}

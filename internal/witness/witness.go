@@ -58,10 +58,14 @@ type Witness struct {
 	salt, count atomic.Uint64
 	lineage     atomic.Pointer[wire.Lineage]
 	marks       *marks
+	clock       *steadyClock
+	// disownedAt is the highest count that has proved this run's disk old. The next count is above it.
+	disownedAt atomic.Uint64
+	// promised says that a vote or an entry has been synced in this run, since any such proof.
+	promised atomic.Bool
 
 	mu       sync.Mutex
-	floor    uint64 // the next count is above it
-	disowned bool   // in this run
+	disowned bool // in this run
 	peers    map[ids.Device]*peer
 	// unsaved are the stamps that the next raise of the counter takes to the disk.
 	unsaved map[ids.Device]*wire.Stamp
@@ -72,7 +76,7 @@ type Options struct {
 	Disk   *store.Store
 	Now    func() time.Time
 	Logger *slog.Logger
-	// Changed is called when [Witness.Checked] or [Witness.Disk] may give another answer. It must not block.
+	// Changed is called when [Witness.Checked], its kin or [Witness.Disk] may give another answer. It must not block.
 	Changed func()
 }
 
@@ -83,9 +87,12 @@ func Open(o Options) (*Witness, error) {
 		peers: map[ids.Device]*peer{}, unsaved: map[ids.Device]*wire.Stamp{},
 	}
 	own, lineage := new(wire.Stamp), &wire.Lineage{Id: o.Disk.DiskID()}
-	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage)); err != nil {
+	clock := new(wire.Stamp)
+	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage), w.load(clockKey, clock)); err != nil {
 		return nil, err
 	}
+	w.clock = &steadyClock{wall: o.Now, reached: task.Later(o.Now().Round(0), time.UnixMilli(clock.GetTimeMs())), at: time.Now()}
+	lineage.Runs = append(lineage.Runs[max(len(lineage.Runs)-maxRuns, 0):], &wire.Stamp{Run: w.run, StartedFrom: own.GetCounter()})
 	w.startedFrom, w.firstSalt = own.GetCounter(), own.GetDisk()
 	w.salt.Store(own.GetDisk())
 	w.count.Store(own.GetCounter())
@@ -126,7 +133,7 @@ func (w *Witness) save(slack time.Duration) {
 func (w *Witness) raise(slack time.Duration) error {
 	batch := w.disk.NewBatch()
 	w.mu.Lock()
-	next := max(w.count.Load(), w.floor) + 1
+	next := max(w.count.Load(), w.disownedAt.Load()) + 1
 	for d, stamp := range w.unsaved {
 		batch.Set(peerKey(d, stamp.GetDisk()), wire.Marshal(stamp))
 	}
@@ -134,6 +141,7 @@ func (w *Witness) raise(slack time.Duration) error {
 	w.mu.Unlock()
 	batch.Set(ownKey, wire.Marshal(&wire.Stamp{Disk: w.salt.Load(), Counter: next}))
 	batch.Set(lineageKey, wire.Marshal(w.lineage.Load()))
+	w.clock.save(batch)
 	if err := batch.Commit(false); err != nil {
 		return err
 	}
@@ -153,15 +161,6 @@ func (w *Witness) ChangeSince(disk uint64) store.Change {
 	return w.disk.ChangeSince(disk ^ w.salt.Load())
 }
 
-// HasRival reports whether another copy of the data folder may still be running with that history.
-func (w *Witness) HasRival(disk uint64) bool { return disk != 0 && disk == w.lineage.Load().GetRival() }
-
-// WasMoved reports whether a relay has shown that this folder carries on just where the one with that history stopped.
-func (w *Witness) WasMoved(disk uint64) bool { return disk != 0 && disk == w.lineage.Load().GetMoved() }
-
-// Worked notes that the node has made a promise worth witnessing.
-func (w *Witness) Worked() { w.counter.Kick() }
-
 // Accuse takes a peer's word that this run of the node began on a disk that had been rolled back.
 func (w *Witness) Accuse(by ids.Device, accusation *wire.StaleDisk) {
 	if accusation.GetRun() == w.run {
@@ -172,10 +171,11 @@ func (w *Witness) Accuse(by ids.Device, accusation *wire.StaleDisk) {
 // disown ends the node's history, because someone has seen its counter at a value that this run didn't start from.
 func (w *Witness) disown(witness string, seen uint64) {
 	w.mu.Lock()
-	w.floor = max(w.floor, seen)
+	w.disownedAt.Store(max(w.disownedAt.Load(), seen))
 	first := !w.disowned
 	if first {
 		w.disowned = true
+		w.promised.Store(false)
 		w.salt.Store(ids.Nonce())
 	}
 	w.mu.Unlock()
@@ -183,7 +183,7 @@ func (w *Witness) disown(witness string, seen uint64) {
 		w.log.Warn("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", witness)
 		w.changed()
 	}
-	w.Worked()
+	w.counter.Kick()
 }
 
 // Stamp returns what goes on a message to a storage member.
@@ -203,7 +203,7 @@ const (
 
 // Check records a storage member's stamp. It reads the disk only for the first stamp of a disk, and never writes.
 func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
-	w.marks.networkWorks()
+	w.Online()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := w.peer(from, stamp.GetDisk())

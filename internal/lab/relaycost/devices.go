@@ -137,6 +137,9 @@ func (d *device) post(to ids.Device, m []byte, due time.Time) {
 	d.Send(to, link.Message{Lane: link.Urgent, Data: m, Deadline: due.Add(patience)})
 }
 
+// Displaced implements [link.Handler].
+func (*device) Displaced() {}
+
 // Receive checks every message.
 func (d *device) Receive(from ids.Device, _ link.Lane, m []byte) {
 	if len(m) == 0 {

@@ -1,0 +1,40 @@
+package rendezvous
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
+	now, device, relay := time.Unix(1e9, 0), ids.Device{1}, ids.Device{2}
+	tagOf := func(i int, at time.Time) Tag { return Lasting(Secret{31: byte(i)}).tag(relay, at) }
+	var board, restarted Board
+	var log []byte
+	for i := range lastingPerPublisher + 2 {
+		if !board.File(device, Filing{tagOf(i, now), []byte{byte(i)}}, now) {
+			t.Fatal("refused record", i)
+		}
+		log = append(log, board.Changes()...)
+	}
+	board.File(device, Filing{Tag: tagOf(2, now)}, now)
+	log = append(log, board.Changes()...)
+	if board.File(ids.Device{3}, Filing{tagOf(0, now), make([]byte, maxLastingSealed+1)}, now) {
+		t.Error("a large record was taken as a lasting one")
+	}
+	board.File(device, Filing{tagOf(3, now), []byte("torn")}, now)
+	torn := board.Changes()
+	restarted.Restore(append(log, torn[:len(torn)-1]...))
+
+	later := now.Add(LastingLifetime - time.Hour)
+	for i := range lastingPerPublisher + 2 {
+		found, _ := restarted.find([]Tag{tagOf(i, later)}, later)
+		if kept := len(found) == 1 && found[0].Sealed[0] == byte(i); kept != (i > 2) {
+			t.Errorf("record %d is %v", i, found)
+		}
+	}
+	if restarted.Sweep(now.Add(LastingLifetime)); restarted.Bytes() != 0 || restarted.AllLasting() != nil {
+		t.Error("expired records were kept")
+	}
+}

@@ -1,0 +1,40 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// SoleClock is what a strand's only voter knows of the time besides its wall clock, which no other voter can outvote.
+// It can end an invitation, and never prolong one.
+type SoleClock struct {
+	// Steady is by a clock that never goes back, across restarts too.
+	Steady time.Time
+	// LeadsSince is the position at which the voter last began to lead, which it does at each start.
+	LeadsSince uint64
+	// Relays holds what the clocks of the strand's relays say.
+	Relays []time.Time
+}
+
+var errExpiredOutside = failure.New(failure.InviteExpired, "the invitation has expired by the clocks of the strand's relays or of this device, "+
+	"though not by that of its only storage device: check those clocks, and ask for a new one")
+
+// mayHaveMissedTime reports whether the only voter has been stopped since an invitation was made, or has had its clock
+// set back. Time may then have passed that none of its own clocks has counted.
+func (c *change) mayHaveMissedTime(v Invitation) bool {
+	const slack = 2 * time.Second
+	return v.position <= c.Sole.LeadsSince || c.Sole.Steady.After(c.Latest.Add(slack))
+}
+
+// outsideTime is the median of the voter's clock and its relays', and the later of two.
+// The joiner has an interest in the answer, so its clock counts only where there is no relay's.
+func (c *change) outsideTime() time.Time {
+	clocks := append([]time.Time{c.Now}, c.Sole.Relays...)
+	if len(clocks) == 1 {
+		clocks = append(clocks, c.ActorsClock)
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[len(clocks)/2]
+}

@@ -1,0 +1,59 @@
+package witness
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// saveClockEvery bounds the time that a crash can take from the steady clock of a node that has no work.
+const saveClockEvery = time.Minute
+
+// clockKey holds a Stamp with only the steady clock's time.
+var clockKey = []byte{'w', 'c'}
+
+// steadyClock follows the wall clock forwards but never back, across restarts too. When the wall clock is behind it,
+// it runs on by the monotonic one.
+type steadyClock struct {
+	wall func() time.Time
+
+	mu sync.Mutex
+	// reached is its time at the monotonic instant at.
+	reached, at time.Time
+}
+
+// peek leaves the clock as it is, so that a jump ahead which nothing has gone by is forgotten when it is undone.
+func (c *steadyClock) peek() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return task.Later(c.wall().Round(0), c.reached.Add(time.Since(c.at)))
+}
+
+func (c *steadyClock) save(batch *store.Batch) {
+	batch.Set(clockKey, wire.Marshal(&wire.Stamp{TimeMs: c.peek().UnixMilli()}))
+}
+
+// SteadyTime returns the time by a clock that never goes back. It counts no time for which the node was stopped or
+// asleep, unless the wall clock does.
+func (w *Witness) SteadyTime() time.Time {
+	c := w.clock
+	now := c.peek()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reached, c.at = now, time.Now()
+	return now
+}
+
+// KeepTime saves the steady clock now and then, until ctx ends. Each turn first waits for awake to return.
+func (w *Witness) KeepTime(ctx context.Context, awake func(context.Context) error) {
+	for task.Sleep(ctx, saveClockEvery) && awake(ctx) == nil {
+		if batch := w.disk.NewBatch(); !w.disk.Full() {
+			w.clock.save(batch)
+			_ = batch.Commit(true) // the next turn tries again
+		}
+	}
+}
