@@ -124,7 +124,15 @@ func (f *plainFile) runScript(script io.Reader) error {
 	if chunks.Err() == nil && !f.db.GetAutocommit() {
 		return errors.New("the script ends inside a transaction: it may have been cut short")
 	}
-	return chunks.Err()
+	if chunks.Err() != nil {
+		return chunks.Err()
+	}
+	// A dump that fails leaves nothing, or ends in ROLLBACK.
+	objects, err := f.query(`SELECT 1 FROM sqlite_schema LIMIT 1`)
+	if err == nil && len(objects) == 0 {
+		return errors.New("it holds no table, or ends by rolling them back: whatever wrote it may have failed")
+	}
+	return err
 }
 
 func (f *plainFile) runStatement(sql string) error {

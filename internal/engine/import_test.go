@@ -65,8 +65,6 @@ func TestImportDatabase(t *testing.T) {
 }
 
 func TestImportScript(t *testing.T) {
-	importStrand(t, writeFile(t, "")).want(`SELECT count(*) FROM sqlite_schema`, "0")
-
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("-- by PowerShell\r\nCREATE TABLE t AS SELECT 'Zoë'")
 	must(t, err)
 	importStrand(t, writeFile(t, utf16)).want(`SELECT * FROM t`, "Zoë")
@@ -86,7 +84,9 @@ func TestImportScript(t *testing.T) {
 func TestImportExplainsBadInput(t *testing.T) {
 	outside := filepath.Join(t.TempDir(), "outside.db")
 	for contents, want := range map[string]failure.Error{
-		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);":                                        {Code: failure.SQL, Message: "line 3: no such table"},
+		"CREATE TABLE t(v);\n\nINSERT INTO u VALUES(1);": {Code: failure.SQL, Message: "line 3: no such table"},
+		"": {Code: failure.Invalid, Message: "holds no table"},
+		"BEGIN; CREATE TABLE t(v); ROLLBACK; -- due to errors":                                  {Code: failure.Invalid, Message: "holds no table"},
 		"BEGIN; CREATE TABLE t(v);":                                                             {Code: failure.Invalid, Message: "cut short"},
 		"CREATE TABLE t(v);\nINSERT INTO t VALUES('Zo\xeb');":                                   {Code: failure.Invalid, Message: "line 2: it is neither"},
 		"CREATE TABLE t(v);\r-- rows\rINSERT INTO t VALUES(1);":                                 {Code: failure.SQL, Message: "carriage return"},
