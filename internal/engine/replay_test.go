@@ -120,6 +120,16 @@ func TestOneShotResults(t *testing.T) {
 	})
 }
 
+func TestANameWithItsPrefixOutranksOneWithout(t *testing.T) {
+	o := newStrand(t, bank).submit(admin, oneShot(t, Statement{
+		SQL: `SELECT :a, @a, $1, :1`, Named: map[string]any{"a": "any", ":a": "exact", "1": "any", ":1": "exact"},
+	}))
+	must(t, o.Err)
+	results, err := DecodeResults(o.Results)
+	must(t, err)
+	equal(t, results[0].Rows, [][]any{{"exact", "any", "any", "exact"}})
+}
+
 func TestOneShotIsAtomic(t *testing.T) {
 	s := newStrand(t, bank)
 	for sql, want := range map[string]failure.Error{

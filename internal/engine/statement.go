@@ -211,8 +211,11 @@ func (p *prepared) errArguments(given int) error {
 func (p *prepared) bindNamed(d *decoder, named, given int) error {
 	bound := make([]bool, p.params)
 	for range named {
-		indexes := p.indexesOf(d.bytes())
-		for _, i := range indexes {
+		name := d.bytes()
+		for _, i := range p.indexesOf(name) {
+			if bound[i-1] && p.stmt.BindName(i) != string(name) {
+				continue // a name with its prefix outranks one without
+			}
 			value := *d
 			if err := bindValue(p.stmt, i, &value); err != nil {
 				return err

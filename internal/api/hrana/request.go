@@ -114,21 +114,22 @@ func (r *reader) stmt() (s Stmt) {
 func (r *reader) namedArgs() (named map[string]any) {
 	for range r.elements {
 		var (
-			name  string
-			value any
+			name     string
+			value    any
+			hasValue bool
 		)
 		for key := range r.fields {
 			switch string(key) {
 			case "name":
 				name = r.string()
 			case "value":
-				value = r.value()
+				value, hasValue = r.value(), true
 			default:
 				r.skip()
 			}
 		}
-		if name == "" {
-			r.failf(`a named argument needs a "name"`)
+		if name == "" || !hasValue {
+			r.failf(`a named argument needs a "name" and a "value"`)
 		}
 		if named == nil {
 			named = map[string]any{}
