@@ -191,6 +191,7 @@ func TestAConnectionIsServedAndRefusedInTurn(t *testing.T) {
 	refusals := []struct{ request, reply string }{
 		{increments[0], `"code":"overloaded"`},
 		{increments[2], `"code":"STRANDLINE_OVERLOADED"`},
+		{post("/strands/s/v3/pipeline", strings.Replace(incrementInHrana, "null", `"`+blankBaton+`1"`, 1)), "OVERLOADED"},
 		{post("/v1/strands/s/sql", incrementInJSON+strings.Repeat(" ", 2*firstBuffer)), "retry_after_ms"},
 		{post("/v1/strands/s/sql", incrementInJSON+strings.Repeat(" ", 2*largestGated)), "retry_after_ms"},
 	}

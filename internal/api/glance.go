@@ -81,8 +81,10 @@ func (g *glance) readPath(path []byte) bool {
 	return string(parts[0]) == "v1" && string(parts[1]) == "strands" && (last == "sql" || last == "outbox")
 }
 
-// mayContinueAStream reports whether a Hrana body may hold a baton. Inside a JSON string the quotes would be escaped.
+// mayContinueAStream reports whether a Hrana body may hold the baton of a stream that has any state.
+// Inside a JSON string the quotes would be escaped.
 func mayContinueAStream(body []byte) bool {
 	_, value, found := bytes.Cut(body, []byte(`"baton"`))
-	return found && !bytes.HasPrefix(bytes.TrimLeft(value, ": "), []byte("null"))
+	value = bytes.TrimLeft(value, ": ")
+	return found && !bytes.HasPrefix(value, []byte("null")) && !bytes.HasPrefix(value, []byte(`"`+blankBaton))
 }

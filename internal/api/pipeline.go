@@ -70,7 +70,7 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 	if err != nil {
 		return err
 	}
-	if pipeline.Baton == "" { // what has been started is finished
+	if pipeline.Baton == "" || strings.HasPrefix(pipeline.Baton, blankBaton) { // what has been started is finished
 		if err := s.admit(r, p.name); err != nil {
 			return err
 		}
