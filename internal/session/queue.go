@@ -25,10 +25,14 @@ func expired(m *link.Message, now time.Time) bool {
 }
 
 // Push adds a message, unless its lane would then hold more than limit bytes.
+// Of two with one key, it keeps the one with the later deadline.
 func (q *Queue) Push(now time.Time, m link.Message, limit int) bool {
 	f := &q.lanes[m.Lane]
 	f.peek(now)
 	old, growth := f.keyed[m.Key], len(m.Data)
+	if old != nil && m.Deadline.Before(old.Deadline) {
+		return true // its sender was overtaken by that of a newer one
+	}
 	if old != nil {
 		growth -= len(old.Data)
 	}

@@ -85,10 +85,12 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
 	}
+	// The deadline is fixed now, so that an answer that has to wait can't replace the answer to a later probe.
+	deadline := time.Now().Add(courier.ProbeLife)
 	send := func() {
 		s.post(courier.Message{
 			To: to, Lane: link.Urgent, Envelope: &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}},
-			Deadline: time.Now().Add(courier.ProbeLife), Key: binary.BigEndian.Uint64(s.id[:]) | 1, // a newer answer replaces an older one
+			Deadline: deadline, Key: binary.BigEndian.Uint64(s.id[:]) | 1, // a newer answer replaces an older one
 		})
 	}
 	if !standing.GetLeading() || !a.probe.GetReading() {
