@@ -51,3 +51,9 @@ succeeds holds everyone for 4 s. Adopting the trial's pages would avoid that, bu
 The last two together took the sending device from 254 MB to 168 for a write of 30 MB, and the leader from 271 to 197.
 That still misses four times the write plus 50 MB, at the leader and the sender. One write of 10 MB raises the leader's peak by 140 MB, of which much is two SQLite modules that each hold the value twice, and a follower's by 58.
 One of 60 MB raises the leader's by 273 and a follower's by 190, which is within it. A queued write of 32 MB took its own device to 754 MB, since Pebble copies the outbox's row several times over.
+
+## Twelve at once
+
+Once, 7 of 12 inserts of 25 MB failed, and nobody knew why. One at a time they all commit, and so do twelve at once that make their own bytes. Twelve at once with the bytes as arguments gave exactly 7 failures again.
+The leader holds 64 MiB for a member, so it refused three. Four more ended as `unknown_outcome`: each had been sent twice, and the device heard of only one copy's refusal.
+The device's window counted transactions and left large ones out. It now keeps large ones back while 16 MiB are on their way, which costs nothing, since the leader runs a member's one at a time.

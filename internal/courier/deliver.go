@@ -165,6 +165,7 @@ func (m *machine) end(now time.Time, d *delivery, err error) {
 
 // dispatch sends what may leave, and refuses what has waited too long for room.
 func (m *machine) dispatch(now time.Time) {
+	largeWaits := false
 	each(&m.parked, func(d *delivery) {
 		readyAt := task.Later(d.notBefore, m.spareCancellations(d))
 		switch {
@@ -172,7 +173,10 @@ func (m *machine) dispatch(now time.Time) {
 			m.end(now, d, nil)
 		case now.Before(readyAt):
 			m.wakeBy(readyAt)
-		case m.proven(now, d.began):
+		case !m.proven(now, d.began):
+		case d.largeBytes() > 0 && (largeWaits || !m.hasRoomFor(d)):
+			largeWaits, d.aliveAt = true, now
+		default:
 			m.send(now, d)
 		}
 	})
