@@ -44,6 +44,7 @@ func (e *errands) link(o strandline.InviteOptions) string {
 // network, ends the command's context, and restores the network. It returns the command's error.
 func interruptEverywhere(t *testing.T, story func(e *errands, interrupt func(func(context.Context) error) error)) {
 	for after, finished := hop/2, false; !finished && !t.Failed(); after += hop {
+		finished = true
 		bubble.Test(t, func(t *testing.T) {
 			t.Log("interrupted after", after)
 			t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
@@ -149,5 +150,24 @@ func TestAJoinWithARecoveryKeyCanBeRepeatedAfterAnyInterruption(t *testing.T) {
 		if fmt.Sprint(left.Rows) != "[[3 1]]" {
 			e.Fatal("devices, and those removed:", left.Rows)
 		}
+	})
+}
+
+func TestAHostThatEvictedAStrandUnheardCanBeAddedAgain(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, _ func(func(context.Context) error) error) {
+		hosts := []*strandline.Node{e.open(new(node.HostQuota)), e.open(new(node.HostQuota))}
+		for _, host := range hosts {
+			e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
+		}
+		e.awaitVoters(3)
+		e.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return hop, true })
+		must(hosts[0].Evict(e.Context(), "s"))
+		e.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return hop, false })
+		e.succeeds(hosts[0].Unbar(e.admin.ID()))
+		time.Sleep(time.Minute)
+		e.succeeds(e.admin.AddHost(e.Context(), hosts[0].HostAddress()))
+		time.Sleep(time.Minute)
+		e.succeeds(hosts[1].Close()) // so that a commit needs the first
+		e.succeeds(errOf(e.admin.Exec(e.Context(), "CREATE TABLE t(n)")))
 	})
 }

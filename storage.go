@@ -81,12 +81,11 @@ func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Dev
 	case !host.Host:
 		return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
 	case !host.Storage: // a recovery has taken it away
-		_, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage)))
-		return err
-	case host.Seat != 0:
-		return nil
+		if _, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage))); err != nil {
+			return err
+		}
 	}
-	// The host may not know that it was admitted. Any link tells a member where its strand is.
+	// The host may not know that it was admitted, or may have evicted the strand. Any link tells a member where its strand is.
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err
