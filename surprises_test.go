@@ -175,7 +175,7 @@ func TestAWriteThatQueueRefusedIsNotInTheOutbox(t *testing.T) {
 		n.root.restart()
 	}
 	for _, w := range must(n.root.Outbox()) {
-		if err, ok := refused.Load(w.Key); ok && !errors.Is(err.(error), strandline.ErrUnknownOutcome) {
+		if err, ok := refused.Load(w.Key); ok {
 			t.Errorf("write %s is %s, though Queue said: %v", w.ID, w.State, err)
 		}
 	}

@@ -8,10 +8,16 @@ After a crash the number was gone, so a user who had just paid could be shown th
 | Sync the number before acknowledging | A sync in every payment's wait |
 | Mark the strand once, before its first commit after each waking | A sync beside the cold path, and a phone with a full or hung disk could no longer pay |
 | Doubt after every start | No state at all, but the label would be on every offline launch, and would soon be ignored |
-| **Doubt after a start that finds no mark of an orderly stop** | A file removed at the start and written at the end |
+| Doubt after a start that finds no mark of an orderly stop | A file removed at the start and written at the end |
 
-The mark is a file and not a key, because a node must start on a full disk, and can then still remove a file. It is left only if every strand has saved what it knew, its own doubt included. Otherwise a crash followed by an orderly stop would clear the doubt.
+The last was built first. But phones kill apps all day, so nearly every offline launch had the label, which is the fault of the third.
+
+**Now the second, with both its costs taken out.** The mark is synced while the write travels, and the verdict waits for it, which on any working disk is no wait. Two seconds after the last write, or at `Suspend`, the mark is
+replaced by the number. A run of writes costs two syncs however long it is, and a strand that the device only reads or stores never has the label.
+
+A full disk can't take the mark, but can still lose a file. So a file says that the marks are complete, a payment on a full disk removes it, and the next start doubts every strand. A hung disk does hold the answer back, for the first write of a run.
+Answering anyway after a second was considered: a crash would then hide the commit, which turns a needless label into a wrong answer.
+
+Writing the number to a file with no sync was considered too. It survives a killed process, but telling that from a power cut needs a boot id, which each system gives differently and which a lost volume doesn't change.
 
 The doubt ends with any read index, which covers every earlier commit. The first stale read asks for one in the background and doesn't wait, so that a server's idle strands stay asleep and an offline read stays instant.
-
-Saving at `Suspend` is gone. To count that as an orderly stop, `Resume` would have to remove the mark durably before the next payment. So an app that its phone has killed shows the label until it is online again.

@@ -64,9 +64,6 @@ The transport's durations are now one table of 34. The other 217 are spread over
 
 | Caveat | Design |
 |---|---|
-| A broken connection to the local API is no answer | The clients give every write an idempotency key |
-| Results over 256 KiB die with the leader | Stage them as large writes are staged |
-| After a crash, stale reads say that they may lack the device's own commits | Record "a write is in flight" while it travels, which adds no wait |
 | An emptied device that doesn't vote may have to join anew | Keep its ticket at the relays, sealed under its own key |
 | A rollback with no witness loses commits | After a restart, wait for all voters or a relay's mark, which costs availability |
 | After a `chown`, stale reads wait for a majority | A mark for devices that don't vote, too |

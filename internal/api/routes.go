@@ -35,6 +35,8 @@ func (s *Server) routeJSON() {
 		"POST" + strand + "/restore": with(restore),
 		"POST" + strand + "/recover": with(recoverStrand),
 
+		"POST" + strand + "/withdraw": with(withdraw),
+
 		"GET" + strand + "/outbox":              outbox,
 		"POST" + strand + "/outbox":             s.admitted(with(queue)),
 		"GET" + strand + "/outbox/{id}/outcome": s.await,

@@ -72,7 +72,7 @@ func listening(node *client.Client) bool {
 
 // uncertain turns the loss of the node's answer to a write into what it means: that the write may have happened.
 func uncertain(err error) error {
-	if _, answered := errors.AsType[*failure.Error](err); err == nil || answered || errors.Is(err, client.ErrNoNode) {
+	if !isLostAnswer(err) {
 		return err
 	}
 	return withHint(failure.New(failure.UnknownOutcome, "no answer came from the node: %v", err),

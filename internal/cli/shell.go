@@ -206,9 +206,15 @@ func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string)
 		return say(s.stdout, "(rolled back)")
 	case engine.Commit:
 		s.tx = nil
+		key := keyOr("")
+		tx.SetKey(key)
 		reply, err := tx.Commit(ctx)
+		err = s.settle(ctx, s.name, err, "Check before you repeat it.", func(ctx context.Context, strand *client.Strand) (err error) {
+			reply.Position, err = strand.Withdraw(ctx, key)
+			return err
+		})
 		if err != nil {
-			return uncertain(err)
+			return err
 		}
 		return say(s.stdout, "(committed at %s)", describeStamp(reply.Stamp))
 	}

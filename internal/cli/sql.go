@@ -95,24 +95,34 @@ func (a *app) script(ctx context.Context, args []string) (string, error) {
 
 // transact runs or queues a script as one transaction, and prints the outcome.
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
-	t := client.Transaction{SQL: script, Key: o.key}
+	t := client.Transaction{SQL: script, Key: keyOr(o.key)}
+	hint := fmt.Sprintf("To find out, run the same SQL with `strandline sql NAME%s --key %q`: it can commit only once.", when(o.queue, " --queue"), t.Key)
 	if o.queue {
 		if o.expires != 0 {
 			t.Expires = time.Now().Add(time.Duration(o.expires))
 		}
-		id, err := s.Queue(ctx, t)
-		if err != nil {
-			return uncertain(err)
+		var id string
+		queue := func(ctx context.Context, s *client.Strand) (err error) {
+			id, err = s.Queue(ctx, t)
+			return err
+		}
+		if err := a.settle(ctx, name, queue(ctx, s), hint, queue); err != nil {
+			return err
 		}
 		a.note("Queued. `strandline outbox %s` shows its outcome.", name)
 		return a.tell(object{"id": id}, "%s", id)
 	}
 	t.Read = o.level()
-	result, err := s.Run(ctx, t)
+	var result client.Result
+	run := func(ctx context.Context, s *client.Strand) (err error) {
+		result, err = s.Run(ctx, t)
+		return err
+	}
+	err := run(ctx, s)
 	statements, _ := engine.Split(script) // the node has reported whatever is wrong with it
 	wrote := slices.ContainsFunc(statements, engine.Writes)
 	if wrote {
-		err = uncertain(err)
+		err = a.settle(ctx, name, err, hint, run)
 	}
 	if err != nil {
 		return explainScript(err, script, statements)

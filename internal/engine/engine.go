@@ -105,6 +105,8 @@ type Outcome struct {
 	OutOfTime bool
 	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages.
 	OutOfPages bool
+	// OutOfResults reports that Err is too_large because of the size of the results.
+	OutOfResults bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool
 }

@@ -78,8 +78,6 @@ func (f *file) stock() {
 // schemaCookie is the base's count of schema changes. It is comparable only along one history.
 func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
 
-func (f *file) freePages() uint32 { return freePages(&f.first) }
-
 // moveTo hands the written pages to changes, which must be the top layer of the file's base.
 func (f *file) moveTo(changes *pages.Changes) {
 	// SQLite skips some new pages, such as the one that holds its lock bytes.

@@ -20,10 +20,8 @@ func FreePages(src pages.Source) uint32 {
 	if src.Count() == 0 || src.Read(0, &first) != nil {
 		return 0
 	}
-	return freePages(&first)
+	return binary.BigEndian.Uint32(first[36:])
 }
-
-func freePages(first *pages.Page) uint32 { return binary.BigEndian.Uint32(first[36:]) }
 
 // UsedBytes is a database's size without its free pages, which hold zeros and so take no disk.
 func UsedBytes(src pages.Source) int64 { return int64(src.Count()-FreePages(src)) * pages.Size }

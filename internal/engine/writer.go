@@ -106,8 +106,8 @@ func (w *Writer) settle(committed bool) {
 // Size is the number of pages in the database.
 func (w *Writer) Size() uint32 { return w.batch.Changes.Count }
 
-// HasFreePages reports whether the database could take more without growing. If it can't be read, it has none.
-func (w *Writer) HasFreePages() bool { return w.connect() == nil && w.conn.file.freePages() > 0 }
+// FreePages is how many pages the database could take without growing. If it can't be read, it has none.
+func (w *Writer) FreePages() uint32 { return FreePages(&w.batch) }
 
 // Dirty is the number of pages changed since the last Cut.
 func (w *Writer) Dirty() int { return len(w.batch.Changes.Pages) }

@@ -81,9 +81,7 @@ func (s *Strand) FellBehind(committed uint64) {
 // ForgetIndexes drops the log indexes that the device is waiting for, which the history that it goes on with may never reach.
 func (s *Strand) ForgetIndexes() {
 	s.mustReach.Store(0)
-	if s.Own.acknowledged.Swap(0) != 0 {
-		s.Own.Forget()
-	}
+	s.Own.forget()
 }
 
 // Room returns the size in pages to which this device's disk and quota let the strand grow, or 0 if that is no limit.

@@ -55,8 +55,7 @@ type Hooks struct {
 func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks) (*Strand, error) {
 	s := &Strand{Scope: task.NewScope(), Device: d, ID: id, Log: d.Logger.With("strand", m.GetName()), hooks: hooks}
 	s.record.current.Store(m)
-	s.Own.acknowledged.Store(m.GetAcknowledged())
-	s.Own.forgetful.Store(m.GetForgetful())
+	s.Own.open(s)
 	err := s.prepareWithoutCopy(m)
 	if err == nil {
 		s.Replica, err = replica.Open(replica.Options{

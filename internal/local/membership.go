@@ -22,8 +22,13 @@ const MembershipPrefix = 's'
 // SaveMembership durably records a strand that isn't open.
 func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error {
 	batch := disk.NewBatch()
-	batch.Set(append([]byte{MembershipPrefix}, id[:]...), wire.Marshal(m))
+	PutMembership(batch, id, m)
 	return batch.Commit(true)
+}
+
+// PutMembership is SaveMembership as part of a batch.
+func PutMembership(batch *store.Batch, id ids.Strand, m *wire.Membership) {
+	batch.Set(append([]byte{MembershipPrefix}, id[:]...), wire.Marshal(m))
 }
 
 // record is the membership as it is on disk.

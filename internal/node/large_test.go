@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // capLinks gives what is large a link of so many bytes a second between each pair of devices.
@@ -44,9 +45,11 @@ func (d *device) payDuring(work func()) (longest time.Duration) {
 			longest = max(longest, time.Since(began))
 		}
 	})
-	work()
-	stop()
-	paying.Wait()
+	func() {
+		defer paying.Wait() // also if work ends the test
+		defer stop()
+		work()
+	}()
 	return longest
 }
 
@@ -151,6 +154,77 @@ func TestJitterDoesNotHoldALargeWriteToItsSmallestChunks(t *testing.T) {
 		began := time.Now()
 		if c.devices[3].mustExec(noise(6)); time.Since(began) > 15*time.Second {
 			c.Error("the write took", time.Since(began))
+		}
+	})
+}
+
+// withBlob is a program that carries so many bytes, and stores only their number.
+func (d *device) withBlob(bytes int) []byte {
+	program, err := engine.OneShot([]engine.Statement{{SQL: "INSERT INTO t VALUES(length(?), NULL)", Args: []any{make([]byte, bytes)}}}, engine.OneShotOptions{})
+	d.must(err)
+	return program
+}
+
+func TestADevicesLargeWritesTakeTurnsAndAllCommit(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		const writes = 12
+		writer := c.devices[3]
+		program := writer.withBlob(15e6)
+		var all sync.WaitGroup
+		for range writes {
+			all.Go(func() {
+				if _, err := writer.strand().Submit(c.Context(), strand.Request{Program: program}); err != nil {
+					c.Error(err)
+				}
+			})
+		}
+		if all.Wait(); writer.number("SELECT count(*) FROM t") != 1+writes {
+			c.Error("some rows are missing")
+		}
+	})
+}
+
+func TestLargeResultsOutliveTheirLeader(t *testing.T) {
+	for name, sql := range map[string]string{
+		"staged":                "UPDATE t SET n = n + 1 WHERE rowid = 1 RETURNING n, randomblob(3000000)",
+		"different in each run": "UPDATE t SET n = n + 1 WHERE rowid = 1 RETURNING n, CAST(replace(hex(zeroblob(1500000)), '0', n % 10) AS BLOB)",
+		"just over what fits":   "UPDATE t SET n = n + 1 WHERE rowid = 1 RETURNING n, randomblob(270000)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, 2, func(c *cluster) {
+				payer, writer, leader := c.devices[3], c.devices[4], c.leader()
+				c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					if e := new(wire.Envelope); from == leader.id && to == writer.id && len(message) > 200_000 && wire.Unmarshal(message, e) == nil && e.GetVerdicts() != nil {
+						go c.net.Unplug(leader.id)
+						return 0, true
+					}
+					return oneWay, false
+				})
+				var receipt strand.Receipt
+				payer.payDuring(func() { receipt = writer.mustExec(sql) })
+				results, err := engine.DecodeResults(receipt.Results)
+				c.must(err)
+				if blob, _ := results[0].Rows[0][1].([]byte); len(blob) < 270_000 || writer.strand().Status().Leader == leader.id {
+					c.Fatal("the result has", len(blob), "bytes, or the leader lives")
+				}
+				time.Sleep(2 * time.Hour)
+				for range 4 {
+					payer.mustExec(increment)
+				}
+				if left := payer.number(stagedChunks); left != 0 {
+					c.Error(left, "rows of results are left")
+				}
+			})
+		})
+	}
+}
+
+func TestLargeResultsOnASlowLinkDoNotHoldUpPayments(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		payer, writer := c.devices[3], c.devices[4]
+		c.capLinks(1 << 20)
+		if longest := payer.payDuring(func() { writer.mustExec(increment + " RETURNING randomblob(4000000)") }); longest > 250*time.Millisecond {
+			c.Error("a payment waited", longest)
 		}
 	})
 }

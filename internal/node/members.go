@@ -73,7 +73,7 @@ func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
 		return nil, err
 	}
 	n.device.Network.SetCircle(id, discovery.CircleOf(m, n.device.Self))
-	s := newSlot(id, m, false)
+	s := newSlot(id, m)
 	n.insert(s)
 	return n.open(s)
 }
@@ -164,7 +164,7 @@ func (n *Node) Reopen(s *strand.Strand) error {
 	if slot.strand.CompareAndSwap(s, nil) {
 		_ = s.Close() // its last checkpoint no longer matters
 		n.mu.Lock()
-		slot.membership, slot.interrupted = proto.CloneOf(s.Membership()), false
+		slot.membership = proto.CloneOf(s.Membership())
 		n.mu.Unlock()
 	}
 	slot.opening.Unlock()

@@ -136,6 +136,9 @@ func (n *Node) start() (err error) {
 	if err := n.loadMemberships(); err != nil {
 		return err
 	}
+	if err := n.doubtOwnCommits(); err != nil {
+		return err
+	}
 	if err := n.loadGuests(); err != nil {
 		return err
 	}
@@ -175,7 +178,7 @@ func (n *Node) loadMemberships() error {
 		if m.GetForgotten() {
 			n.left[id] = true
 		} else {
-			n.insert(newSlot(id, m, n.device.Disk.Interrupted()))
+			n.insert(newSlot(id, m))
 		}
 		return true
 	})
@@ -257,10 +260,7 @@ func (n *Node) Close() error {
 	n.busy.Wait()
 	d.Donor.Close()
 	d.Pool.Close()
-	if err != nil || slices.ContainsFunc(slots, (*slot).isUnsaved) {
-		return errors.Join(err, d.Disk.Close())
-	}
-	return d.Disk.Finish()
+	return errors.Join(err, d.Disk.Close())
 }
 
 // Device returns the node's identity.

@@ -17,9 +17,7 @@ const reopenAfter = time.Second
 type slot struct {
 	id         ids.Strand
 	membership *wire.Membership // as it was when the slot was made
-	// interrupted says that the strand was on the disk when the node last crashed.
-	interrupted bool
-	inbox       inbox
+	inbox      inbox
 
 	strand  atomic.Pointer[strand.Strand]
 	opening task.LongLock
@@ -29,8 +27,8 @@ type slot struct {
 	closed   bool
 }
 
-func newSlot(id ids.Strand, m *wire.Membership, interrupted bool) *slot {
-	return &slot{id: id, membership: m, interrupted: interrupted, opening: task.NewLongLock()}
+func newSlot(id ids.Strand, m *wire.Membership) *slot {
+	return &slot{id: id, membership: m, opening: task.NewLongLock()}
 }
 
 // open returns a slot's strand. A failure, such as a lack of file descriptors, lasts only until a later call succeeds.
@@ -54,9 +52,6 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 		n.device.Logger.Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
 		return nil, err
 	}
-	if s.interrupted {
-		open.Interrupted()
-	}
 	s.strand.Store(open)
 	open.Reconsider() // news of the disk may have come while it was opening
 	open.Start()
@@ -69,14 +64,6 @@ func (s *slot) shut() *strand.Strand {
 	defer s.opening.Unlock()
 	s.closed = true
 	return s.strand.Load()
-}
-
-// isUnsaved reports whether a closed slot knows something of the device's own commits that the disk doesn't.
-func (s *slot) isUnsaved() bool {
-	if open := s.strand.Load(); open != nil {
-		return !open.Saved()
-	}
-	return s.interrupted
 }
 
 // reconsider tells the open strands that there is news of the node's disk.

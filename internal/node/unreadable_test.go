@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 )
@@ -18,17 +17,13 @@ import (
 // failReads restarts a device on a disk on which a few pages can't be read while failing is set, and counts the failures.
 func (d *device) failReads(failing *atomic.Bool) *atomic.Int32 {
 	failures := new(atomic.Int32)
-	d.stop()
-	d.adapt = func(config *node.Config) {
-		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && failing.Load() && !strings.HasSuffix(op.Path, ".sst") && op.Offset > 500_000 && op.Offset < 600_000 {
-				failures.Add(1)
-				return syscall.EIO
-			}
-			return nil
-		}))
-	}
-	d.start()
+	d.inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && failing.Load() && !strings.HasSuffix(op.Path, ".sst") && op.Offset > 500_000 && op.Offset < 600_000 {
+			failures.Add(1)
+			return syscall.EIO
+		}
+		return nil
+	})
 	return failures
 }
 

@@ -30,6 +30,18 @@ type ID struct{ Incarnation, Sequence uint64 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Incarnation, id.Sequence) }
 
+// unrecordedMark ends the id of a transaction in doubt that [Outbox.Settle] could not record.
+const unrecordedMark = "-unrecorded"
+
+// Unrecorded is the form of the id for which [Outbox.Await] asks the leader, though the outbox lacks it. Only such
+// a transaction may be asked after so: the leader has forgotten the commits that their device has heard of.
+func (id ID) Unrecorded() string { return id.String() + unrecordedMark }
+
+func parseID(text string) (id ID, ok bool) {
+	_, err := fmt.Sscanf(strings.TrimSpace(text), "%x-%d", &id.Incarnation, &id.Sequence)
+	return id, err == nil
+}
+
 // State is how far a write has got.
 type State string
 
@@ -65,7 +77,9 @@ type Options struct {
 	Applied uint64
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
-	// Committed is called with the log index of each commit, before the outbox shows it. It may be nil.
+	// Sending is called before writes leave, and Committed with the log index of each commit, before the outbox shows it.
+	// Both may be nil.
+	Sending   func()
 	Committed func(index uint64)
 	// Settled is called with each verdict, once it is on disk.
 	Settled func(ID, courier.Answer)
@@ -79,6 +93,8 @@ type Outbox struct {
 	sender  *task.Worker
 	retry   *time.Timer
 	changed task.Signal
+	// adding counts the writes that have yet to be synced, for which the disk must stay open.
+	adding sync.WaitGroup
 
 	mu sync.Mutex
 	// last is the newest id given out. Each run has its own incarnation, so no copy of the device can repeat one.
@@ -155,6 +171,7 @@ func (o *Outbox) Close() {
 	o.cancel()
 	o.mu.Unlock()
 	o.changed.Broadcast()
+	o.adding.Wait()
 	o.sender.Close()
 	o.retry.Stop()
 }
@@ -199,8 +216,7 @@ func (o *Outbox) lookUp(index []byte) (uint64, *wire.QueuedWrite, error) {
 }
 
 func (o *Outbox) find(text string) (uint64, *wire.QueuedWrite, error) {
-	var id ID
-	if _, err := fmt.Sscanf(strings.TrimSpace(text), "%x-%d", &id.Incarnation, &id.Sequence); err == nil {
+	if id, ok := parseID(text); ok {
 		if ordinal, w, err := o.lookUp(storeKey(o.Strand, byID, id.Incarnation, id.Sequence)); w != nil || err != nil {
 			return ordinal, w, err
 		}
@@ -221,6 +237,7 @@ func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, err
 	if err != nil {
 		return "", err
 	}
+	defer o.adding.Done()
 	if err := o.announce(); err != nil { // the entry is written, and may yet reach the disk
 		doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the node is open again", err, id)
 		doubt.ID = id.String()
@@ -229,12 +246,18 @@ func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, err
 	return id.String(), nil
 }
 
-func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {
+// enqueue adds to o.adding if it succeeds.
+func (o *Outbox) enqueue(tx *wire.Transaction) (_ ID, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.ctx.Err() != nil {
 		return ID{}, store.ErrClosed
 	}
+	defer func() {
+		if err == nil {
+			o.adding.Add(1)
+		}
+	}()
 	if tx.GetKey() != "" {
 		_, earlier, err := o.lookUp(o.keyIndex(tx.GetKey()))
 		if earlier != nil && !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()) {
@@ -262,7 +285,10 @@ func (o *Outbox) enqueue(tx *wire.Transaction) (ID, error) {
 // it never does.
 func (o *Outbox) Settle(id ID) error {
 	o.mu.Lock()
-	err := o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
+	_, known, err := o.lookUp(storeKey(o.Strand, byID, id.Incarnation, id.Sequence))
+	if known == nil && err == nil {
+		err = o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
+	}
 	o.mu.Unlock()
 	if err != nil {
 		return err

@@ -74,6 +74,9 @@ func (o *Outbox) sendOldest() error {
 	if err != nil || len(ordinals) == 0 {
 		return err
 	}
+	if o.Sending != nil {
+		o.Sending()
+	}
 	// A write that a power cut could still erase must not commit unrecorded.
 	if err := o.Disk.Sync(); err != nil {
 		return err

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/store"
@@ -36,6 +37,11 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 
 // Await returns a write once it has its verdict. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
+	if doubt, ok := parseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) && o.ctx.Err() == nil {
+		if err := o.Settle(doubt); err != nil {
+			return Write{}, err
+		}
+	}
 	for {
 		w, settled, err := o.follow(id)
 		if settled == nil {

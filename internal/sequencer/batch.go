@@ -18,7 +18,7 @@ import (
 const (
 	maxBatchVerdicts = 512
 	maxBatchPages    = 512
-	// maxKeptResults bounds the results that a batch carries for the next leader.
+	// maxKeptResults bounds the results of one write that a batch carries for the next leader. So many end the batch.
 	maxKeptResults = 256 << 10
 
 	// Batches are spaced so that about batchesPerTrip are in flight: more would cost messages, syncs and bytes
@@ -50,7 +50,6 @@ type batch struct {
 	count       int
 	answerBytes int
 	results     wire.Results
-	resultBytes int
 
 	base    layers // the state before it
 	changes pages.Changes
@@ -83,13 +82,11 @@ func (b *batch) whenLanded() <-chan struct{} {
 	return b.landed
 }
 
-func (b *batch) keepResults(position uint64, results []byte) bool {
-	if len(results) == 0 || b.resultBytes+len(results) > maxKeptResults {
-		return false
+func (b *batch) keepResults(position uint64, results []byte) {
+	if len(results) == 0 || len(results) > maxKeptResults {
+		return
 	}
-	b.resultBytes += len(results)
 	b.results.Positions, b.results.Results = append(b.results.Positions, position), append(b.results.Results, results)
-	return true
 }
 
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.

@@ -188,11 +188,11 @@ func (h *head) judge(j *job) error {
 }
 
 func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
+	if err == nil && verdict.GetResultsLost() && !j.submit.GetOrdered() {
+		verdict.Results, err = h.memory.results(verdict.GetPosition())
+		verdict.ResultsLost = verdict.GetResults() == nil
+	}
 	if err == nil {
-		if verdict.GetResultsLost() {
-			verdict.Results = h.large.get(verdict.GetPosition())
-			verdict.ResultsLost = verdict.GetResults() == nil
-		}
 		verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
 		if j.chain != nil {
 			j.chain.add(j, verdict)
@@ -228,6 +228,8 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 		return rejection(failure.NoQuorum, "the transaction never reached a quorum, and now never will"), nil
 	case tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs():
 		return rejection(failure.Rejected, "expired before it could be sent"), nil
+	case isWithdrawal(tx):
+		verdict = rejection(failure.Rejected, "no transaction had committed under this key when it was withdrawn, and now none will")
 	case tx.GetOp() != nil:
 		verdict, err = h.runOp(j)
 	default:
@@ -247,7 +249,7 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if h.Oversized.holds(j.tx) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
-	if err := h.sweepStages(j); err != nil {
+	if err := errors.Join(h.sweepStages(j), h.sweepResults()); err != nil {
 		return nil, err
 	}
 	h.open.lastRun = j.tx
@@ -267,7 +269,11 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	case store.MayPass(o.Err) && len(council.Devices(h.Replica.State().Council())) == 1:
 		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
 	default:
-		return h.conclude(o)
+		verdict, err := h.conclude(o)
+		if err == nil && o.Wrote && j.isLarge(o.Results) {
+			err = h.storeResults(o.Results, min(j.maxPages, h.Room.MaxPages()))
+		}
+		return verdict, err
 	}
 	h.Short(o.Err)
 	return nil, errNoVerdict
@@ -339,11 +345,8 @@ func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
 	if o.Wrote {
 		h.position++
 		h.open.commits++
-		if h.open.keepResults(h.position, o.Results) {
-			h.memory.remember(h.position, o.Results)
-		} else {
-			h.large.keep(h.position, o.Results)
-		}
+		h.open.keepResults(h.position, o.Results)
+		h.memory.remember(h.position, o.Results)
 	}
 	return &wire.Verdict{Position: h.position, Results: o.Results}, nil
 }

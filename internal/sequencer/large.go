@@ -1,70 +1,95 @@
 package sequencer
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/pages"
 )
+
+// Results that are too large for a log entry commit with their write, as rows of a private table, so that any leader can
+// give them again. They are staged with the write's other bytes, and so hold nobody up either.
 
 const (
-	// A result that is too large for the log stays in the leader's memory for largeResultLife, in case its verdict is lost.
-	largeResultLife = time.Minute
-	// maxLargeResultBytes bounds them all. The newest is kept whatever its size.
-	maxLargeResultBytes = 64 << 20
+	// They are kept for largeResultLife, or until newer ones bring them all over maxLargeResultBytes.
+	largeResultLife     = time.Hour
+	maxLargeResultBytes = 128 << 20
+
+	// A result's rows are in the table of sessions, below the staged chunks, in the order of positions.
+	// Each one's name is its id and the time of its commit.
+	firstResultRow, lastResultRow = math.MinInt64, math.MinInt64 / 2
+	rowsPerResult                 = 2 * engine.MaxResult / resultRowBytes
+	resultRowBytes                = 1 << 20
 )
 
-// largeResults keeps the results that no log entry carries. It outlasts the head's idle times, since a large
-// verdict can be on its way for longer than those.
+// largeResults is what the leader knows of those rows. It outlasts the head's idle times.
 type largeResults struct {
-	mu    sync.Mutex
-	kept  []largeResult // oldest first
-	bytes int
-	timer *time.Timer
+	counted bool
+	bytes   int64
+	// oldest is the first row, while there is one.
+	oldest   int64
+	oldestAt time.Time
 }
 
-type largeResult struct {
-	position uint64
-	results  []byte
-	expires  time.Time
+func resultRow(position uint64) int64 { return firstResultRow + int64(position)*rowsPerResult }
+
+// isLarge reports whether results must be stored. Nobody reads those of a queued write.
+func (j *job) isLarge(results []byte) bool {
+	return len(results) > maxKeptResults && !j.submit.GetOrdered()
 }
 
-func (l *largeResults) keep(position uint64, results []byte) {
-	if len(results) == 0 {
-		return
+// storeResults adds the rows for the last commit, unless that would bring the strand over a size. Refusing the write
+// instead would keep a member from deleting with RETURNING just when it is needed.
+func (h *head) storeResults(results []byte, maxPages uint32) error {
+	if needed, free := uint32(len(results)/pages.Size), h.writer.FreePages(); needed > free && h.writer.Size()+needed-free >= maxPages {
+		return nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.kept, l.bytes = append(l.kept, largeResult{position, results, time.Now().Add(largeResultLife)}), l.bytes+len(results)
-	for l.bytes > maxLargeResultBytes && len(l.kept) > 1 {
-		l.dropOldest()
-	}
-	if l.timer == nil {
-		l.timer = time.AfterFunc(largeResultLife, l.expire)
-	}
-}
-
-func (l *largeResults) expire() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for len(l.kept) > 0 && !time.Now().Before(l.kept[0].expires) {
-		l.dropOldest()
-	}
-	if l.timer = nil; len(l.kept) > 0 {
-		l.timer = time.AfterFunc(time.Until(l.kept[0].expires), l.expire)
-	}
-}
-
-func (l *largeResults) dropOldest() {
-	l.bytes -= len(l.kept[0].results)
-	l.kept = slices.Delete(l.kept, 0, 1)
-}
-
-// get returns nil if the results of the commit at a position are not kept.
-func (l *largeResults) get(position uint64) []byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.IndexFunc(l.kept, func(r largeResult) bool { return r.position == position }); i >= 0 {
-		return l.kept[i].results
+	h.large.counted = false
+	row := resultRow(h.position)
+	for part := range slices.Chunk(results, resultRowBytes) {
+		name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(row)), uint64(h.open.now.Unix()))
+		err := h.writer.System(func(s engine.System) error {
+			return s.Exec(`INSERT INTO strand_private_sessions VALUES(?, ?, ?)`, row, name, part)
+		})
+		if err != nil {
+			return err
+		}
+		row++
 	}
 	return nil
+}
+
+// storedResults returns nil unless the results of the commit at a position are stored. Their first row is the first to go.
+func (m *memory) storedResults(position uint64) (results []byte, err error) {
+	for id := resultRow(position); id < resultRow(position+1); id++ {
+		row, err := m.row(`SELECT state FROM strand_private_sessions WHERE id = ?`, id)
+		if row == nil || err != nil {
+			return results, err
+		}
+		results = append(results, column[[]byte](row, 0)...)
+	}
+	return results, nil
+}
+
+// sweepResults deletes the oldest row if its time has come. One for each program keeps batches small.
+func (h *head) sweepResults() error {
+	l := &h.large
+	if !l.counted {
+		row, err := h.memory.row(`SELECT min(id), name, sum(length(state)) FROM strand_private_sessions WHERE id < ?`, int64(lastResultRow))
+		if err != nil {
+			return err
+		}
+		*l = largeResults{counted: true, oldest: column[int64](row, 0), bytes: column[int64](row, 2)}
+		if name := column[[]byte](row, 1); len(name) == 16 {
+			l.oldestAt = time.Unix(int64(binary.BigEndian.Uint64(name[8:])), 0)
+		}
+	}
+	if l.bytes == 0 || l.bytes <= maxLargeResultBytes && h.open.now.Sub(l.oldestAt) < largeResultLife {
+		return nil
+	}
+	l.counted = false
+	return h.deleteRows(l.oldest, l.oldest)
 }

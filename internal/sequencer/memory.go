@@ -27,6 +27,9 @@ const (
 	// A session's row is padded to a multiple of this, so that SQLite overwrites it in place and the delta stays small.
 	sessionPadding    = 64
 	maxCachedSessions = 4096
+
+	insertOutcome = `INSERT OR IGNORE INTO strand_private_outcomes VALUES(?, ?, ?)`
+	selectOutcome = `SELECT outcome FROM strand_private_outcomes WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1`
 )
 
 // CreateTables adds the tables in which a new strand remembers its verdicts.
@@ -196,12 +199,12 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 				return nil, err
 			}
 		}
-		return m.verdictOf(o)
+		return verdictOf(o), nil
 	}
 	if sequence >= s.GetFloor() {
 		return nil, nil //nolint:nilnil // no verdict is not an error
 	}
-	row, err := m.row(`SELECT outcome FROM strand_private_outcomes WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1`, s.row, sequence)
+	row, err := m.row(selectOutcome, s.row, sequence)
 	o := new(wire.Outcome)
 	if row != nil {
 		err = wire.Unmarshal(column[[]byte](row, 0), o)
@@ -210,9 +213,10 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 	case err != nil:
 		return nil, err
 	case row != nil && o.GetSequence() <= sequence:
-		return m.verdictOf(o)
-	case j.submit.GetOrdered():
-		return &wire.Verdict{ResultsLost: true}, nil // every rejection is kept, so it committed
+		return verdictOf(o), nil
+	case j.submit.GetOrdered(): // every rejection is kept, so it committed
+		position, err := m.positionOf(s, sequence)
+		return &wire.Verdict{Position: position}, err
 	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
 		return rejection(failure.NoQuorum, "the transaction did not commit, and now never will"), nil
 	default:
@@ -220,17 +224,13 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 	}
 }
 
-func (m *memory) verdictOf(o *wire.Outcome) (*wire.Verdict, error) {
-	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure()}
+// verdictOf leaves the results for [head.answer] to find.
+func verdictOf(o *wire.Outcome) *wire.Verdict {
+	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure(), ResultsLost: o.GetHasResults()}
 	if verdict.GetFailure().Is(failure.Conflict) {
 		verdict.Failure = &wire.Failure{Code: string(failure.Conflict), Message: "something that the transaction saw has changed; run it again"}
 	}
-	var err error
-	if o.GetHasResults() {
-		verdict.Results, err = m.results(o.GetPosition())
-	}
-	verdict.ResultsLost = o.GetHasResults() && verdict.GetResults() == nil
-	return verdict, err
+	return verdict
 }
 
 // record remembers a new verdict, and forgets those that the device has confirmed.
@@ -249,6 +249,11 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	}
 	s.Floor, s.Highest = max(s.GetFloor(), j.submit.GetFloor()), max(s.GetHighest(), o.GetSequence())
 	confirmed, _ := s.find(s.GetFloor())
+	if j.submit.GetOrdered() {
+		if err := m.keepPositions(s, s.GetOutcomes()[:confirmed]); err != nil {
+			return err
+		}
+	}
 	s.Outcomes = s.GetOutcomes()[confirmed:]
 	at, _ := s.find(o.GetSequence())
 	s.Outcomes = slices.Insert(s.Outcomes, at, o)
@@ -279,13 +284,18 @@ func brief(f *wire.Failure) *wire.Failure {
 
 // keepForEver stores an outcome that a device restored from a backup may ask for years later.
 func (m *memory) keepForEver(s *session, o *wire.Outcome, through uint64) error {
+	return m.withRow(s, func(sys engine.System) error { return sys.Exec(insertOutcome, s.row, through, wire.Marshal(o)) })
+}
+
+// withRow runs a transaction that needs the session to have an id.
+func (m *memory) withRow(s *session, write func(engine.System) error) error {
 	return m.writer.System(func(sys engine.System) error {
 		if s.row == 0 {
 			if err := s.store(sys); err != nil {
 				return err
 			}
 		}
-		return sys.Exec(`INSERT OR IGNORE INTO strand_private_outcomes VALUES(?, ?, ?)`, s.row, through, wire.Marshal(o))
+		return write(sys)
 	})
 }
 

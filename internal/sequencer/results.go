@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,7 +20,8 @@ const (
 )
 
 // recentResults lets a transaction that is sent again get its rows as well as its position.
-// Results are too large for the database, so they ride in the voters' log and are read back only when asked for.
+// Every write has results, which would swell the database and the feeds. So they ride in the voters' log, and are read back
+// only when asked for.
 type recentResults struct {
 	log          *replica.Log
 	newer, older map[uint64][]byte // by position
@@ -29,6 +31,9 @@ type recentResults struct {
 
 func (r *recentResults) remember(position uint64, results []byte) {
 	const overhead = 64
+	if len(results) == 0 {
+		return
+	}
 	if r.newer == nil || r.bytes > recentBytes {
 		r.newer, r.older, r.bytes = map[uint64][]byte{}, r.newer, 0
 	}
@@ -37,11 +42,15 @@ func (r *recentResults) remember(position uint64, results []byte) {
 }
 
 // results returns nil if they are no longer kept.
-func (r *recentResults) results(position uint64) ([]byte, error) {
+func (m *memory) results(position uint64) ([]byte, error) {
+	r := &m.recentResults
 	for _, kept := range []map[uint64][]byte{r.newer, r.older} {
 		if results := kept[position]; results != nil {
 			return results, nil
 		}
+	}
+	if results, err := m.storedResults(position); results != nil || err != nil {
+		return results, err
 	}
 	if r.inherited == nil {
 		r.inherited = map[uint64][]byte{}
@@ -73,6 +82,11 @@ func (r *recentResults) backfill() error {
 	return nil
 }
 
+// isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
+func isWithdrawal(tx *wire.Transaction) bool {
+	return tx.GetKey() != "" && len(tx.GetProgram()) == 0 && tx.GetOp() == nil
+}
+
 // recallKey returns the verdict that a member's idempotency key already has, or nil.
 func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
 	row, err := m.row(`SELECT digest, verdict FROM strand_private_keys WHERE name = ?`, shortName([]byte(member), []byte(tx.GetKey())))
@@ -80,8 +94,11 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 		return nil, err
 	}
 	first := new(wire.Verdict)
-	if err := wire.Unmarshal(column[[]byte](row, 1), first); err != nil || column[int64](row, 0) == int64(digest(tx)) {
+	switch err, used := wire.Unmarshal(column[[]byte](row, 1), first), uint64(column[int64](row, 0)); {
+	case err != nil, used == digest(tx), used == digest(nil):
 		return first, err
+	case isWithdrawal(tx):
+		return &wire.Verdict{Position: first.GetPosition(), Failure: first.GetFailure()}, nil
 	}
 	outcome := fmt.Sprintf("committed at position %d", first.GetPosition())
 	if first.GetFailure() != nil {
@@ -93,7 +110,7 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 // recordKey stores a verdict under its key, and drops the oldest keys faster than they are added.
 func (m *memory) recordKey(member string, tx *wire.Transaction, v *wire.Verdict) error {
 	kept := &wire.Verdict{Position: v.GetPosition(), Failure: brief(v.GetFailure()), Results: v.GetResults()}
-	if len(kept.GetResults()) > maxKeptResults {
+	if size := len(kept.GetResults()); size > maxKeptResults || size > 0 && strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
 		kept.Results, kept.ResultsLost = nil, true
 	}
 	return m.writer.System(func(s engine.System) error {

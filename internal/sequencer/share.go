@@ -44,7 +44,7 @@ func (m *memory) charge(share *session, before uint32) {
 
 // roomForVerdict refuses a member whose verdicts alone would go on filling the strand.
 func (m *memory) roomForVerdict(share *session) error {
-	if share == nil || share.GetOverdrawn() <= Budget.MaxPages/overdraftShare || m.writer.HasFreePages() {
+	if share == nil || share.GetOverdrawn() <= Budget.MaxPages/overdraftShare || m.writer.FreePages() > 0 {
 		return nil
 	}
 	return failure.New(failure.TooLarge, "this member has used up its share of the strand's size: another must delete something to make room")

@@ -127,7 +127,7 @@ func (h *head) unstage(st *stage) error {
 func (h *head) sweepStages(running *job) error {
 	if !h.stages.swept {
 		h.stages.swept = true
-		return h.deleteRows(-1<<63, -1)
+		return h.deleteRows(lastResultRow, -1)
 	}
 	for _, st := range h.stages.active {
 		h.mu.Lock()

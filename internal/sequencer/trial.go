@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -67,7 +68,8 @@ func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
 		budget := j.budget()
 		budget.Elapsed, budget.MaxDirtyPages = firstBudget, max(firstPages, inline/pages.Size)
 		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps))
-		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfTime && !outcome.OutOfPages {
+		budget.MaxResult = max(inline, maxKeptResults)
+		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfTime && !outcome.OutOfPages && !outcome.OutOfResults {
 			return h.concludeProgram(j, outcome)
 		}
 	}
@@ -124,9 +126,15 @@ func (s *Sequencer) try(j *job, env engine.Env, inline int) {
 		s.Room.Refresh(s.ctx, size)
 		result.noRoom = size > s.roomFor(env.Caps)
 	}
+	if j.isLarge(outcome.Results) {
+		written += len(outcome.Results) / pages.Size
+		for part := range slices.Chunk(outcome.Results, resultRowBytes) {
+			blocks = append(blocks, pages.Compress(nil, part))
+		}
+	}
 	if totalBytes(blocks) > inline {
 		// The write's batch changes the staged pages too, and both together must fit in one delta.
-		result.stage = &stage{job: j, blocks: blocks, maxBytes: (MaxDirtyPages - written) * pages.Size, pacer: pacer{size: firstChunk}}
+		result.stage = &stage{job: j, blocks: blocks, maxBytes: max(MaxDirtyPages-written, 0) * pages.Size, pacer: pacer{size: firstChunk}}
 	}
 }
 

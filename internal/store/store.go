@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,19 +46,15 @@ type Options struct {
 // Store is an open data folder. Its methods are safe for concurrent use.
 type Store struct {
 	*keyValues
-	folder folder
-	lock   io.Closer
-	key    ed25519.PrivateKey
-	// interrupted says that the last run left no finishedFile.
-	interrupted bool
-	unreadable  unreadable
+	folder     folder
+	lock       io.Closer
+	key        ed25519.PrivateKey
+	complete   atomic.Bool
+	unreadable unreadable
 
 	mu      sync.Mutex
 	strands map[ids.Strand]*Pages // nil once closed
 }
-
-// finishedFile is a file rather than a key, because it must be removable from a full disk.
-const finishedFile = "finished"
 
 // Open opens the data folder at dir, and creates it if need be.
 func Open(dir string, o Options) (*Store, error) {
@@ -97,11 +94,7 @@ func (s *Store) open(o Options) (err error) {
 	if s.key, err = loadKey(s.folder); err != nil {
 		return err
 	}
-	if s.interrupted = !s.folder.has(finishedFile); !s.interrupted {
-		if err := s.folder.remove(finishedFile); err != nil {
-			return err
-		}
-	}
+	s.complete.Store(s.folder.has(completeFile))
 	s.keyValues, err = openKeyValues(s.folder, ids.DeviceOf(s.key), o)
 	return err
 }
@@ -115,15 +108,7 @@ func canonical(path string) (string, error) {
 }
 
 // Close releases the folder. Page changes since the last checkpoint are dropped, as they would be by a crash.
-func (s *Store) Close() error { return s.release(false) }
-
-// Finish is Close for a caller that has recorded all that it knew.
-func (s *Store) Finish() error { return s.release(true) }
-
-// Interrupted reports whether the folder's last user, if any, stopped without [Store.Finish].
-func (s *Store) Interrupted() bool { return s.interrupted }
-
-func (s *Store) release(finished bool) error {
+func (s *Store) Close() error {
 	s.mu.Lock()
 	strands := s.strands
 	s.strands = nil
@@ -136,11 +121,7 @@ func (s *Store) release(finished bool) error {
 	for _, p := range strands {
 		errs = append(errs, p.close())
 	}
-	err := errors.Join(append(errs, s.close())...)
-	if finished && err == nil {
-		_ = s.folder.write(finishedFile, nil) // without it, the next run is only more careful
-	}
-	return errors.Join(err, s.lock.Close())
+	return errors.Join(append(errs, s.close(), s.lock.Close())...)
 }
 
 // Key returns the device's key, which is made on first use.

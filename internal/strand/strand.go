@@ -93,8 +93,6 @@ type Strand struct {
 	noting task.LongLock
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
-	// saved says that Close has recorded the device's own commits.
-	saved atomic.Bool
 
 	membership struct{ Load func() *wire.Membership }
 
@@ -161,7 +159,7 @@ func (s *Strand) Close() error {
 	s.local.Wait()
 	s.queries.Close()
 	s.source.Close()
-	s.saved.Store(s.local.SaveOwnCommits() == nil)
+	s.local.Own.Close()
 	return s.replica.Close()
 }
 
@@ -220,7 +218,9 @@ func (s *Strand) Rouse() {
 	s.courier.Forget()
 	suspended := s.device.Suspended.Load()
 	s.feed.Pause(suspended)
-	if !suspended {
+	if suspended {
+		s.local.Own.Rest()
+	} else {
 		s.Start()
 	}
 }
@@ -248,9 +248,3 @@ func (s *Strand) KeepsNoCopy() bool { return s.local.KeepsNoCopy() }
 
 // NoteRemoval records that the device's removal has committed.
 func (s *Strand) NoteRemoval() { s.local.NoteRemoval() }
-
-// Interrupted says that the node's last run ended without closing the strand.
-func (s *Strand) Interrupted() { s.local.Own.Forget() }
-
-// Saved reports whether a closed strand has recorded what it knew of the device's own commits.
-func (s *Strand) Saved() bool { return s.saved.Load() }

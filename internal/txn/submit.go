@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/strandline/strandline/internal/courier"
@@ -49,7 +50,7 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
 		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend,
-		Applied: s.Replica.State().Position, Committed: s.Own.Note, Settled: s.settled,
+		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Committed: s.Own.Acknowledge, Settled: s.settled,
 	})
 	return s, err
 }
@@ -113,6 +114,9 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 	if err != nil {
 		return Receipt{}, err
 	}
+	if settle {
+		s.Own.Expect()
+	}
 	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
 	answers, err := s.Courier.Deliver(ctx, m)
 	receipt, err := s.conclude(idIn(m, 0), answers[0], err, settle)
@@ -140,6 +144,9 @@ func (s *Submitter) conclude(id outbox.ID, answer courier.Answer, undelivered er
 	if verdict == nil {
 		return Receipt{}, undelivered
 	}
+	if settle && verdict.GetFailure() == nil {
+		s.Own.Acknowledge(answer.Index)
+	}
 	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), verdict.GetFailure().Err())
 }
 
@@ -151,7 +158,7 @@ func receiptOf(position, index uint64, results []byte, err error) (Receipt, erro
 }
 
 func (s *Submitter) doubt(id outbox.ID, cause error, settle bool) error {
-	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results were lost with the leader (id %s)", id)
+	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results are no longer kept (id %s)", id)
 	if cause != nil {
 		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
 	}
@@ -160,7 +167,8 @@ func (s *Submitter) doubt(id outbox.ID, cause error, settle bool) error {
 		s.direct.release(id)
 	} else if err := s.Outbox.Settle(id); err != nil {
 		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
-		e.Message = "the transaction may have committed, and the outbox can't record it: " + err.Error()
+		e.ID = id.Unrecorded()
+		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. Wait there for %s once the node runs again", err, e.ID)
 	}
 	return e
 }
@@ -196,6 +204,7 @@ func (s *Submitter) prepareChain(txs []*wire.Transaction) (*chainDelivery, error
 		return nil, err
 	}
 	submit.Chain = true
+	s.Own.Expect()
 	return &chainDelivery{s.Courier.Prepare(submit), s, submit}, nil
 }
 

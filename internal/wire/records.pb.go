@@ -855,8 +855,10 @@ type Session struct {
 	Highest  uint64     `protobuf:"varint,2,opt,name=highest,proto3" json:"highest,omitempty"`
 	Outcomes []*Outcome `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// A member has a row of its own, with only these: the pages that it has added to the file, within its share and beyond.
-	Grown         uint32 `protobuf:"varint,4,opt,name=grown,proto3" json:"grown,omitempty"`
-	Overdrawn     uint32 `protobuf:"varint,5,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
+	Grown     uint32 `protobuf:"varint,4,opt,name=grown,proto3" json:"grown,omitempty"`
+	Overdrawn uint32 `protobuf:"varint,5,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
+	// Where its latest queued writes below the floor committed.
+	Positions     *PositionRun `protobuf:"bytes,6,opt,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +928,66 @@ func (x *Session) GetOverdrawn() uint32 {
 	return 0
 }
 
+func (x *Session) GetPositions() *PositionRun {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// PositionRun gives the positions of queued writes with consecutive numbers, each as a step from the one before, or from 0.
+type PositionRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Steps         []int64                `protobuf:"zigzag64,2,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PositionRun) Reset() {
+	*x = PositionRun{}
+	mi := &file_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PositionRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PositionRun) ProtoMessage() {}
+
+func (x *PositionRun) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PositionRun.ProtoReflect.Descriptor instead.
+func (*PositionRun) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PositionRun) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *PositionRun) GetSteps() []int64 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // Outcome is a verdict as it is stored. One that is kept for ever covers every number from its sequence to its row's.
 type Outcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -940,7 +1002,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1014,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1027,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1019,7 +1081,7 @@ type QueuedWrite struct {
 
 func (x *QueuedWrite) Reset() {
 	*x = QueuedWrite{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1093,7 @@ func (x *QueuedWrite) String() string {
 func (*QueuedWrite) ProtoMessage() {}
 
 func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1106,7 @@ func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedWrite.ProtoReflect.Descriptor instead.
 func (*QueuedWrite) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QueuedWrite) GetIncarnation() uint64 {
@@ -1179,13 +1241,17 @@ const file_records_proto_rawDesc = "" +
 	"\afounder\x18\x02 \x01(\fR\afounder\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
 	"\asecrets\x18\x04 \x03(\fR\asecrets\x12\x19\n" +
-	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\"\xa3\x01\n" +
+	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\"\xdf\x01\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\x12\x14\n" +
 	"\x05grown\x18\x04 \x01(\rR\x05grown\x12\x1c\n" +
-	"\toverdrawn\x18\x05 \x01(\rR\toverdrawn\"\xae\x01\n" +
+	"\toverdrawn\x18\x05 \x01(\rR\toverdrawn\x12:\n" +
+	"\tpositions\x18\x06 \x01(\v2\x1c.strandline.wire.PositionRunR\tpositions\"9\n" +
+	"\vPositionRun\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xae\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
@@ -1214,7 +1280,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_records_proto_goTypes = []any{
 	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
 	(*Batch)(nil),            // 1: strandline.wire.Batch
@@ -1226,30 +1292,32 @@ var file_records_proto_goTypes = []any{
 	(*Membership)(nil),       // 7: strandline.wire.Membership
 	(*OpenAppeal)(nil),       // 8: strandline.wire.OpenAppeal
 	(*Session)(nil),          // 9: strandline.wire.Session
-	(*Outcome)(nil),          // 10: strandline.wire.Outcome
-	(*QueuedWrite)(nil),      // 11: strandline.wire.QueuedWrite
-	(*Council)(nil),          // 12: strandline.wire.Council
-	(*Failure)(nil),          // 13: strandline.wire.Failure
-	(*Transaction)(nil),      // 14: strandline.wire.Transaction
-	(*Verdict)(nil),          // 15: strandline.wire.Verdict
+	(*PositionRun)(nil),      // 10: strandline.wire.PositionRun
+	(*Outcome)(nil),          // 11: strandline.wire.Outcome
+	(*QueuedWrite)(nil),      // 12: strandline.wire.QueuedWrite
+	(*Council)(nil),          // 13: strandline.wire.Council
+	(*Failure)(nil),          // 14: strandline.wire.Failure
+	(*Transaction)(nil),      // 15: strandline.wire.Transaction
+	(*Verdict)(nil),          // 16: strandline.wire.Verdict
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
-	12, // 1: strandline.wire.Config.councils:type_name -> strandline.wire.Council
-	12, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
+	13, // 1: strandline.wire.Config.councils:type_name -> strandline.wire.Council
+	13, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
 	0,  // 3: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
-	12, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
+	13, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
 	8,  // 5: strandline.wire.Membership.open_appeals:type_name -> strandline.wire.OpenAppeal
-	12, // 6: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
-	10, // 7: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	13, // 8: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	14, // 9: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	15, // 10: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 6: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
+	11, // 7: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	10, // 8: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	14, // 9: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	15, // 10: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	16, // 11: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -1264,7 +1332,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

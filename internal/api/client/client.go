@@ -205,6 +205,9 @@ func (c *Client) send(ctx context.Context, via http.RoundTripper, method, path, 
 	r.Header.Set("Authorization", "Bearer "+c.token)
 	r.Header.Set("Content-Type", "application/json")
 	r.Header.Set("Accept", accept)
+	if timeout := timeoutOf(ctx); timeout != "" {
+		r.Header.Set(jsonapi.TimeoutHeader, timeout)
+	}
 	response, err := (&http.Client{Transport: via}).Do(r)
 	if err != nil {
 		return nil, errors.Unwrap(err) // *url.Error adds only the route, which means nothing to a user

@@ -85,6 +85,9 @@ type Tx struct {
 	key   string
 }
 
+// SetKey gives the transaction an idempotency key.
+func (t *Tx) SetKey(key string) { t.key = key }
+
 // Exec runs one statement.
 func (t *Tx) Exec(ctx context.Context, sql string, args ...any) (Reply, error) {
 	return t.Run(ctx, SQL(sql, args...))

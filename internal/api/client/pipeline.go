@@ -60,12 +60,20 @@ func (db *DB) encode(ctx context.Context, buffer *bytes.Buffer, p hrana.Pipeline
 	if key != "" {
 		request = fmt.Appendf(request, "%s: %s\r\n", hrana.KeyHeader, key)
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		// It is rounded up, so that the node never gives up before its caller.
-		request = fmt.Appendf(request, "%s: %d\r\n", jsonapi.TimeoutHeader, min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
+	if timeout := timeoutOf(ctx); timeout != "" {
+		request = fmt.Appendf(request, "%s: %s\r\n", jsonapi.TimeoutHeader, timeout)
 	}
 	request = fmt.Appendf(request, "Content-Length: %d\r\n\r\n", len(body))
 	return append(request, body...)[len(body):], err
+}
+
+// timeoutOf returns the value of [jsonapi.TimeoutHeader], or "". It is rounded up, so that the node never gives up before its caller.
+func timeoutOf(ctx context.Context) string {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return ""
+	}
+	return strconv.FormatInt(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32), 10)
 }
 
 func parseReply(response *http.Response, body []byte) (hrana.Reply, error) {

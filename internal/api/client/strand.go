@@ -32,6 +32,11 @@ func (s *Strand) Run(ctx context.Context, t Transaction) (Result, error) {
 	return call[Result](ctx, s.client, http.MethodPost, s.path+"/sql", t)
 }
 
+// Withdraw returns the position of the commit under an idempotency key, or else sees to it that there will be none.
+func (s *Strand) Withdraw(ctx context.Context, key string) (strandline.Position, error) {
+	return s.commit(ctx, http.MethodPost, "/withdraw", jsonapi.Withdraw{Key: key})
+}
+
 // Watch yields a query's result at once and whenever it changes, until ctx ends or after an error.
 func (s *Strand) Watch(ctx context.Context, sql string, args ...any) iter.Seq2[Result, error] {
 	return follow[Result](ctx, s.client, http.MethodPost, s.path+"/watch", jsonapi.Statement{SQL: sql, Args: args})

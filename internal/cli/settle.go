@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Every write goes under an idempotency key, so that a lost answer can be asked for again.
+
+// settleTime is how long a command waits for that, which is enough for a node to be restarted and find its leader.
+const settleTime = 30 * time.Second
+
+func keyOr(given string) string { return cmp.Or(given, wire.AutomaticKey+rand.Text()) }
+
+// verdicts are the errors that speak for a key. Any other speaks only for its own attempt.
+var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.TooLarge, failure.Invalid}
+
+// settle follows a write that ended with err. If that says nothing of the write, it calls again until there is a verdict,
+// with whichever node then runs in the data folder. hint says how to find out later.
+func (a *app) settle(ctx context.Context, name string, err error, hint string, again func(context.Context, *client.Strand) error) error {
+	if !isLostAnswer(err) {
+		return err
+	}
+	if ctx.Err() == nil {
+		a.note("The node did not answer. Finding out what became of the write...")
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	for tries := 1; task.Sleep(ctx, task.Backoff(tries, 50*time.Millisecond, time.Second)); tries++ {
+		node, absent := a.connect(ctx)
+		if absent != nil {
+			continue
+		}
+		_, outcome := node.Strand(name).Status(ctx)
+		reached := outcome == nil // a token that is out of date gives forbidden too
+		if reached {
+			outcome = again(ctx, node.Strand(name))
+		}
+		if node.Close(); reached && (outcome == nil || slices.Contains(verdicts, failure.From(outcome).Code)) {
+			return outcome
+		}
+	}
+	return withHint(uncertain(err), "It may have taken effect. "+hint)
+}
+
+func isLostAnswer(err error) bool {
+	_, answered := errors.AsType[*failure.Error](err)
+	return err != nil && !answered && !errors.Is(err, client.ErrNoNode)
+}
