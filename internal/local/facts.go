@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
@@ -109,3 +110,6 @@ func (s *Strand) SetOutline(r *roster.Roster) {
 	s.Changed()
 	s.Replica.Advanced().Broadcast()
 }
+
+// LongestCatchUp is how long a request waits for the replica.
+const LongestCatchUp = 3 * courier.GiveUpAfter

@@ -61,7 +61,7 @@ func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.S
 		if err != nil {
 			return nil, err
 		}
-		return s.Serve(ctx, to, call, promised)
+		return s.Router().Serve(ctx, to, call, promised)
 	}
 	call.Id = ids.Nonce()
 	key, w := callID{to, call.GetId()}, waiter{make(chan *wire.Reply, 1), promised}
@@ -125,7 +125,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
 		} else {
-			respond(s.Serve(ctx, from, call, promise))
+			respond(s.Router().Serve(ctx, from, call, promise))
 		}
 	})
 	if !started {

@@ -113,7 +113,7 @@ func TestTheFeedEndsForADeviceThatHasGoneOrHasAnotherSource(t *testing.T) {
 		index := c.leader().mustExec("UPDATE t SET pad = 1").Index
 		moved.wantCount(strand.Fresh, 0)
 		for _, voter := range c.devices[:3] { // as if it had left each of them, and its last word had been lost
-			voter.strand().Receive(moved.id, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Restart: true, Applied: index}}})
+			voter.strand().Router().Receive(moved.id, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Restart: true, Applied: index}}})
 		}
 		commit := func() { c.leader().mustExec(increment); time.Sleep(3 * time.Second) }
 		commit()

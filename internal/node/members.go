@@ -107,7 +107,7 @@ func (n *Node) JoinWithoutCopy(ctx context.Context, l invite.Link, memberName st
 func (n *Node) join(ctx context.Context, l invite.Link, memberName string, noCopy bool) (*strand.Strand, error) {
 	memberName = strings.TrimSpace(memberName)
 	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if isMember, err := held.Revisit(ctx, l, memberName); err != nil {
+		if isMember, err := held.Admission().Revisit(ctx, l, memberName); err != nil {
 			return nil, err
 		} else if isMember {
 			return held, nil
@@ -117,11 +117,11 @@ func (n *Node) join(ctx context.Context, l invite.Link, memberName string, noCop
 	if err != nil {
 		return nil, err
 	}
-	err = s.Redeem(ctx, l, memberName)
+	err = s.Admission().Redeem(ctx, l, memberName)
 	if err == nil {
 		return s, nil
 	}
-	if isNew && !s.Joined() && !errors.Is(err, failure.UnknownOutcome) {
+	if isNew && !s.Admission().Joined() && !errors.Is(err, failure.UnknownOutcome) {
 		n.changing.Lock()
 		defer n.changing.Unlock()
 		if dropErr := n.drop(s); dropErr != nil {

@@ -32,6 +32,7 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -114,7 +115,7 @@ func Open(c Config) (*Node, error) {
 			Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
 			Now: c.Now, Logger: c.Logger, Metrics: local.NewMetrics(c.Metrics), Call: n.call, Quota: startQuota(c.Host, disk.Size()),
 		},
-		Cores: cmp.Or(c.Cores, new(sequencer.Cores)), CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
+		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores))}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
 	}
 	n.device.Storing = sync.OnceFunc(func() {
 		n.spawn(n.mendRelays)

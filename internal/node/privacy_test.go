@@ -21,7 +21,7 @@ func TestANewMemberIsGivenNoLogFromBeforeItJoined(t *testing.T) {
 		newcomer := c.join("read")
 		newcomer.wantCount(strand.Fresh, 0)
 		sent := c.overhear(nil, func() {
-			voter.strand().Receive(newcomer.id, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Restart: true, Applied: secret - 1}}})
+			voter.strand().Router().Receive(newcomer.id, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Restart: true, Applied: secret - 1}}})
 			time.Sleep(time.Second)
 		})
 		for _, e := range sent {
@@ -34,7 +34,7 @@ func TestANewMemberIsGivenNoLogFromBeforeItJoined(t *testing.T) {
 			request := &catchuppb.Request{Version: 1, Kind: &catchuppb.Request_Tail{Tail: &catchuppb.Tail{After: after, Length: 4096}}}
 			encoded, err := proto.Marshal(request)
 			c.must(err)
-			answer, err := voter.strand().Serve(c.Context(), newcomer.id, &wire.Call{Request: &wire.Call_Pages{Pages: encoded}}, nil)
+			answer, err := voter.strand().Router().Serve(c.Context(), newcomer.id, &wire.Call{Request: &wire.Call_Pages{Pages: encoded}}, nil)
 			reply := new(catchuppb.Reply)
 			c.must(errors.Join(err, proto.Unmarshal(answer.GetBody(), reply)))
 			return reply

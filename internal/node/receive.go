@@ -57,16 +57,16 @@ func (n *Node) handle(a arrival) {
 	case *wire.Envelope_Ticket:
 		n.limited(from, func() { n.restore(from, id, body.Ticket) })
 	case *wire.Envelope_Unknown:
-		if s != nil && s.Knows(from) {
+		if s != nil && s.Router().Knows(from) {
 			n.sendTickets(from, s)
 		}
 	case *wire.Envelope_StaleDisk:
-		if s != nil && s.Knows(from) {
+		if s != nil && s.Router().Knows(from) {
 			n.device.Witness.Accuse(from, body.StaleDisk)
 		}
 	default:
 		if s != nil {
-			s.Receive(from, e)
+			s.Router().Receive(from, e)
 		} else if slot == nil && (e.GetPeer() != nil || e.GetFeed() != nil || e.GetProbe() != nil) {
 			n.send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
 		}
@@ -86,7 +86,7 @@ func (n *Node) send(to ids.Device, lane link.Lane, id ids.Strand, e *wire.Envelo
 
 // sendTickets helps a device that has lost one strand, and so probably all that it shares with this one.
 func (n *Node) sendTickets(to ids.Device, missed *strand.Strand) {
-	missed.SendTicket(to)
+	missed.Router().SendTicket(to)
 	n.mu.Lock()
 	due := time.Since(n.ticketed[to]) > ticketPause
 	if due {
@@ -94,6 +94,6 @@ func (n *Node) sendTickets(to ids.Device, missed *strand.Strand) {
 	}
 	n.mu.Unlock()
 	if due {
-		n.sweep(func(s *strand.Strand) { s.SendTicket(to) })
+		n.sweep(func(s *strand.Strand) { s.Router().SendTicket(to) })
 	}
 }

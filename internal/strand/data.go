@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/txn"
@@ -21,14 +22,14 @@ const (
 
 // WaitReady returns once the device has a copy of the strand that it can read, or needs none.
 func (s *Strand) WaitReady(ctx context.Context) error {
-	ctx, done, err := s.bind(ctx)
+	ctx, done, err := s.local.Bind(ctx)
 	if err != nil {
 		return err
 	}
 	defer done()
-	err = s.replica.Advanced().Until(ctx, func() bool { return s.ready() || s.Removed() })
-	if s.Removed() {
-		return errRemoved
+	err = s.local.Replica.Advanced().Until(ctx, func() bool { return s.local.Ready() || s.local.Removed() })
+	if s.local.Removed() {
+		return local.ErrRemoved
 	}
 	return err
 }
@@ -67,14 +68,14 @@ func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 func (s *Strand) Transactions() *txn.Manager { return s.transactions }
 
 // Outbox returns the strand's queued writes.
-func (s *Strand) Outbox() *outbox.Outbox { return s.outbox }
+func (s *Strand) Outbox() *outbox.Outbox { return s.submitter.Outbox }
 
 // Watcher collects the tables that commits change.
 type Watcher = replica.Watcher
 
 // Watch returns a Watcher, which the caller must Close. While one is open, the device checks that its feed is alive.
 func (s *Strand) Watch() *Watcher {
-	w := s.replica.Watch()
+	w := s.local.Replica.Watch()
 	s.feed.Need(0)
 	return w
 }

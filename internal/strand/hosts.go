@@ -16,8 +16,8 @@ import (
 
 // mayHandToHosts reports whether this device is a voter in a strand whose founder votes beside enough voting hosts.
 // Every voter tries, since the founder's phone may be asleep by then.
-func (s *Strand) mayHandToHosts(state *replica.State) bool {
-	if s.voter.Load() == nil {
+func (s *steward) mayHandToHosts(state *replica.State) bool {
+	if !s.seat.Occupied() {
 		return false
 	}
 	hosts := state.Roster.HostsToTakeOver()
@@ -25,8 +25,8 @@ func (s *Strand) mayHandToHosts(state *replica.State) bool {
 }
 
 // handToHosts ends the founder's vote, once every host answers. While one is down, the founder is needed in its place.
-func (s *Strand) handToHosts(ctx context.Context) error {
-	state := s.replica.State()
+func (s *steward) handToHosts(ctx context.Context) error {
+	state := s.Replica.State()
 	if !state.Usable() || !s.mayHandToHosts(state) {
 		return nil
 	}
@@ -34,9 +34,9 @@ func (s *Strand) handToHosts(ctx context.Context) error {
 	defer cancel()
 	var calls errgroup.Group
 	for _, host := range state.Roster.HostsToTakeOver() {
-		if host.ID != s.device.Self {
+		if host.ID != s.Device.Self {
 			calls.Go(func() error {
-				_, err := s.device.Call(ctx, host.ID, link.Urgent, s.id, &wire.Call{Request: &wire.Call_Progress{Progress: true}}, nil)
+				_, err := s.Call(ctx, host.ID, link.Urgent, &wire.Call{Request: &wire.Call_Progress{Progress: true}})
 				return err
 			})
 		}
@@ -44,9 +44,9 @@ func (s *Strand) handToHosts(ctx context.Context) error {
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	receipt, err := s.Submit(ctx, Request{Op: roster.HandToHosts(), Harmless: true})
+	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.HandToHosts(), Harmless: true})
 	if err != nil {
 		return err
 	}
-	return s.WaitApplied(ctx, receipt.Index)
+	return s.reader.WaitApplied(ctx, receipt.Index)
 }

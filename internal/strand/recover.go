@@ -19,45 +19,50 @@ func (s *Strand) Recover(ctx context.Context) (Recovery, error) { return s.Recov
 
 // RecoverWith is Recover on the authority of an admin's recovery key, unless that is nil.
 func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey) (Recovery, error) {
-	ctx, done, err := s.bind(ctx)
+	return s.histories.recover(ctx, key)
+}
+
+// recover continues a strand whose majority is gone for good, on the authority of this device or of a recovery key.
+func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey) (Recovery, error) {
+	ctx, done, err := h.Bind(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}
 	defer done()
-	if err := s.checkRecoverable(ctx, key); err != nil {
+	if err := h.checkRecoverable(ctx, key); err != nil {
 		return Recovery{}, err
 	}
-	release, err := s.seize(ctx)
+	release, err := h.roles.seize(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}
 	defer release()
-	s.dropRole()
+	h.roles.drop()
 	result, err := recovery.Survivor{
-		Arbiter: s.arbiter, Key: s.device.Key, RecoveryKey: key, Replica: s.replica, Disk: s.device.Witness.Disk(),
-		Copy: s.copyFrom, Abandon: s.leaveHistory, Leave: s.moveExclusively, Enter: s.enterHistory,
+		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
+		Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
 	}.Recover(ctx)
 	if err == nil {
-		s.takeRole()
+		h.roles.change()
 	}
 	return result, err
 }
 
-func (s *Strand) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) error {
-	r := s.replica.State().Roster
-	if s.KeepsNoCopy() {
+func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) error {
+	r := h.Replica.State().Roster
+	if h.KeepsNoCopy() {
 		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does")
 	} else if r == nil {
 		return replica.ErrCopying
 	}
-	authority := s.device.Self
+	authority := h.Device.Self
 	if key != nil {
 		authority = ids.DeviceOf(key)
 	}
-	if s.Removed() || !recovery.MayRecover(r, authority) {
+	if h.Removed() || !recovery.MayRecover(r, authority) {
 		return recovery.ErrNotAdmin
 	}
-	switch _, err := s.courier.ReadIndex(ctx); {
+	switch _, err := h.Courier.ReadIndex(ctx); {
 	case err == nil:
 		return failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery")
 	case errors.Is(err, failure.NoQuorum):
@@ -67,11 +72,11 @@ func (s *Strand) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) e
 	}
 }
 
-// copyFrom takes the pages of a device that needn't be a voter. The caller holds s.exclusive.
-func (s *Strand) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
-	if err := s.leaveHistory(ctx); err != nil {
+// copyFrom takes the pages of a device that needn't be a voter. The caller holds the role lock.
+func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
+	if err := h.leave(ctx); err != nil {
 		return err
 	}
-	defer s.noteRoster()
-	return s.copier.From(ctx, from, index)
+	defer h.circle.update()
+	return h.copier.From(ctx, from, index)
 }

@@ -1,192 +1,195 @@
-// Package strand is one device's part in one strand. It joins the replica, Raft, the sequencer, the feed and the outbox,
+// Package strand is one device's part in one strand. It connects the parts that read, submit, follow and vote,
 // and moves between roles as the roster and the state of the disk demand.
 package strand
 
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"sync"
 	"sync/atomic"
 
-	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/local"
-	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
-	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// Device is what all the strands of one node share.
-type Device struct {
-	local.Device
-	CopiesDir string
-	Cores     *sequencer.Cores
-	// Relays are the node's own, which any strand may try if those that it lists fail.
-	Relays []string
-	// Storing is called when the device finds that it stores a strand. It must not block.
-	Storing func()
-	// Serving comes from [txn.NewServing].
-	Serving *txn.Serving
-
-	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
-	Liveness  *consensus.Liveness
-	elections consensus.Elections
-
-	// OldSeats are those that were on the disk when the node started. No other can have forgotten anything.
-	OldSeats map[uint64]bool
-
-	backlogs backlogs
-}
 
 // ErrClosed ends whatever is waiting on a strand when its node stops.
 var ErrClosed = local.ErrClosed
 
-// Strand is safe for concurrent use.
-type Strand struct {
-	local   *local.Strand
-	device  *Device
-	id      ids.Strand
-	log     *slog.Logger
-	replica *replica.Replica
-	courier *courier.Courier
-	source  *feed.Source
-	outbox  *outbox.Outbox
+// Device is what all the strands of one node share.
+type Device struct {
+	local.Device
+	voting.Shared
+	// Serving comes from [txn.NewServing].
+	Serving   *txn.Serving
+	CopiesDir string
+	// Relays are the node's own, which any strand may try if those that it lists fail.
+	Relays []string
+	// Storing is called when the device finds that it stores a strand. It must not block.
+	Storing func()
+}
 
-	transactions *txn.Manager
-	reader       *txn.Reader
-	submitter    *txn.Submitter
-	remote       *txn.RemoteClient
-	queries      *txn.Server
+// Strand owns its parts, and is what the node and the application see of them. It is safe for concurrent use.
+type Strand struct {
+	local        *local.Strand
+	source       *feed.Source
 	feed         *follow.Feed
 	copier       *follow.Copier
-	playing      role.Role
+	seat         *voting.Seat
+	remote       *txn.RemoteClient
+	reader       *txn.Reader
+	submitter    *txn.Submitter
+	queries      *txn.Server
+	transactions *txn.Manager
+	roles        *roles
+	circle       *circle
+	histories    *histories
+	admission    *Admission
+	router       *Router
 
-	ctx context.Context //nolint:containedctx // the strand's lifetime
-	// steward makes every change of role, one at a time.
-	steward  *task.Worker
-	chores   chores
-	arbiter  *recovery.Arbiter
-	joiner   *join.Joiner
-	presence *discovery.Presence
-	voting   voting
-
-	voter     atomic.Pointer[voter]
-	sequencer atomic.Pointer[sequencer.Sequencer]
-	stopCopy  atomic.Pointer[context.CancelFunc]
-	opened    atomic.Bool
-	// exclusive is held by whoever replaces the pages or changes who applies entries.
-	exclusive task.LongLock
-	// noting is held while the roster is passed on.
-	noting task.LongLock
-	// leaderless says that the last search for a leader failed.
-	leaderless atomic.Bool
-
-	membership struct{ Load func() *wire.Membership }
-
-	mu     sync.Mutex
-	askers map[ids.Device]asker
+	// steward runs [steward.adjust]. It is nil until all the parts are ready for that.
+	steward atomic.Pointer[task.Worker]
 }
 
 // Open loads a strand. Nothing happens until Start.
 func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
-	s := &Strand{device: d, id: id, askers: map[ids.Device]asker{}}
-	s.exclusive, s.noting = task.NewLongLock(), task.NewLongLock()
-	s.steward = task.NewWorker(s.adjust)
+	s := new(Strand)
 	l, err := local.Open(&d.Device, id, m, local.Hooks{
-		Changed: s.changed, Receive: s.Receive, Heard: s.heard, LookUp: func() { s.once(&s.chores.lookUp, s.presence.LookUp) },
+		Changed: s.changed,
+		Receive: func(from ids.Device, e *wire.Envelope) { s.router.Receive(from, e) },
+		Heard:   func(from ids.Device, standing *wire.Standing) { s.router.heard(from, standing) },
+		LookUp:  func() { s.circle.lookUp() },
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.local, s.log, s.replica, s.courier, s.ctx, s.membership.Load = l, l.Log, l.Replica, l.Courier, l.Context(), l.Membership
-	s.source = feed.NewSource(feed.SourceOptions{
-		Replica: s.replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.voter.Load() != nil },
-	})
-	s.feed, s.copier, s.remote = follow.NewFeed(l, s.source.Applied), follow.NewCopier(l), txn.NewRemoteClient(l)
-	s.submitter, err = txn.OpenSubmitter(l, s.feed)
+	steward, err := s.assemble(l, d)
 	if err != nil {
 		l.Cancel(err)
 		s.source.Close()
-		return nil, errors.Join(err, s.replica.Close())
+		return nil, errors.Join(err, l.Replica.Close())
 	}
-	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox)
-	s.queries = txn.NewServer(s.reader, d.Serving, func() bool { return s.voter.Load() != nil })
-	s.arbiter, s.presence = s.newArbiter(), s.newPresence()
-	s.joiner = s.newJoiner()
-	s.outbox, s.transactions = s.submitter.Outbox, txn.New(s.reader, s.submitter)
-	s.finishOldMove(m)
-	s.exclusive.Lock()
-	s.takeRole()
-	s.exclusive.Unlock()
-	s.noteRoster()
-	s.opened.Store(true)
-	s.reportLosses()
-	s.steward.Kick()
+	s.histories.finishOldMove(m)
+	s.roles.lock.Lock()
+	s.roles.take()
+	s.roles.lock.Unlock()
+	s.circle.update()
+	s.steward.Store(task.NewWorker(steward.adjust))
+	s.histories.reportLosses()
+	s.changed()
 	return s, nil
 }
 
-// Start has a strand find out what it has missed, and send what it has queued.
-func (s *Strand) Start() {
-	if s.voter.Load() != nil {
-		s.courier.Probe(wire.Probe_CURIOUS)
+// assemble makes each part from those that it uses.
+func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
+	roleLock := task.NewLongLock()
+	s.local = l
+	s.source = feed.NewSource(feed.SourceOptions{
+		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Occupied() },
+	})
+	s.feed, s.copier = follow.NewFeed(l, s.source.Applied), follow.NewCopier(l)
+	s.seat = voting.NewSeat(l, voting.Options{Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }})
+	s.roles = &roles{Strand: l, feed: s.feed, seat: s.seat, lock: roleLock}
+
+	if s.submitter, err = txn.OpenSubmitter(l, s.feed); err != nil {
+		return nil, err
 	}
-	s.outbox.Kick()
-	s.arbiter.Start()
+	s.remote = txn.NewRemoteClient(l)
+	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox)
+	s.queries = txn.NewServer(s.reader, d.Serving, s.seat.Occupied)
+	s.transactions = txn.New(s.reader, s.submitter)
+
+	s.circle = newCircle(l, d)
+	s.histories = &histories{
+		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
+		copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID},
+	}
+	s.histories.arbiter = s.histories.newArbiter()
+	s.admission = &Admission{Strand: l, submitter: s.submitter, histories: s.histories, circle: s.circle}
+	s.admission.joiner = s.admission.newJoiner()
+	s.router = &Router{
+		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
+		outbox: s.submitter.Outbox, arbiter: s.histories.arbiter, presence: s.circle.presence,
+	}
+	return &steward{
+		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,
+		joiner: s.admission.joiner, circle: s.circle, histories: s.histories,
+	}, nil
 }
+
+func (s *Strand) changed() {
+	if steward := s.steward.Load(); steward != nil {
+		steward.Kick()
+	}
+}
+
+// Router takes the strand's messages and calls from other devices.
+func (s *Strand) Router() *Router { return s.router }
+
+// Admission redeems links to the strand.
+func (s *Strand) Admission() *Admission { return s.admission }
+
+// Resign passes on the leadership of a busy strand, and reports whether it has begun to.
+func (s *Strand) Resign() bool { return s.seat.Resign() }
 
 // Close stops the strand. Transactions still in doubt go to the outbox first.
 func (s *Strand) Close() error {
 	s.local.Cancel(ErrClosed)
-	s.steward.Close()
+	s.steward.Load().Close()
 	s.transactions.Close()
-	s.outbox.Close()
-	s.exclusive.Lock()
-	s.dropRole()
-	s.exclusive.Unlock()
+	s.submitter.Outbox.Close()
+	s.roles.lock.Lock()
+	s.roles.drop()
+	s.roles.lock.Unlock()
 	s.local.Wait()
 	s.queries.Close()
 	s.source.Close()
 	s.local.Own.Close()
-	return s.replica.Close()
+	return s.local.Replica.Close()
+}
+
+// Start has a strand find out what it has missed, and send what it has queued.
+func (s *Strand) Start() {
+	if s.seat.Occupied() {
+		s.local.Courier.Probe(wire.Probe_CURIOUS)
+	}
+	s.submitter.Outbox.Kick()
+	s.histories.arbiter.Start()
 }
 
 // Erase closes the strand, and deletes its replica.
 func (s *Strand) Erase() error {
 	_ = s.Close() // its last checkpoint no longer matters
-	s.presence.Withdraw()
-	return replica.Erase(s.device.Disk, s.id)
+	s.circle.presence.Withdraw()
+	return replica.Erase(s.local.Device.Disk, s.local.ID)
 }
 
 // ID returns the strand's identity.
-func (s *Strand) ID() ids.Strand { return s.id }
+func (s *Strand) ID() ids.Strand { return s.local.ID }
 
 // Name returns what the strand is called on this device.
-func (s *Strand) Name() string { return s.membership.Load().GetName() }
+func (s *Strand) Name() string { return s.local.Membership().GetName() }
 
 // Member returns the member for whom this device acts, once it has joined.
 func (s *Strand) Member() string {
-	if r := s.replica.State().Roster; r != nil {
-		return r.Devices[s.device.Self].Member
+	if r := s.local.Replica.State().Roster; r != nil {
+		return r.Devices[s.local.Device.Self].Member
 	}
-	return s.membership.Load().GetMember()
+	return s.local.Membership().GetMember()
 }
 
 // Roster returns the roster as of the local replica, or the outline of a device that has none.
 func (s *Strand) Roster() (*roster.Roster, error) {
-	if r := s.knownState().Roster; r != nil {
+	if r := s.local.KnownState().Roster; r != nil {
 		return r, nil
 	}
 	return nil, replica.ErrCopying
@@ -194,20 +197,20 @@ func (s *Strand) Roster() (*roster.Roster, error) {
 
 // View describes the voters for an invitation, whose holder starts trusting from there.
 func (s *Strand) View() []byte {
-	c := s.courier.Voters()
+	c := s.local.Courier.Voters()
 	return wire.Marshal(council.Renumbered(c, c.GetNumber(), council.Devices(c)...))
 }
 
 // Closed returns a channel that is closed once the strand is.
-func (s *Strand) Closed() <-chan struct{} { return s.ctx.Done() }
+func (s *Strand) Closed() <-chan struct{} { return s.local.Context().Done() }
 
 // WhileMember returns a context that also ends, with the reason, when the device is removed or the strand closes.
 func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	unhook := context.AfterFunc(s.ctx, func() { cancel(ErrClosed) })
+	unhook := context.AfterFunc(s.local.Context(), func() { cancel(local.ErrClosed) })
 	go func() {
-		if s.replica.Advanced().Until(ctx, s.Removed) == nil {
-			cancel(errRemoved)
+		if s.local.Replica.Advanced().Until(ctx, s.local.Removed) == nil {
+			cancel(local.ErrRemoved)
 		}
 	}()
 	return ctx, func() { unhook(); cancel(nil) }
@@ -215,25 +218,13 @@ func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func(
 
 // Rouse has the strand look for its voters afresh, after the device has slept, been suspended or changed networks.
 func (s *Strand) Rouse() {
-	s.courier.Forget()
-	suspended := s.device.Suspended.Load()
+	s.local.Courier.Forget()
+	suspended := s.local.Device.Suspended.Load()
 	s.feed.Pause(suspended)
 	if suspended {
 		s.local.Own.Rest()
 	} else {
 		s.Start()
-	}
-}
-
-// Resign passes on the leadership of a busy strand, and reports whether it has begun to.
-func (s *Strand) Resign() bool {
-	v := s.voter.Load()
-	return v != nil && v.group.Resign()
-}
-
-func (s *Strand) changed() {
-	if s.opened.Load() {
-		s.steward.Kick()
 	}
 }
 
@@ -243,8 +234,30 @@ func (s *Strand) Membership() *wire.Membership { return s.local.Membership() }
 // Removed reports whether this device knows that it is no longer a member.
 func (s *Strand) Removed() bool { return s.local.Removed() }
 
-// KeepsNoCopy reports whether the device does without a replica.
-func (s *Strand) KeepsNoCopy() bool { return s.local.KeepsNoCopy() }
-
 // NoteRemoval records that the device's removal has committed.
 func (s *Strand) NoteRemoval() { s.local.NoteRemoval() }
+
+// Hint says that a device at these relays may store the strand. It must still prove that it descends from the voters.
+func (s *Strand) Hint(device ids.Device, relays []string) { s.circle.presence.Hint(device, relays) }
+
+// MendRelays commits the replacements that the network has found for the strand's listed relays, if this device votes.
+func (s *Strand) MendRelays(ctx context.Context) error {
+	if !s.seat.Occupied() {
+		return nil
+	}
+	for listed, replacement := range s.circle.presence.Replacements() {
+		if _, err := s.Submit(ctx, Request{Op: roster.ReplaceRelay(listed, replacement), Harmless: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reconsider has the strand act on news of the node's disk.
+func (s *Strand) Reconsider() {
+	s.local.Replica.Advanced().Broadcast()
+	s.local.Changed()
+}
+
+// Repair takes the replica out of service until its pages have been checked against a peer's.
+func (s *Strand) Repair() { _ = s.local.Replica.Damage(store.ErrDamaged) }

@@ -19,9 +19,6 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// LongestCatchUp is how long a request waits for the replica.
-const LongestCatchUp = 3 * courier.GiveUpAfter
-
 // Reader shows the local replica at the levels [Fresh] and [Stale]. It is safe for concurrent use.
 type Reader struct {
 	*local.Strand
@@ -211,7 +208,7 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 			return local.ErrRemoved
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case now.Index == state.Index && r.copier.Stuck() || time.Since(began) >= LongestCatchUp:
+		case now.Index == state.Index && r.copier.Stuck() || time.Since(began) >= local.LongestCatchUp:
 			return replica.ErrCopying
 		}
 	}

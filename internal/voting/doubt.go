@@ -1,4 +1,4 @@
-package strand
+package voting
 
 import (
 	"context"
@@ -27,43 +27,43 @@ import (
 // rollCallTime is how long the voters have to answer a roll call.
 const rollCallTime = 2 * time.Second
 
-// inDoubt reports whether this device has a seat that its disk can't answer for.
-func (s *Strand) inDoubt() bool {
-	seat := s.membership.Load().GetSeat()
-	return seat != 0 && (s.facts().Seat() == 0 || s.unwitnessed()) && s.replica.State().Seat(seat) != nil
+// InDoubt reports whether this device has a seat that its disk can't answer for.
+func (s *Seat) InDoubt() bool {
+	seat := s.Membership().GetSeat()
+	return seat != 0 && (s.Facts().Seat() == 0 || s.Unwitnessed()) && s.Replica.State().Seat(seat) != nil
 }
 
-// unwitnessed reports whether this device waits for word on its disk that its relays have so far failed to give.
-func (s *Strand) unwitnessed() bool { return !s.diskChecked() && s.device.Witness.Unwitnessed() }
+// Unwitnessed reports whether this device waits for word on its disk that its relays have so far failed to give.
+func (s *Seat) Unwitnessed() bool { return !s.diskChecked() && s.Device.Witness.Unwitnessed() }
 
 var errUnwitnessed = errors.New("neither a relay nor all the other storage devices have vouched for this device's disk")
 
 // seekVouching calls the roll for as long as this device is unwitnessed.
-func (s *Strand) seekVouching() {
-	if !s.unwitnessed() {
+func (s *Seat) seekVouching() {
+	if !s.Unwitnessed() {
 		return
 	}
-	s.chore(&s.voting.seeking, func(ctx context.Context) error {
-		if s.reclaimSeat(ctx); s.unwitnessed() && s.inDoubt() {
-			s.probeSoon() // the voters may have changed
+	s.Chore(&s.seeking, func(ctx context.Context) error {
+		if s.Reclaim(ctx); s.Unwitnessed() && s.InDoubt() {
+			s.ProbeSoon() // the voters may have changed
 			return errUnwitnessed
 		}
 		return nil
 	})
 }
 
-// reclaimSeat calls the roll if this device is in doubt, and takes its seat again if the answers allow.
-func (s *Strand) reclaimSeat(ctx context.Context) {
-	if !s.inDoubt() || !s.voting.callingRoll.CompareAndSwap(false, true) {
+// Reclaim calls the roll if this device is in doubt, and takes its seat again if the answers allow.
+func (s *Seat) Reclaim(ctx context.Context) {
+	if !s.InDoubt() || !s.callingRoll.CompareAndSwap(false, true) {
 		return
 	}
-	defer s.voting.callingRoll.Store(false)
+	defer s.callingRoll.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
 	defer cancel()
-	before, disk, voters := s.membership.Load(), s.device.Witness.Disk(), s.courier.Voters()
-	if !s.device.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 && !s.device.Witness.HasRival(before.GetSeatDisk()) {
+	before, disk, voters := s.Membership(), s.Device.Witness.Disk(), s.Courier.Voters()
+	if !s.shared.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 && !s.Device.Witness.HasRival(before.GetSeatDisk()) {
 		// News of a rollback has come late. The seat was taken after it, for instance by a recovery.
-		_ = s.remember(func(m *wire.Membership) { // if this fails, the caller tries again
+		_ = s.Remember(func(m *wire.Membership) { // if this fails, the caller tries again
 			if m.GetSeat() == before.GetSeat() {
 				m.SeatDisk = disk
 			}
@@ -72,40 +72,40 @@ func (s *Strand) reclaimSeat(ctx context.Context) {
 	}
 	roll, err := s.callRoll(ctx, voters)
 	if err != nil {
-		s.log.Debug("not every storage device answered the roll call", "error", err)
+		s.Log.Debug("not every storage device answered the roll call", "error", err)
 		return
 	}
-	if !roll.vouchesFor(s.device.Self, voters, s.mayResumeCopy(before.GetSeatDisk(), voters)) {
+	if !roll.vouchesFor(s.Device.Self, voters, s.mayResumeCopy(before.GetSeatDisk(), voters)) {
 		return
 	}
-	if !s.exclusive.LockWithin(rollCallTime) {
+	if !s.roleLock.LockWithin(rollCallTime) {
 		return
 	}
-	defer s.steward.Kick()
-	defer s.exclusive.Unlock()
-	if s.membership.Load().GetSeat() != before.GetSeat() || !s.inDoubt() {
+	defer s.Changed()
+	defer s.roleLock.Unlock()
+	if s.Membership().GetSeat() != before.GetSeat() || !s.InDoubt() {
 		return
 	}
 	term, floor := roll.best()
-	if roll[s.device.Self].lost() {
+	if roll[s.Device.Self].lost() {
 		term++ // which deposes any leader, with its count of what this seat has acknowledged
 	}
-	if err = consensus.Abstain(s.replica.Log(), term); err == nil {
-		err = s.remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
+	if err = consensus.Abstain(s.Replica.Log(), term); err == nil {
+		err = s.Remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
 	}
-	s.voting.vouchedFor.Store(err == nil)
-	s.log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
+	s.vouchedFor.Store(err == nil)
+	s.Log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
 }
 
 // mayResumeCopy reports whether a copy of the given disk may stand in for it. Among fewer than three voters, one that is
 // cloned is no minority. An only voter has no other log to fall back on, so if any other device relies on it,
 // it needs its relays' word that the copy is no old backup.
-func (s *Strand) mayResumeCopy(disk uint64, voters *wire.Council) bool {
-	w, n := s.device.Witness, len(voters.GetDevices())
+func (s *Seat) mayResumeCopy(disk uint64, voters *wire.Council) bool {
+	w, n := s.Device.Witness, len(voters.GetDevices())
 	if n < 3 && w.HasRival(disk) {
 		return false
 	}
-	r := s.replica.State().Roster
+	r := s.Replica.State().Roster
 	return n > 1 || w.WasMoved(disk) || r != nil && len(r.Devices) == 1
 }
 
@@ -120,9 +120,9 @@ func (p attendee) change() store.Change {
 func (p attendee) lost() bool { return p.change() == store.Replaced }
 
 // callRoll fails unless all the voters answer, and all who may have become voters by entries that those hold.
-func (s *Strand) callRoll(ctx context.Context, voters *wire.Council) (roll, error) {
+func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (roll, error) {
 	answers := roll{}
-	for unasked := append(council.Devices(voters), s.device.Self); len(unasked) > 0; {
+	for unasked := append(council.Devices(voters), s.Device.Self); len(unasked) > 0; {
 		slices.SortFunc(unasked, ids.Device.Compare)
 		asked := slices.Compact(unasked)
 		replies := make([]wire.Attendance, len(asked))
@@ -130,12 +130,12 @@ func (s *Strand) callRoll(ctx context.Context, voters *wire.Council) (roll, erro
 		for i, d := range asked {
 			answers[d] = attendee{&replies[i]}
 			calls.Go(func() error {
-				reply, err := s.device.Call(ctx, d, link.Urgent, s.id, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}}, nil)
+				reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}})
 				if err != nil {
 					return err
 				}
-				if d != s.device.Self {
-					s.device.Witness.Online()
+				if d != s.Device.Self {
+					s.Device.Witness.Online()
 				}
 				return wire.Unmarshal(reply.GetBody(), &replies[i])
 			})
@@ -201,24 +201,24 @@ func (r roll) best() (term uint64, end consensus.Position) {
 	return term, end
 }
 
-// answerRollCall says how far this device's disk can be trusted, and what it holds.
-func (s *Strand) answerRollCall(ctx context.Context, from ids.Device) (*wire.Reply, error) {
-	if !s.isStorage(from) {
+// AnswerRollCall says how far this device's disk can be trusted, and what it holds.
+func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device) (*wire.Reply, error) {
+	if !s.IsStorage(from) {
 		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
 	defer cancel()
-	if from != s.device.Self {
-		s.device.Witness.Online()
+	if from != s.Device.Self {
+		s.Device.Witness.Online()
 	}
-	if err := s.replica.Advanced().Until(ctx, func() bool { return s.device.Witness.Asked(s.isOnlyVoter()) }); err != nil {
+	if err := s.Replica.Advanced().Until(ctx, func() bool { return s.Device.Witness.Asked(s.isOnlyVoter()) }); err != nil {
 		return nil, err
 	}
-	if from != s.device.Self && s.inDoubt() {
-		s.spawn(func() { s.reclaimSeat(s.ctx) }) // the caller may be the last voter that this one was waiting for
+	if from != s.Device.Self && s.InDoubt() {
+		s.Go(func() { s.Reclaim(s.Context()) }) // the caller may be the last voter that this one was waiting for
 	}
-	state, m := s.replica.State(), s.membership.Load()
-	answer := &wire.Attendance{Change: uint32(s.device.Witness.ChangeSince(m.GetSeatDisk()))}
+	state, m := s.Replica.State(), s.Membership()
+	answer := &wire.Attendance{Change: uint32(s.Device.Witness.ChangeSince(m.GetSeatDisk()))}
 	if c := state.Council(); c != nil {
 		answer.Council = council.Renumbered(c, c.GetNumber())
 	}
@@ -231,35 +231,21 @@ func (s *Strand) answerRollCall(ctx context.Context, from ids.Device) (*wire.Rep
 			return nil, err
 		}
 	}
-	log := s.replica.Log().State()
+	log := s.Replica.Log().State()
 	answer.Term, answer.LastTerm, answer.LastIndex = max(answer.GetTerm(), log.GetTerm()), log.GetLastTerm(), log.GetLastIndex()
-	if s.replica.NextHandOver() != 0 {
+	if s.Replica.NextHandOver() != 0 {
 		for _, seat := range state.Config.GetSeats() {
 			answer.Joining = append(answer.Joining, seat.GetDevice())
 		}
 	}
 	// The caller will insist on a log this good, so a crash must not shorten it.
-	return &wire.Reply{Body: wire.Marshal(answer)}, s.replica.Log().Sync()
+	return &wire.Reply{Body: wire.Marshal(answer)}, s.Replica.Log().Sync()
 }
 
 // diskChecked reports whether there is as much evidence as can be had that this device's disk is not old.
 // A seat that was taken in this run needs none.
-func (s *Strand) diskChecked() bool {
-	return s.device.Witness.Checked(s.isOnlyVoter()) || s.voting.vouchedFor.Load() || !s.device.OldSeats[s.membership.Load().GetSeat()]
+func (s *Seat) diskChecked() bool {
+	return s.Device.Witness.Checked(s.isOnlyVoter()) || s.vouchedFor.Load() || !s.shared.OldSeats[s.Membership().GetSeat()]
 }
 
-func (s *Strand) isOnlyVoter() bool { return len(s.courier.Voters().GetDevices()) == 1 }
-
-// markAt has the node keep its mark at a strand's relays for as long as it stores the strand.
-func (s *Strand) markAt(circle link.Circle) {
-	if !circle.Storage && s.membership.Load().GetSeat() == 0 {
-		circle.Relays = nil
-	}
-	s.device.Witness.UseRelays(s.id, circle.Relays)
-}
-
-// Reconsider has the strand act on news of the node's disk.
-func (s *Strand) Reconsider() {
-	s.replica.Advanced().Broadcast()
-	s.steward.Kick()
-}
+func (s *Seat) isOnlyVoter() bool { return len(s.Courier.Voters().GetDevices()) == 1 }

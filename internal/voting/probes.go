@@ -1,14 +1,16 @@
-package strand
+package voting
 
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -24,8 +26,9 @@ type asker struct {
 	at      time.Time
 }
 
-func (s *Strand) receiveProbe(from ids.Device, a asker) {
-	p := a.probe
+// ReceiveProbe answers a probe from a device on the given history, and readies the group for what that device needs.
+func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
+	a := asker{probe: p, history: history}
 	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS {
 		switch {
 		case p.GetNeed() == wire.Probe_INSISTENT:
@@ -36,7 +39,7 @@ func (s *Strand) receiveProbe(from ids.Device, a asker) {
 			v.group.Warm()
 		}
 		if q := s.sequencer.Load(); q == nil || !v.group.Status().Leading {
-			s.noteAsker(from, a)
+			s.askers.note(from, a)
 		} else if p.GetWriting() {
 			defer q.Warm()
 		}
@@ -44,22 +47,32 @@ func (s *Strand) receiveProbe(from ids.Device, a asker) {
 	s.answerProbe(from, a)
 }
 
-func (s *Strand) noteAsker(from ids.Device, a asker) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.askers) >= maxAskers {
-		clear(s.askers) // they probe again anyway
-	}
-	a.at = time.Now()
-	s.askers[from] = a
+// askers are the devices that wait for the end of an election. The zero value is empty.
+type askers struct {
+	mu      sync.Mutex
+	waiting map[ids.Device]asker
 }
 
-func (s *Strand) answerAskers() {
-	s.mu.Lock()
-	askers := s.askers
-	s.askers = map[ids.Device]asker{}
-	s.mu.Unlock()
-	for d, a := range askers {
+func (w *askers) note(from ids.Device, a asker) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waiting == nil || len(w.waiting) >= maxAskers {
+		w.waiting = map[ids.Device]asker{} // any that are dropped probe again
+	}
+	a.at = time.Now()
+	w.waiting[from] = a
+}
+
+func (w *askers) take() map[ids.Device]asker {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	taken := w.waiting
+	w.waiting = nil
+	return taken
+}
+
+func (s *Seat) answerAskers() {
+	for d, a := range s.askers.take() {
 		if time.Since(a.at) < askerLife {
 			s.answerProbe(d, a)
 		}
@@ -68,7 +81,7 @@ func (s *Strand) answerAskers() {
 
 // answerProbe says how this device stands. Fresh reads rest on the term, seat, voters and commit index being
 // those of one moment after the probe came: see package courier.
-func (s *Strand) answerProbe(to ids.Device, a asker) {
+func (s *Seat) answerProbe(to ids.Device, a asker) {
 	standing, commit := s.standingFor(to, a), uint64(0)
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()
@@ -78,7 +91,7 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 				standing.Voters = append(standing.Voters, seat.GetId())
 			}
 			// A host that the strand has outgrown takes no commits, so it is no part of a majority.
-			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.device.Quota.Over(s.id)
+			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.Device.Quota.Over(s.ID)
 		}
 		v.showDisks(standing, a.probe)
 	}
@@ -88,9 +101,9 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 	// The deadline is fixed now, so that an answer that has to wait can't replace the answer to a later probe.
 	deadline := time.Now().Add(courier.ProbeLife)
 	send := func() {
-		s.post(courier.Message{
+		s.Post(courier.Message{
 			To: to, Lane: link.Urgent, Envelope: &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}},
-			Deadline: deadline, Key: binary.BigEndian.Uint64(s.id[:]) | 1, // a newer answer replaces an older one
+			Deadline: deadline, Key: binary.BigEndian.Uint64(s.ID[:]) | 1, // a newer answer replaces an older one
 		})
 	}
 	if !standing.GetLeading() || !a.probe.GetReading() {
@@ -105,20 +118,20 @@ func (s *Strand) answerProbe(to ids.Device, a asker) {
 
 // showDisks lets a reader refuse the word of a voter that was rolled back, as the leader itself would.
 func (v *voter) showDisks(standing *wire.Standing, p *wire.Probe) {
-	own := v.device.Witness.Stamp()
+	own := v.Device.Witness.Stamp()
 	standing.Voting = standing.GetVoting() && own.GetDisk() == v.disk
 	switch {
 	case !p.GetReading():
 	case standing.GetLeading():
-		standing.Witnessed = v.device.Witness.Seen(v.otherVoters())
+		standing.Witnessed = v.Device.Witness.Seen(v.otherVoters())
 	default:
 		standing.Stamp = &wire.Stamp{Disk: own.GetDisk(), Run: own.GetRun(), StartedFrom: own.GetStartedFrom()}
 	}
 }
 
 // standingFor returns what any device can say, voter or not.
-func (s *Strand) standingFor(to ids.Device, a asker) *wire.Standing {
-	state, known := s.replica.State(), s.courier.Voters()
+func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
+	state, known := s.Replica.State(), s.Courier.Voters()
 	standing := &wire.Standing{ProbeSent: a.probe.GetSent(), Term: known.GetEpoch() << council.EpochShift}
 	current := state.History() == council.History(known) && !state.Diverged
 	if current {
@@ -128,7 +141,7 @@ func (s *Strand) standingFor(to ids.Device, a asker) *wire.Standing {
 	if current && state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since
 	} else if current && state.Usable() && state.Admits(to) {
-		standing.Applied, standing.RoomPages = state.Index, s.room()
+		standing.Applied, standing.RoomPages = state.Index, s.Room()
 	}
 	for _, seat := range state.Config.GetSeats() {
 		if bytes.Equal(seat.GetDevice(), to[:]) {
@@ -139,14 +152,27 @@ func (s *Strand) standingFor(to ids.Device, a asker) *wire.Standing {
 }
 
 // giveReadIndex adds an index that the replica has applied, unless the asker is no member there.
-func (s *Strand) giveReadIndex(to ids.Device, standing *wire.Standing, index uint64) {
-	if state := s.replica.State(); !state.Admits(to) {
+func (s *Seat) giveReadIndex(to ids.Device, standing *wire.Standing, index uint64) {
+	if state := s.Replica.State(); !state.Admits(to) {
 		_, _, denial := state.Roster.Authority(to)
 		standing.Denial = wire.FailureOf(denial)
 		return
 	}
 	standing.Index = index
-	if sum, known := s.replica.ChecksumAt(index); known {
+	if sum, known := s.Replica.ChecksumAt(index); known {
 		standing.Checksum = new(uint64(sum))
 	}
+}
+
+// whenNameable calls fn once the replica can give the checksum at a committed index, or at the later one that fn is given.
+func (s *Seat) whenNameable(index uint64, fn func(index uint64)) {
+	if _, known := s.Replica.ChecksumAt(index); known {
+		fn(index)
+		return
+	}
+	s.Go(func() {
+		if s.WaitBriefly(s.Context(), local.LongestCatchUp, index) {
+			fn(s.Replica.State().Index)
+		}
+	})
 }

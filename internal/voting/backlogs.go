@@ -1,4 +1,4 @@
-package strand
+package voting
 
 import (
 	"sync"
@@ -30,11 +30,11 @@ func (b *backlogs) hold(now time.Time) time.Duration {
 }
 
 // scheduleBacklog tells a member when to send the writes that follow these. It hears that before their verdicts.
-func (s *Strand) scheduleBacklog(from ids.Device, m *wire.Submit) {
-	if !m.GetBacklog() || !s.replica.State().Admits(from) {
+func (s *Seat) scheduleBacklog(from ids.Device, m *wire.Submit) {
+	if !m.GetBacklog() || !s.Replica.State().Admits(from) {
 		return
 	}
-	if hold := s.device.backlogs.hold(time.Now()); hold > backlogGap {
-		s.send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{HoldMs: uint32(hold.Milliseconds())}}})
+	if hold := s.shared.backlogs.hold(time.Now()); hold > backlogGap {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{HoldMs: uint32(hold.Milliseconds())}}})
 	}
 }

@@ -1,0 +1,65 @@
+package strand
+
+import (
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/discovery"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// circle tells the network, and the rest of the node, who is in the strand and where.
+type circle struct {
+	*local.Strand
+	presence *discovery.Presence
+	// lock is held while the roster is passed on.
+	lock      task.LongLock
+	lookingUp atomic.Bool
+}
+
+func newCircle(l *local.Strand, d *Device) *circle {
+	c := &circle{Strand: l, lock: task.NewLongLock()}
+	c.presence = discovery.New(discovery.Options{
+		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Now: d.Now, Logger: l.Log,
+		Introduce: l.Courier.Introduce,
+		Changed: func(now link.Circle) {
+			c.markAt(now)
+			if now.Storage {
+				d.Storing()
+			}
+		},
+	})
+	return c
+}
+
+// lookUp asks the relays for the strand's storage members, in the background.
+func (c *circle) lookUp() { c.Once(&c.lookingUp, c.presence.LookUp) }
+
+// update passes the roster on to the membership, the network and the transfers in progress.
+func (c *circle) update() {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	state, voters := c.Replica.State(), c.Courier.Voters()
+	r := state.Roster
+	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
+		me := r.Devices[c.Device.Self]
+		_ = c.Remember(func(m *wire.Membership) { // if this fails, the replica says it again after a restart
+			// A device that has joined again may be replaying its earlier removal.
+			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || me.Removed && me.Since > m.GetJoinedAt()
+		})
+	}
+	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {
+		c.Device.Donor.Drop(c.ID, d)
+	}
+}
+
+// markAt has the node keep its mark at a strand's relays for as long as it stores the strand.
+func (c *circle) markAt(circle link.Circle) {
+	if !circle.Storage && c.Membership().GetSeat() == 0 {
+		circle.Relays = nil
+	}
+	c.Device.Witness.UseRelays(c.ID, circle.Relays)
+}

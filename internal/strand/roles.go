@@ -1,0 +1,78 @@
+package strand
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/follow"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/role"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/voting"
+)
+
+// roles starts and stops the parts that apply entries to the replica, so that at most one does.
+type roles struct {
+	*local.Strand
+	feed *follow.Feed
+	seat *voting.Seat
+	// lock is held by whoever replaces the pages or changes who applies entries. It guards following.
+	lock      task.LongLock
+	following bool
+	// stopCopy ends the latest copy, which holds the lock while it runs.
+	stopCopy atomic.Pointer[context.CancelFunc]
+}
+
+// take puts the device in the role that [role.Next] calls for, and reports whether it has begun to vote.
+// The caller holds the lock.
+func (r *roles) take() (beganVoting bool) {
+	r.seat.Inherit(r.drop)
+	r.seat.StopIfHalted()
+	if state := r.Replica.State(); !state.Diverged {
+		r.Courier.Adopt(state.Council())
+	}
+	facts := r.Facts()
+	switch next, _ := role.Next(facts); next {
+	case role.Following:
+		if !r.following {
+			r.drop()
+			r.feed.Start()
+			r.following = true
+		}
+	case role.Voting:
+		if !r.seat.Continue(facts.Seat(), facts.Replica.Roster) {
+			r.drop()
+			return r.seat.Start(facts.Seat())
+		}
+	case role.Joining, role.Copying, role.Remote, role.Removed:
+		r.drop()
+	}
+	return false
+}
+
+// change is take for a strand that is running.
+func (r *roles) change() {
+	if r.take() {
+		r.ProbeSoon() // the others may have gone on without this voter
+	}
+}
+
+// drop returns once nothing applies entries to the replica. The caller holds the lock.
+func (r *roles) drop() {
+	r.seat.Stop()
+	r.feed.Stop()
+	r.following = false
+}
+
+// seize takes the lock, and ends a copy that holds it, which may be waiting for voters that are gone.
+func (r *roles) seize(ctx context.Context) (release func(), err error) {
+	for locked := r.lock.TryLock(); !locked; locked = r.lock.LockWithin(local.FirstRetry) {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if stop := r.stopCopy.Load(); stop != nil {
+			(*stop)()
+		}
+	}
+	return func() { r.lock.Unlock(); r.Changed() }, nil
+}

@@ -1,0 +1,142 @@
+package strand
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/discovery"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/feed"
+	"github.com/strandline/strandline/internal/follow"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/recovery"
+	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/voting"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Router passes what other devices send to the part of the strand that it is for. It is safe for concurrent use.
+type Router struct {
+	*local.Strand
+	seat     *voting.Seat
+	feed     *follow.Feed
+	source   *feed.Source
+	reader   *txn.Reader
+	remote   *txn.RemoteClient
+	queries  *txn.Server
+	outbox   *outbox.Outbox
+	arbiter  *recovery.Arbiter
+	presence *discovery.Presence
+
+	rechecking atomic.Bool
+}
+
+// Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
+func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
+	if r.Context().Err() != nil || !r.admit(from, e) {
+		return
+	}
+	switch body := e.GetBody().(type) {
+	case *wire.Envelope_Peer:
+		r.seat.ReceivePeer(from, body.Peer)
+	case *wire.Envelope_Submit:
+		r.seat.ReceiveSubmit(from, body.Submit)
+	case *wire.Envelope_Verdicts:
+		r.Courier.Verdicts(from, body.Verdicts)
+	case *wire.Envelope_Feed:
+		r.feed.Receive(from, body.Feed)
+	case *wire.Envelope_Follow:
+		r.source.Follow(from, body.Follow)
+		r.seat.Confirm(from, body.Follow)
+	case *wire.Envelope_Probe:
+		r.seat.ReceiveProbe(from, e.GetHistory(), body.Probe)
+	case *wire.Envelope_Standing:
+		r.Courier.Standing(from, body.Standing)
+	case *wire.Envelope_Check:
+		r.seat.ReceiveCheck(from, body.Check)
+	case *wire.Envelope_Summons:
+		if r.Replica.State().Admits(from) {
+			r.Courier.Introduce(from)
+		}
+	}
+}
+
+// Serve answers a member's call. It may take a while.
+func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, promise local.Promise) (*wire.Reply, error) {
+	ctx, done, err := r.Bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if program := call.GetRemoteRead(); program != nil {
+		return r.queries.Run(ctx, from, program, promise)
+	}
+	if appeal := call.GetAppeal(); appeal != nil {
+		return r.arbiter.Rule(ctx, from, appeal), nil
+	}
+	if call.GetRollCall() {
+		return r.seat.AnswerRollCall(ctx, from)
+	}
+	if call.GetOutline() != nil {
+		return r.queries.Outline(ctx, from, call, promise)
+	}
+	if step := call.GetStep(); step != nil {
+		return r.queries.Step(ctx, from, step, promise)
+	}
+	if err := r.CheckMember(from); err != nil {
+		return nil, err
+	}
+	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
+		return recovery.Answer(r.ID, r.Replica, from, call)
+	}
+	if r.Device.Metered.Load() && !r.seat.Occupied() {
+		return nil, failure.New(failure.Overloaded, "this device is on a metered network")
+	}
+	return follow.ServePages(ctx, r.Strand, r.source, from, call)
+}
+
+// SendTicket shows a member that has lost its disk the way back. The voters call on a storage device by themselves,
+// but they soon stop feeding any other, so every fellow member helps that. A ticket proves itself.
+func (r *Router) SendTicket(to ids.Device) {
+	state := r.Replica.State()
+	if !state.Admits(to) {
+		return
+	}
+	isVoter := r.seat.Occupied() || r.seat.InDoubt()
+	if isVoter || state.Usable() && !r.Removed() && !state.Roster.Devices[to].Storage {
+		r.source.Unsubscribe(to)
+		d := state.Roster.Devices[to]
+		r.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
+			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: council.ForTicket(r.ID, state.Config.GetCouncils(), to, d.Endorsement),
+			Consent: d.Consent, Endorsement: d.Endorsement, JoinedAt: d.Since,
+		}}})
+	}
+}
+
+// heard acts on what a voter says of this device.
+func (r *Router) heard(_ ids.Device, standing *wire.Standing) {
+	if m := r.Membership(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
+		for _, answer := range r.Courier.Vouched() {
+			if answer.GetRemovedAt() > m.GetJoinedAt() {
+				r.Go(r.NoteRemoval)
+				break
+			}
+		}
+	}
+	r.feed.Poke()
+	if standing.GetLeading() {
+		if state := r.Replica.State(); state.Usable() && standing.GetApplied() > 0 {
+			r.presence.Reached(standing.GetApplied(), state.Index)
+		}
+		r.outbox.Retry()
+		r.remote.RenewOutlineIfOld()
+	}
+	r.seat.Heard(standing)
+}
+
+// Knows reports whether a device is a member or a voter, as far as this one knows.
+func (r *Router) Knows(d ids.Device) bool { return r.Replica.State().Admits(d) || r.IsStorage(d) }

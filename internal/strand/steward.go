@@ -1,0 +1,129 @@
+package strand
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/follow"
+	"github.com/strandline/strandline/internal/join"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/role"
+	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/voting"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// steward makes the device what package role says that it should be. Any change kicks it, and it makes one at a time.
+type steward struct {
+	*local.Strand
+	roles     *roles
+	seat      *voting.Seat
+	copier    *follow.Copier
+	reader    *txn.Reader
+	submitter *txn.Submitter
+	remote    *txn.RemoteClient
+	joiner    *join.Joiner
+	circle    *circle
+	histories *histories
+
+	// running says which tasks are being performed.
+	running     [role.Tasks]atomic.Bool
+	handingOver atomic.Bool
+}
+
+// adjust brings everything in line with the replica and the membership.
+func (s *steward) adjust() {
+	if s.roles.lock.TryLock() { // whoever holds it kicks the steward afterwards
+		if s.Context().Err() == nil {
+			s.roles.change()
+		}
+		s.roles.lock.Unlock()
+	}
+	if s.Context().Err() != nil {
+		return
+	}
+	s.circle.update()
+	if _, todo := role.Next(s.Facts()); todo != role.None {
+		s.Chore(&s.running[todo], func(ctx context.Context) error { return s.perform(ctx, todo) })
+	} else if !s.Removed() && s.mayHandToHosts(s.Replica.State()) {
+		s.Chore(&s.handingOver, s.handToHosts)
+	}
+}
+
+func (s *steward) perform(ctx context.Context, todo role.Task) error {
+	switch todo {
+	case role.Redeem:
+		return s.joiner.Resume(ctx)
+	case role.Copy:
+		return s.copyPages(ctx)
+	case role.Outline:
+		return s.remote.RenewOutline(ctx)
+	case role.Verify:
+		return s.verify(ctx)
+	case role.TakeSeat:
+		return s.takeSeat(ctx)
+	default:
+		return nil
+	}
+}
+
+// verify catches up with the quorum, which a restored or copied disk must do before it answers anything.
+func (s *steward) verify(ctx context.Context) error {
+	s.seat.Reclaim(ctx)
+	_, err := s.reader.CatchUp(ctx)
+	return err
+}
+
+// copyPages brings the replica up to a voter's, by pages or by the log. Meanwhile it stays readable,
+// and the device neither votes nor follows.
+func (s *steward) copyPages(ctx context.Context) error {
+	s.roles.lock.Lock()
+	defer s.roles.lock.Unlock()
+	if next, _ := role.Next(s.Facts()); next != role.Copying {
+		return nil
+	}
+	s.roles.drop()
+	s.Device.Metrics.Copies.Inc()
+	if err := s.histories.leave(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.roles.stopCopy.Store(&cancel)
+	go func() {
+		_ = s.Replica.Advanced().Until(ctx, func() bool { return s.Removed() || s.Replica.MustAbandon() }) // either way the copy is over
+		cancel()
+	}()
+	floor, err := s.floorAfterNoCopy(ctx)
+	if err != nil {
+		return err
+	}
+	return s.copier.FromVoters(ctx, floor)
+}
+
+// takeSeat has the device added to the Raft group.
+func (s *steward) takeSeat(ctx context.Context) error {
+	op, err := s.seat.Announcement(ctx)
+	if op == nil {
+		return err
+	}
+	receipt, err := s.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
+	if err != nil {
+		return err
+	}
+	return s.reader.WaitApplied(ctx, receipt.Index)
+}
+
+// floorAfterNoCopy returns the least log index for the first copy of a device that has kept none, and otherwise 0.
+// That is a read index, so the copy is no older than any that the device once showed, and can be read once it is whole.
+func (s *steward) floorAfterNoCopy(ctx context.Context) (uint64, error) {
+	if s.Replica.State().Roster != nil || s.Outline() == nil {
+		return 0, nil
+	}
+	disk := s.Device.Witness.Disk()
+	index, err := s.reader.ReadIndex(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return index, s.Remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
+}

@@ -1,0 +1,80 @@
+package strand
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
+)
+
+// salvageNotice is how long the status tells of damage that may have cost queued writes.
+const salvageNotice = 30 * 24 * time.Hour
+
+func (s *Strand) warnings(status Status) (warnings []string) {
+	warn := func(when bool, format string, args ...any) {
+		if when && !status.Removed {
+			warnings = append(warnings, fmt.Sprintf(format, args...))
+		}
+	}
+	state, m, voters := s.local.Replica.State(), s.local.Membership(), len(status.Storage)
+	warn(voters < 3, "storage is too thin: with fewer than three storage devices, commits stop whenever one is away. "+
+		"Add hosts, or invite devices that stay on with the storage capability")
+	warn(len(m.GetRelays()) == 0, "the strand has no relay, so other devices can't find it. Add one with `strandline relays`")
+	warn(state.Roster != nil && !s.local.Verified(), "this device's data may have been restored or copied, so it neither answers nor votes "+
+		"until it has caught up with a majority of the storage members, or all of them are running. "+
+		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
+	warn(s.seat.Unwitnessed(), "this device has restarted, and no relay within reach can show that its disk is not an old one. It votes once "+
+		"its relays answer, or all the storage members are running. If both are gone for good, an admin can run `strandline recover`")
+	if cause := s.seat.Failure(); cause != nil {
+		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
+	}
+	warn(state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Storage && !state.Seat(s.local.Facts().Seat()).GetVoting(),
+		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
+	warn(m.GetNoCopy() && s.local.KnownState().Roster != nil && s.local.KnownState().Roster.Devices[s.local.Device.Self].Storage,
+		"this device is meant to store the strand, but keeps no copy. Fetch one with `strandline copy`")
+	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
+	warn(s.local.Device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
+		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))
+	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
+	warn(s.local.Device.Disk.FullFor(status.Bytes), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
+	warn(s.local.Device.Quota.Over(s.local.ID), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
+		"Raise --host-bytes, or have the strand use another host")
+	for _, warning := range append(s.circle.presence.Warnings(), s.histories.warnings()...) {
+		warn(true, "%s", warning)
+	}
+	return warnings
+}
+
+// roomWarnings tells of a copy that doesn't fit here, and of voters that have lately said that they have little or no room left.
+func (s *Strand) roomWarnings() (warnings []string) {
+	if copying := s.copier.Progress(); copying != nil && copying.NoRoom != nil {
+		warnings = append(warnings, fmt.Sprintf("this device's copy can't be brought up to date: %v. Make room, or go on without a copy", copying.NoRoom))
+	}
+	head, err := s.local.Replica.Head()
+	if err != nil {
+		return warnings
+	}
+	defer head.Release()
+	size, answers := head.Count(), s.local.Courier.Vouched()
+	used := size - engine.FreePages(head)
+	for _, voter := range slices.SortedFunc(maps.Keys(answers), ids.Device.Compare) {
+		room := answers[voter].GetRoomPages()
+		switch {
+		case room == 0:
+		case size > room && !answers[voter].GetVoting():
+			warnings = append(warnings, fmt.Sprintf("the strand has outgrown storage device %s, which has room for %s and takes no more commits. "+
+				"Ask its owner for more room, or replace it", voter.Short(), megabytes(room)))
+		case used > max(room, size)/5*4:
+			warnings = append(warnings, fmt.Sprintf("storage device %s is nearly full: the strand uses %s, and its quota or disk has room for %s. "+
+				"Writes that add data are refused once a majority is full: delete something, ask its owner for more room, or replace it",
+				voter.Short(), megabytes(used), megabytes(room)))
+		}
+	}
+	return warnings
+}
+
+func megabytes(count uint32) string { return fmt.Sprintf("%.1f MB", float64(count)*pages.Size/1e6) }

@@ -1,0 +1,39 @@
+package voting
+
+import (
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// ReceiveSubmit passes transactions to the sequencer, or refuses them.
+func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
+	switch q := s.sequencer.Load(); {
+	case len(m.GetTransactions()) > sequencer.MaxWindow:
+	case q == nil:
+		sequencer.Refuse(s.Send, from, m, sequencer.ErrNotLeading)
+	case s.Replica.Full():
+		sequencer.Refuse(s.Send, from, m, failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full"))
+	default:
+		s.scheduleBacklog(from, m)
+		q.Submit(from, m)
+	}
+}
+
+// ReceiveCheck tells a device whose verdicts are overdue whether to wait, or which transactions to send again.
+func (s *Seat) ReceiveCheck(from ids.Device, m *wire.Check) {
+	q := s.sequencer.Load()
+	if q == nil {
+		sequencer.NotLeading(s.Send, from)
+		return
+	}
+	if q.Busy() || s.Device.Network.Unsent(from, link.Steady) > wire.MaxUrgentBytes {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Busy: true}}})
+	}
+	if missing := q.Missing(from, m); len(missing) > 0 {
+		// This lane keeps the answer behind any large verdict that is still on its way.
+		s.Send(from, link.Steady, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Verdicts: missing}}})
+	}
+}

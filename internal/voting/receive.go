@@ -1,0 +1,61 @@
+package voting
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+// ReceivePeer takes a message from one storage member to another.
+func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
+	if !s.IsStorage(from) {
+		s.ProbeSoon() // it may have become a voter while this device was away
+		if s.Replica.State().Roster == nil {
+			// A restart has cut the way back short, and the voters that this device knows may all be gone.
+			s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+		}
+		return
+	}
+	if s.Device.Witness.Check(from, m.GetStamp()) == witness.RolledBack {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_StaleDisk{StaleDisk: &wire.StaleDisk{Run: m.GetStamp().GetRun()}}})
+		return
+	}
+	if v := s.voter.Load(); v != nil {
+		v.receive(from, m)
+	} else if len(m.GetRaft()) > 0 {
+		s.expected() // the feed has the entry that gives this device its seat, or takes it away
+	} else if m.GetPing() {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.Device.Witness.Stamp()}}})
+	}
+}
+
+const confirmSeatEvery = time.Minute
+
+// Confirm has an idle voter check that it still is one, when a subscriber asks whether anything is new.
+// If it slept through its own removal, nobody else would ever tell either of them.
+func (s *Seat) Confirm(from ids.Device, m *wire.Follow) {
+	v := s.voter.Load()
+	if v == nil || !m.GetAsk() || !s.Replica.State().Admits(from) || v.group.Status().Awake {
+		return
+	}
+	if period := time.Now().Truncate(confirmSeatEvery).Unix(); v.confirmed.Swap(period) != period {
+		s.ProbeSoon()
+	}
+}
+
+// Heard acts on another voter's answer to a probe, if that shows that this one has been left behind.
+func (s *Seat) Heard(standing *wire.Standing) {
+	v := s.voter.Load()
+	switch {
+	case v == nil || standing.GetApplied() <= s.Replica.State().Index:
+	case slices.Contains(standing.GetSeats(), v.seat):
+		v.group.Wake()
+	default:
+		// The group has let this seat go, and so has stopped sending it the entry that says so.
+		v.stop(halt{unseated: true})
+	}
+}

@@ -1,0 +1,194 @@
+package voting
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/consensus"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+// voter is one spell of voting. It is the host of the Raft group.
+type voter struct {
+	*Seat
+	group     *consensus.Group
+	seat      uint64
+	disk      uint64
+	halted    atomic.Pointer[halt]
+	oversized sequencer.Oversized
+	rooms     quota.Rooms
+	// distance is the round trip to this device's relay, as of the second in measured.
+	distance atomic.Int64
+	measured atomic.Int64
+	// confirmed is the period in which the voter last checked that it still is one.
+	confirmed atomic.Int64
+	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
+	shortages rate.Sometimes
+}
+
+// meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
+const meteredHandicap = time.Second
+
+// witnessedLog raises the node's counter whenever a vote or an entry has become durable.
+type witnessedLog struct {
+	*replica.Log
+	witness *witness.Witness
+}
+
+func (l witnessedLog) SyncWithin(d time.Duration) error {
+	defer l.witness.Worked()
+	return l.Log.SyncWithin(d)
+}
+
+func (v *voter) stop(h halt) {
+	v.halted.CompareAndSwap(nil, &h)
+	v.Changed()
+}
+
+// Halt implements [consensus.Host].
+func (v *voter) Halt(why consensus.Trouble, err error) { v.stop(halt{trouble: why, err: err}) }
+
+// Send is Post for a message that has no deadline.
+func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
+	v.Post(consensus.Message{To: to, Lane: lane, Peer: m})
+}
+
+// Post implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
+func (v *voter) Post(out consensus.Message) {
+	m := out.Peer
+	v.tellRoom(out.To, m)
+	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
+		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
+	}
+	if m.Stamp = v.Device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
+		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
+		v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how)
+	}
+}
+
+// receive takes another storage member's message. Raft compares only terms, which a voter that was rolled back
+// unnoticed can have given to two leaders. So a follower also compares its pages with its leader's.
+func (v *voter) receive(from ids.Device, m *wire.Peer) {
+	v.hearRoom(from, m)
+	v.group.Receive(from, m)
+	if m.GetApplied() != 0 && v.group.Status().Leader == from {
+		v.Replica.Expect(m.GetApplied(), pages.Checksum(m.GetChecksum()))
+	}
+}
+
+// Apply implements [consensus.Host].
+func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
+	if err := v.Replica.Apply(entries); err != nil {
+		return nil, err
+	}
+	if q := v.sequencer.Load(); q != nil {
+		q.Applied()
+	}
+	v.applied()
+	v.Device.Metrics.Entries.Add(float64(len(entries)))
+	return v.Replica.State().Config, nil
+}
+
+// Lead implements [consensus.Host].
+func (v *voter) Lead(t consensus.Tenure) {
+	v.sequencer.Store(sequencer.New(sequencer.Options{
+		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores,
+		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
+		Abandon:   func() { v.group.Abandon(t) },
+		Short:     v.short,
+		Room:      v,
+		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+	}))
+	v.Device.Metrics.Tenures.Inc()
+	v.Go(v.answerAskers)
+}
+
+// short lets another voter try a transaction that this one can't run.
+func (v *voter) short(cause error) {
+	v.shortages.Do(func() {
+		v.Log.Warn("a transaction was refused for want of room or memory", "cause", cause)
+		v.Go(func() { v.group.Resign() })
+	})
+}
+
+// Yield implements [consensus.Host].
+func (v *voter) Yield() {
+	if q := v.sequencer.Swap(nil); q != nil {
+		q.Stop()
+		v.GoCleanUp(q.Wait)
+	}
+}
+
+// Lonely implements [consensus.Host]. The group may have moved on without this seat.
+func (v *voter) Lonely() {
+	v.leaderless.Store(true)
+	go v.ProbeSoon()
+}
+
+// Distance implements [consensus.Host].
+func (v *voter) Distance() time.Duration {
+	if now := time.Now().Unix(); v.measured.Swap(now) != now {
+		var nearest time.Duration
+		for _, relay := range v.Device.Network.Relays(v.ID) {
+			if relay.Reserved && relay.RoundTrip > 0 && (nearest == 0 || relay.RoundTrip < nearest) {
+				nearest = relay.RoundTrip
+			}
+		}
+		// A relay is seldom timed, so its figure may date from an overload. No path through it can be shorter.
+		var longest time.Duration
+		for _, other := range v.otherVoters() {
+			longest = max(longest, v.Device.Network.Delay(other))
+		}
+		if longest > 0 {
+			nearest = min(nearest, longest)
+		}
+		if v.Device.Metered.Load() {
+			nearest += meteredHandicap
+		}
+		v.distance.Store(int64(nearest))
+	}
+	return time.Duration(v.distance.Load())
+}
+
+// DiskFull implements [consensus.Host].
+func (v *voter) DiskFull() bool { return v.Replica.Full() }
+
+// Cramped implements [consensus.Host].
+func (v *voter) Cramped(d ids.Device) bool { return v.rooms.Of(d) <= v.Replica.Pages().Count() }
+
+func (s *Seat) votersTime() (earliest, latest time.Time) {
+	return s.Device.Witness.Time(s.otherVoters())
+}
+
+// soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
+func (s *Seat) soleClock(leadsSince uint64) func() roster.SoleClock {
+	return func() (c roster.SoleClock) {
+		if len(s.otherVoters()) > 0 {
+			return c
+		}
+		c.Steady, c.LeadsSince = s.Device.Witness.SteadyTime(), leadsSince
+		for _, relay := range s.Device.Network.Relays(s.ID) {
+			if !relay.Time.IsZero() {
+				c.Relays = append(c.Relays, relay.Time)
+			}
+		}
+		return c
+	}
+}
+
+func (s *Seat) otherVoters() []ids.Device {
+	return slices.DeleteFunc(council.Devices(s.Replica.State().Council()), func(d ids.Device) bool { return d == s.Device.Self })
+}
