@@ -31,6 +31,9 @@ type Device struct {
 	Now     func() time.Time
 	Logger  *slog.Logger
 	Metrics *Metrics
+	// Recalls paces the read indexes that stale reads ask for after a crash. Each may need an election, and a scan of all
+	// a server's strands would otherwise put thousands of those ahead of the ones that commits wait for.
+	Recalls *task.Turns[ids.Strand]
 	// Call sends one request and waits for its reply. Only a remote read is promised anything.
 	Call func(ctx context.Context, to ids.Device, lane link.Lane, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
 
@@ -38,6 +41,9 @@ type Device struct {
 	// NetworkChanged is broadcast after either of those has changed.
 	NetworkChanged task.Signal
 }
+
+// MaxRecalls is half of the elections that a node runs at once.
+const MaxRecalls = 16
 
 // Promise tells a caller to expect its reply, or another promise, within a time.
 type Promise func(within time.Duration)

@@ -114,6 +114,7 @@ func Open(c Config) (*Node, error) {
 		Device: local.Device{
 			Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
 			Now: c.Now, Logger: c.Logger, Metrics: local.NewMetrics(c.Metrics), Call: n.call, Quota: startQuota(c.Host, disk.Size()),
+			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
 		},
 		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores))}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
 	}

@@ -33,35 +33,67 @@ func (c *cluster) storeEverywhere(name string) {
 	c.eventually("all vote", func() bool { return len(s.Status().Storage) == len(c.devices) })
 }
 
+const idleStrands = 80
+
+// restartedServers makes many strands on three servers, and crashes each of those. It returns the strands on one.
+func (c *cluster) restartedServers() (strands []*strand.Strand) {
+	var all sync.WaitGroup
+	for i := range idleStrands {
+		all.Go(func() { c.storeEverywhere(fmt.Sprint("s", i)) })
+		time.Sleep(50 * time.Millisecond)
+	}
+	all.Wait()
+	time.Sleep(time.Minute)
+	for _, d := range c.devices {
+		d.crash()
+		d.start()
+		time.Sleep(30 * time.Second)
+	}
+	for i := range idleStrands {
+		s, err := c.devices[1].node.Strand(fmt.Sprint("s", i))
+		c.must(err)
+		strands = append(strands, s)
+	}
+	return strands
+}
+
 // Every strand needs an election, and those are slow, so each search for a leader takes several rounds.
 func TestRestartedServersCommitABurstIntoManyIdleStrands(t *testing.T) {
-	const strands = 80
 	run(t, 3, 0, func(c *cluster) {
-		var all sync.WaitGroup
-		for i := range strands {
-			all.Go(func() { c.storeEverywhere(fmt.Sprint("s", i)) })
-			time.Sleep(50 * time.Millisecond)
-		}
-		all.Wait()
-		time.Sleep(time.Minute)
-		for _, d := range c.devices {
-			d.crash()
-			d.start()
-			time.Sleep(30 * time.Second)
-		}
-		began, server := time.Now(), c.devices[1]
+		strands, began := c.restartedServers(), time.Now()
 		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 			return oneWay, len(envelopeOf(message).GetPeer().GetRaft()) > 0 && time.Since(began) < 1500*time.Millisecond
 		})
-		for i := range strands {
-			s, err := server.node.Strand(fmt.Sprint("s", i))
-			c.must(err)
+		var all sync.WaitGroup
+		for i, s := range strands {
 			all.Go(func() {
-				if _, err := s.Submit(c.Context(), strand.Request{Program: server.program("SELECT 1")}); err != nil {
+				if _, err := s.Submit(c.Context(), strand.Request{Program: c.devices[1].program("SELECT 1")}); err != nil {
 					t.Errorf("strand %d: %v", i, err)
 				}
 			})
 		}
 		all.Wait()
+	})
+}
+
+func TestStaleReadsAfterACrashPutNoElectionsAheadOfACommit(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		strands := c.restartedServers()
+		commit := func(s *strand.Strand) time.Duration {
+			began := time.Now()
+			_, err := s.Submit(c.Context(), strand.Request{Program: c.devices[1].program("SELECT 1")})
+			c.must(err)
+			return time.Since(began)
+		}
+		alone := commit(strands[0])
+		for _, s := range strands[2:] {
+			reading, err := s.Read(c.Context(), strand.Stale)
+			c.must(err)
+			reading.Release()
+		}
+		time.Sleep(oneWay / 2)
+		if behind := commit(strands[1]); behind > alone+oneWay {
+			t.Errorf("a commit took %v, and %v with no reads before it", behind, alone)
+		}
 	})
 }

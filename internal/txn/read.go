@@ -234,7 +234,13 @@ func (r *Reader) checkReadIndex(before *replica.State, claim *wire.Standing) {
 func (r *Reader) recallOwnCommits() {
 	if r.Own.Forgetful() {
 		r.Chore(&r.recalling, func(ctx context.Context) error {
-			_, _ = r.readIndex(ctx)
+			_ = r.Device.Recalls.Do(ctx, r.ID, func() error {
+				if !r.Own.Forgetful() {
+					return nil // a fresh read has asked meanwhile
+				}
+				_, err := r.readIndex(ctx)
+				return err
+			})
 			return nil
 		})
 	}
