@@ -75,8 +75,12 @@ func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) {
 	if len(r.Relays) == 0 {
 		return invite.Link{}, failure.New(ErrInvalid, "nobody could find the strand, as it has no relay: add one with `strandline relays %s add ADDRESS`", s.Name())
 	}
-	relays := relay.Hints(r.Relays, s.strand().Status().Storage, linkRelays)
-	return invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: relays, View: s.strand().View()}, nil
+	voters := s.strand().Status().Storage
+	l := invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: relay.Hints(r.Relays, voters, linkRelays), View: s.strand().View()}
+	if self := s.strand().node.Device(); r.MayRecover(self) && !slices.Contains(voters, self) {
+		l.Admin = self
+	}
+	return l, nil
 }
 
 func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {

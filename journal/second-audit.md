@@ -64,9 +64,6 @@ The transport's durations are now one table of 34. The other 217 are spread over
 
 | Caveat | Design |
 |---|---|
-| An emptied device that doesn't vote may have to join anew | Keep its ticket at the relays, sealed under its own key |
-| A rollback with no witness loses commits | After a restart, wait for all voters or a relay's mark, which costs availability |
-| After a `chown`, stale reads wait for a majority | A mark for devices that don't vote, too |
 | A rejected large write's bytes reach members | Stage them under a key that only the commit reveals, which loses the delta's copies |
 
 ## The worst weaknesses that remain
@@ -74,4 +71,5 @@ The transport's durations are now one table of 34. The other 217 are spread over
 1. The device judges more and more: quorums, final refusals, which history is true. The three worst wrong answers were on its side, and random faults found none of them.
 2. `strand.Strand` still knows every role, and has grown. Its state is separate atomics, whose consistency rests on the order of stores.
 3. A transaction can run in five ways: locally, after a wait for its own writes, in a chain, speculatively, or on a voter. Validation keeps commits right, but what a read-only one is shown rests on each way's own code.
-4. A voter's floor, once set by a roll call, is never lowered. One that goes back to an earlier history would, by our reading, refuse every vote there. This was not tested.
+
+A fourth, that a voter's floor was never lowered, proved true and is [fixed](last-caveats.md).

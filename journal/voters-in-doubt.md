@@ -57,5 +57,7 @@ Two more false alarms came from the simulation, once it had repeated recoveries 
 
 ## What stays undetectable
 
+[Later work](last-caveats.md) narrowed this: marks are on the relays' disks, and a voter with none waits.
+
 A rollback that leaves file identity alone, when no relay and no voter that saw later work can be reached. The voter then receives exactly what one that merely restarted would. If it helps to elect a leader
 that lacks a commit, the voters that held it see the contradiction in the leader's first append. They copy afresh and keep their seats, or three running voters would have no majority.

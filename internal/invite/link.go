@@ -36,6 +36,8 @@ type Link struct {
 	Relays []string
 	// View is opaque here. It names the voters when the link was made.
 	View []byte
+	// Admin is the device that made the link, if it could recover the strand and is not among those. Otherwise it is zero.
+	Admin ids.Device
 }
 
 // PublicKey is what the strand knows of the link.
@@ -60,7 +62,11 @@ func SecretOf(key ed25519.PublicKey) [32]byte {
 
 // String is the link as it is handed over. It leaves out any relay whose address is malformed.
 func (l Link) String() string {
-	return l.encode(linkPrefix, &invitepb.Link{Seed: l.Key.Seed(), Caps: strings.ToValidUTF8(l.Caps, ""), Expires: l.Expires.Unix()})
+	m := &invitepb.Link{Seed: l.Key.Seed(), Caps: strings.ToValidUTF8(l.Caps, ""), Expires: l.Expires.Unix()}
+	if !l.Admin.IsZero() {
+		m.Admin = l.Admin[:]
+	}
+	return l.encode(linkPrefix, m)
 }
 
 // Address is the link without its key. It says where the strand is, and admits nobody.
@@ -115,6 +121,7 @@ func parse(prefix, text string) (*Link, error) {
 		return nil, errMalformed
 	}
 	l := &Link{Strand: strand, Name: m.Name, Caps: m.Caps, Expires: time.Unix(m.Expires, 0).UTC(), View: m.View}
+	l.Admin, _ = ids.DeviceFrom(m.Admin) // most links have none
 	if len(m.Seed) == ed25519.SeedSize {
 		l.Key = ed25519.NewKeyFromSeed(m.Seed)
 	}

@@ -100,7 +100,23 @@ func TestALinkOutlivesARecoveryByAVoter(t *testing.T) {
 	})
 }
 
-// A link names voters and no admins, so its holder can't tell this recovery from a false one.
+func TestALinkOutlivesARecoveryByTheAdminWhoMadeIt(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, phone := c.join("admin"), c.newDevice()
+		l := admin.invite("write")
+		l.Admin = admin.id
+		admin.wantCount(strand.Fresh, 0)
+		c.devices[0].crash()
+		time.Sleep(time.Minute)
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		_, err = phone.node.Join(c.Context(), l, phone.name)
+		c.must(err)
+		phone.mustExec(increment)
+	})
+}
+
+// This link doesn't name the admin, so its holder can't tell the recovery from a false one.
 func TestALinkFromBeforeARecoveryByANonVoterIsRefusedAtOnce(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin, phone := c.join("admin"), c.newDevice()

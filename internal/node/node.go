@@ -79,6 +79,8 @@ type Node struct {
 	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
 	inbox   inbox
 	backlog atomic.Int64
+	// rerouted says that the node's own tickets may be out of date.
+	rerouted chan struct{}
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
 	// addressSalt is empty until the host address has been renewed.
@@ -106,7 +108,7 @@ func Open(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: c, ready: make(chan struct{}), calls: newCalls(),
+		config: c, ready: make(chan struct{}), rerouted: make(chan struct{}, 1), calls: newCalls(),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -122,6 +124,7 @@ func Open(c Config) (*Node, error) {
 		n.spawn(n.mendRelays)
 		n.spawn(func() { n.device.Witness.KeepTime(n.ctx, n.device.Awake) })
 	})
+	n.device.Rerouted = func() { task.Notify(n.rerouted) }
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()
@@ -164,6 +167,7 @@ func (n *Node) start() (err error) {
 	}
 	d.Witness.Start(d.Network, d.Awake)
 	close(n.ready)
+	n.spawn(n.keepTickets)
 	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})
 	return nil

@@ -153,3 +153,38 @@ func TestAnyFellowMemberShowsAnEmptiedDeviceAStrandThatItOnlyFollows(t *testing.
 		c.converge(3, laptop)
 	})
 }
+
+// The voters have long stopped feeding it, and it has never signed the recovery.
+func TestAnEmptiedPhoneFindsItsStrandsAtItsOwnRelays(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		admin, phone := c.join("admin"), c.join("write")
+		phone.stop()
+		phone.adapt = c.devices[0].adapt
+		phone.start()
+		c.devices[0].crash()
+		time.Sleep(time.Minute)
+		_, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		phone.awaitFresh(0)
+		time.Sleep(time.Minute)
+
+		phone.empty()
+		for range 3 {
+			admin.mustExec(increment)
+			time.Sleep(time.Minute)
+		}
+		phone.start()
+		c.eventually("the strand", func() bool { return len(phone.node.Strands()) == 1 })
+		phone.awaitFresh(3)
+		phone.mustExec(increment)
+
+		c.must(phone.node.Forget(phone.strand()))
+		time.Sleep(time.Minute)
+		phone.empty()
+		admin.stop()
+		phone.start()
+		if time.Sleep(time.Minute); len(phone.node.Strands()) > 0 {
+			c.Fatal("a strand that was forgotten came back")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -57,9 +58,11 @@ func (a *Arbiter) later(chain []*wire.Council) (Move, bool) {
 // judge returns the move that a chain calls for, going by what the device knows now.
 func (a *Arbiter) judge(chain []*wire.Council) (m Move, ok bool) {
 	state := a.State()
-	// A device with no roster knows no admins, and takes a voter's word.
+	// A device with no roster takes a voter's word, or that of the admin who invited it. If that one has since been
+	// removed, so has the invitation, and the device had no true history to join.
+	l, _ := invite.Parse(a.Membership().GetLink()) // a device that has its roster has no link
 	mayRecover := func(d ids.Device, votes bool) bool {
-		return MayRecover(state.Roster, d) || state.Roster == nil && votes
+		return MayRecover(state.Roster, d) || state.Roster == nil && (votes || d == l.Admin && !d.IsZero())
 	}
 	m.From = a.Voters.Voters()
 	m.Steps = council.Proved(a.Strand, m.From, chain, mayRecover)

@@ -64,7 +64,7 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 			return false
 		}
 		fresh.expires = now.Add(LastingLifetime).Unix()
-		b.lasting.add(place{publisher, f.Tag})
+		b.lasting.add(place{publisher, f.Tag}, fresh.cost())
 	}
 	if present := b.entries[f.Tag]; len(present) == MaxPerTag {
 		oldest := present[0].publisher
@@ -112,7 +112,7 @@ func (b *Board) remove(tag Tag, unwanted func(entry) bool) {
 		}
 		b.charge(e.publisher, -e.cost())
 		if tag.lasts() {
-			b.lasting.drop(place{e.publisher, tag})
+			b.lasting.drop(place{e.publisher, tag}, e.cost())
 		}
 		return true
 	})

@@ -12,17 +12,19 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 )
 
-// A lasting record is evidence that its publisher leaves for its own later self, which may return after months or with
+// A lasting record is one that its publisher leaves for its own later self, which may return after months or with
 // a wrong clock. Its tag never changes, and a relay keeps it on disk. It is small, and a device has only a few.
 const (
 	// LastingLifetime is how long a relay keeps a lasting record that isn't renewed.
 	LastingLifetime = 400 * 24 * time.Hour
+	// MaxLastingRecord is the size of the largest lasting record in bytes.
+	MaxLastingRecord = 8 << 10
 
 	// lastingPrefix starts the secret and the tag of a lasting record.
 	lastingPrefix       = "lasts:"
-	maxLastingSealed    = 256
+	maxLastingSealed    = MaxLastingRecord + MaxSealed - MaxRecord
 	lastingPerPublisher = 8
-	maxLasting          = 250_000
+	lastingBytes        = boardBytes / 4
 )
 
 // Lasting returns the secret under which a record is a lasting one.
@@ -38,7 +40,7 @@ func (t Tag) lasts() bool    { return bytes.HasPrefix(t[:], []byte(lastingPrefix
 type lasting struct {
 	// tags holds each publisher's, oldest first.
 	tags  map[ids.Device][]Tag
-	count int
+	bytes int
 	// unsaved are those that have been filed or removed since the last call of Changes.
 	unsaved map[place]struct{}
 }
@@ -48,18 +50,18 @@ type place struct {
 	tag       Tag
 }
 
-func (l *lasting) add(p place) {
+func (l *lasting) add(p place, cost int) {
 	l.tags[p.publisher], l.unsaved[p] = append(l.tags[p.publisher], p.tag), struct{}{}
-	l.count++
+	l.bytes += cost
 }
 
-func (l *lasting) drop(p place) {
+func (l *lasting) drop(p place, cost int) {
 	l.tags[p.publisher] = slices.DeleteFunc(l.tags[p.publisher], func(t Tag) bool { return t == p.tag })
 	if len(l.tags[p.publisher]) == 0 {
 		delete(l.tags, p.publisher)
 	}
 	l.unsaved[p] = struct{}{}
-	l.count--
+	l.bytes -= cost
 }
 
 // makeRoomToLast reports whether a lasting record may be filed. It displaces its publisher's oldest if need be.
@@ -70,7 +72,7 @@ func (b *Board) makeRoomToLast(e entry) bool {
 	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher {
 		b.remove(own[0], func(old entry) bool { return old.publisher == e.publisher })
 	}
-	return b.lasting.count < maxLasting
+	return b.lasting.bytes+e.cost() <= lastingBytes
 }
 
 // Changes returns what has happened to the lasting records since the last call, for [Board.Restore].

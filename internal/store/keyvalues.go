@@ -38,8 +38,11 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	if err := checkFormat(f); err != nil {
 		return nil, err
 	}
-	err := ErrDamaged
-	if !f.has(damageFlag) {
+	var err error
+	if kv.seal.lastStop, err = takeLastStop(f); err != nil {
+		return nil, err
+	}
+	if err = ErrDamaged; !f.has(damageFlag) {
 		err = kv.open()
 	}
 	if errors.Is(err, ErrDamaged) {

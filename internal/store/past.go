@@ -12,6 +12,7 @@ const (
 	// Unchanged means that the id is still the folder's.
 	Unchanged Change = iota
 	// Touched means that these are the same files, with other times. A chown does that, and so does a restore in place.
+	// After a stop in good order, [lastStop] may tell which it was.
 	Touched
 	// Copied means that these are other files, so the originals may still be in use.
 	Copied
@@ -58,14 +59,9 @@ func (p past) encode() []byte {
 	return b
 }
 
-// end records that the folder has lost an id, and now consists of the given files.
-func (p *past) end(id, files uint64) Change {
-	change := Copied
-	if files != 0 && files == p.files {
-		change = Touched
-	}
+// end records that the folder has lost an id.
+func (p *past) end(id uint64, change Change) {
 	p.former = append(p.former[max(len(p.former)-maxPast+1, 0):], formerID{id, change})
-	return change
 }
 
 // ChangeSince returns the most doubtful thing that has happened to the folder since it had a disk id.

@@ -49,11 +49,12 @@ type seal struct {
 	folder folder
 	device ids.Device
 	id     uint64
-	intact bool // id is on disk
+	intact bool // id and the present fingerprint are on disk
 	pulse  pulse
 	past   past
 	// copiedFrom is the id that the folder had until this start found it copied.
 	copiedFrom uint64
+	lastStop   lastStop
 }
 
 // sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
@@ -93,9 +94,8 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	case changed && missing != nil:
 		broken = "it was restored in part, or copied while in use"
 	case changed:
-		broken, s.past = "its files' owner, mode or links changed, or it was restored in place", decodePast(history)
-		if former := binary.LittleEndian.Uint64(record); s.past.end(former, files) == Copied {
-			broken, s.copiedFrom = "it was copied or restored", former
+		if broken = s.explain(binary.LittleEndian.Uint64(record), decodePast(history), files, commits); broken == "" {
+			return commits, "", nil
 		}
 	case missing != nil:
 		return 0, "", missing
@@ -107,6 +107,27 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	}
 	s.id = ids.Nonce()
 	return commits, broken, nil
+}
+
+// explain says why a folder with all its synced writes, but a changed seal, loses its former id. It returns "" if it keeps it.
+func (s *seal) explain(former uint64, history past, files, commits uint64) (broken string) {
+	change := Copied
+	if files != 0 && files == history.files {
+		change = s.lastStop.judge(former, commits)
+	}
+	switch s.past = history; change {
+	case Unchanged:
+		s.id = former
+		return ""
+	case Touched:
+		broken = "its files' owner, mode or links changed, or it was restored in place"
+	case Copied:
+		broken, s.copiedFrom = "it was copied or restored", former
+	case Replaced:
+		broken = "an older backup was restored in place"
+	}
+	s.past.end(former, change)
+	return broken
 }
 
 // fingerprint sums up everything about the two files that must not change, and apart from that, which files they are.
@@ -161,6 +182,6 @@ func (s *seal) renew(db *pebble.DB) error {
 
 // destroy makes the next check give a new disk id.
 func (s *seal) destroy() error {
-	s.id, s.intact, s.past, s.copiedFrom = 0, false, past{}, 0
+	s.id, s.intact, s.past, s.copiedFrom, s.lastStop = 0, false, past{}, 0, lastStop{}
 	return errors.Join(s.folder.remove(sealFile), s.folder.remove(pulseFile))
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // skipUnchanged restores as rsync does, touching only the files that differ.
@@ -40,20 +42,12 @@ func TestDiskIDNoticesRestores(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			home := t.TempDir()
-			run := func(script string) {
-				time.Sleep(20 * time.Millisecond) // file times tick coarsely
-				command := exec.Command("sh", "-ec", script)
-				command.Dir = home
-				if output, err := command.CombinedOutput(); err != nil {
-					t.Fatalf("%v: %s", err, output)
-				}
-			}
 			s := open(t, filepath.Join(home, "data"), Options{})
 			ok(t, put(s, "vote", "old"))
-			run("cp -Rp data backup")
+			runIn(t, home, "cp -Rp data backup")
 			ok(t, put(s, "vote", "new"))
 			ok(t, s.Close())
-			run(test.script)
+			runIn(t, home, "rm data/stopped; "+test.script) // as after a crash
 
 			after := open(t, filepath.Join(home, "data"), Options{})
 			change := after.ChangeSince(s.DiskID())
@@ -66,5 +60,56 @@ func TestDiskIDNoticesRestores(t *testing.T) {
 				t.Error("the next restart changed the disk id")
 			}
 		})
+	}
+}
+
+func TestAfterAStopInGoodOrderAChownIsToldFromARestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		script string
+		want   Change
+	}{
+		"given to its owner":               {`chown -R "$(id -u)" data && chmod -R g+rX data`, Unchanged},
+		"linked by a backup":               {"mkdir links && ln data/seal data/pulse data/stopped links", Unchanged},
+		"overwritten with the same":        {"cp -Rp data same && cp -Rp same/. data", Unchanged},
+		"overwritten with an earlier stop": {"cp -Rp earlier/. data", Replaced},
+		"overwritten with a running one":   {"cp -Rp running/. data", Replaced},
+		"synced with an earlier stop":      {"cp -Rp earlier backup; REPLACE=true; " + skipUnchanged + "; chmod g+r seal", Replaced},
+		"copied":                           {"cp -Rp data copy && rm -r data && mv copy data", Copied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			home := t.TempDir()
+			dir := filepath.Join(home, "data")
+			s := open(t, dir, Options{})
+			if sealed, err := identify(vfs.Default, filepath.Join(dir, sealFile)); err != nil || sealed.Born == 0 {
+				t.Skip("this file system keeps no birth times")
+			}
+			ok(t, put(s, "vote", "old"))
+			ok(t, s.Close())
+			runIn(t, home, "cp -Rp data earlier")
+			s = open(t, dir, Options{})
+			runIn(t, home, "cp -Rp data running")
+			ok(t, put(s, "vote", "new"))
+			ok(t, s.Close())
+			runIn(t, home, test.script)
+			for range 2 {
+				after := open(t, dir, Options{})
+				if change := after.ChangeSince(s.DiskID()); change != test.want {
+					t.Fatalf("the change is %d, want %d", change, test.want)
+				}
+				ok(t, put(after, "vote", "newer"))
+				ok(t, after.Close())
+			}
+		})
+	}
+}
+
+func runIn(t *testing.T, dir, script string) {
+	t.Helper()
+	time.Sleep(20 * time.Millisecond) // file times tick coarsely
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
 	}
 }

@@ -121,7 +121,11 @@ func (s *Store) Close() error {
 	for _, p := range strands {
 		errs = append(errs, p.close())
 	}
-	return errors.Join(append(errs, s.close(), s.lock.Close())...)
+	err := errors.Join(append(errs, s.close())...)
+	if err == nil {
+		_ = s.seal.noteStop() // without it, the next run is only more careful
+	}
+	return errors.Join(err, s.lock.Close())
 }
 
 // Key returns the device's key, which is made on first use.

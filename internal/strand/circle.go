@@ -27,6 +27,7 @@ func newCircle(l *local.Strand, d *Device) *circle {
 		Introduce: l.Courier.Introduce,
 		Changed: func(now link.Circle) {
 			c.markAt(now)
+			d.Rerouted()
 			if now.Storage {
 				d.Storing()
 			}

@@ -36,6 +36,8 @@ type Device struct {
 	Relays []string
 	// Storing is called when the device finds that it stores a strand. It must not block.
 	Storing func()
+	// Rerouted is called when a strand's relays or members have changed, or the device has left it. It must not block.
+	Rerouted func()
 }
 
 // Strand owns its parts, and is what the node and the application see of them. It is safe for concurrent use.

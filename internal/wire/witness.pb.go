@@ -255,11 +255,109 @@ func (x *Attendance) GetJoining() [][]byte {
 	return nil
 }
 
+// OwnTickets is the record that a node keeps at its own relays, to find the strands that it doesn't store if it loses its disk.
+type OwnTickets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tickets       []*OwnTicket           `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnTickets) Reset() {
+	*x = OwnTickets{}
+	mi := &file_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnTickets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnTickets) ProtoMessage() {}
+
+func (x *OwnTickets) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnTickets.ProtoReflect.Descriptor instead.
+func (*OwnTickets) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OwnTickets) GetTickets() []*OwnTicket {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+type OwnTicket struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Strand []byte                 `protobuf:"bytes,1,opt,name=strand,proto3" json:"strand,omitempty"`
+	// Only the name, some relays, the voters, when the device joined, and whether it keeps a copy.
+	Membership    *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnTicket) Reset() {
+	*x = OwnTicket{}
+	mi := &file_witness_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnTicket) ProtoMessage() {}
+
+func (x *OwnTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnTicket.ProtoReflect.Descriptor instead.
+func (*OwnTicket) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OwnTicket) GetStrand() []byte {
+	if x != nil {
+		return x.Strand
+	}
+	return nil
+}
+
+func (x *OwnTicket) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"L\n" +
+	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\x1a\rrecords.proto\"L\n" +
 	"\x04Mark\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
@@ -278,7 +376,15 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x122\n" +
 	"\acouncil\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x18\n" +
-	"\ajoining\x18\x06 \x03(\fR\ajoiningB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\ajoining\x18\x06 \x03(\fR\ajoining\"B\n" +
+	"\n" +
+	"OwnTickets\x124\n" +
+	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
+	"\tOwnTicket\x12\x16\n" +
+	"\x06strand\x18\x01 \x01(\fR\x06strand\x12;\n" +
+	"\n" +
+	"membership\x18\x02 \x01(\v2\x1b.strandline.wire.MembershipR\n" +
+	"membershipB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once
@@ -292,22 +398,27 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_witness_proto_goTypes = []any{
 	(*Mark)(nil),       // 0: strandline.wire.Mark
 	(*Lineage)(nil),    // 1: strandline.wire.Lineage
 	(*Attendance)(nil), // 2: strandline.wire.Attendance
-	(*Stamp)(nil),      // 3: strandline.wire.Stamp
-	(*Council)(nil),    // 4: strandline.wire.Council
+	(*OwnTickets)(nil), // 3: strandline.wire.OwnTickets
+	(*OwnTicket)(nil),  // 4: strandline.wire.OwnTicket
+	(*Stamp)(nil),      // 5: strandline.wire.Stamp
+	(*Council)(nil),    // 6: strandline.wire.Council
+	(*Membership)(nil), // 7: strandline.wire.Membership
 }
 var file_witness_proto_depIdxs = []int32{
-	3, // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
-	4, // 1: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	6, // 1: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	4, // 2: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	7, // 3: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -316,13 +427,14 @@ func file_witness_proto_init() {
 		return
 	}
 	file_messages_proto_init()
+	file_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ type Link struct {
 	Expires       int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"` // Unix seconds
 	Relays        []*Relay               `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
 	View          []byte                 `protobuf:"bytes,7,opt,name=view,proto3" json:"view,omitempty"`
+	Admin         []byte                 `protobuf:"bytes,8,opt,name=admin,proto3" json:"admin,omitempty"` // the issuing device, if it is an admin's and no voter
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,13 @@ func (x *Link) GetView() []byte {
 	return nil
 }
 
+func (x *Link) GetAdmin() []byte {
+	if x != nil {
+		return x.Admin
+	}
+	return nil
+}
+
 // Relay is a relay's address in binary, which is a third shorter than its text.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +194,7 @@ var File_invite_proto protoreflect.FileDescriptor
 
 const file_invite_proto_rawDesc = "" +
 	"\n" +
-	"\finvite.proto\x12\x11strandline.invite\"\xba\x01\n" +
+	"\finvite.proto\x12\x11strandline.invite\"\xd0\x01\n" +
 	"\x04Link\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -194,7 +202,8 @@ const file_invite_proto_rawDesc = "" +
 	"\x04caps\x18\x04 \x01(\tR\x04caps\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x03R\aexpires\x120\n" +
 	"\x06relays\x18\x06 \x03(\v2\x18.strandline.invite.RelayR\x06relays\x12\x12\n" +
-	"\x04view\x18\a \x01(\fR\x04view\"b\n" +
+	"\x04view\x18\a \x01(\fR\x04view\x12\x14\n" +
+	"\x05admin\x18\b \x01(\fR\x05admin\"b\n" +
 	"\x05Relay\x12\x1b\n" +
 	"\thost_port\x18\x01 \x01(\tR\bhostPort\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

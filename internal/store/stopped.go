@@ -1,0 +1,76 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A chown changes the same times as a restore in place. After a stop in good order the two can still be told apart,
+// because each such stop makes a new file and writes in it which file that is. A restore leaves an older stop's words
+// in the file, or the latest stop's words beside older data.
+
+// stoppedFile exists only while no node has the folder open.
+const stoppedFile = "stopped"
+
+// stopNote is what stoppedFile says.
+type stopNote struct {
+	Disk, Commits, Inode uint64
+	// Born is 0 if the file system doesn't say. The inode alone proves nothing, since those are used again.
+	Born int64
+}
+
+// lastStop is what a start has found of the last stop.
+type lastStop struct {
+	said stopNote
+	file fileIdentity
+}
+
+// noteStop is called once the key-value space has been closed.
+func (s *seal) noteStop() error {
+	f, disk, commits := s.folder, s.id, s.pulse.last.commits
+	if !s.intact {
+		return nil // the disk has been full since the start, and doesn't hold the id
+	}
+	if err := f.write(stoppedFile, nil); err != nil {
+		return err
+	}
+	identity, err := identify(f.fs, f.path(stoppedFile))
+	if err != nil {
+		return err
+	}
+	file, err := f.fs.OpenReadWrite(f.path(stoppedFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	text, _ := binary.Append(nil, binary.LittleEndian, stopNote{disk, commits, identity.Inode, identity.Born}) // its size is fixed
+	_, err = file.WriteAt(text, 0)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// takeLastStop reads stoppedFile and removes it. It returns the zero value, which proves nothing, if that can't be read.
+func takeLastStop(f folder) (last lastStop, err error) {
+	if !f.has(stoppedFile) {
+		return last, nil
+	}
+	text, err1 := f.read(stoppedFile)
+	_, err2 := binary.Decode(text, binary.LittleEndian, &last.said)
+	file, err3 := identify(f.fs, f.path(stoppedFile))
+	if last.file = file; errors.Join(err1, err2, err3) != nil {
+		last = lastStop{}
+	}
+	return last, f.remove(stoppedFile)
+}
+
+// judge says what has happened to a folder whose seal has been touched, given the disk id and the commits that it holds.
+func (l lastStop) judge(disk, commits uint64) Change {
+	switch {
+	case l.said.Born == 0 || l.file.Born == 0:
+		return Touched
+	case l.said == stopNote{disk, min(commits, l.said.Commits), l.file.Inode, l.file.Born}:
+		return Unchanged
+	default:
+		return Replaced
+	}
+}
