@@ -1,0 +1,53 @@
+package voting
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/consensus"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+var three = []ids.Device{{1}, {2}, {3}}
+
+func TestWhenARollCallVouchesForItsCaller(t *testing.T) {
+	const same, touched, copied, replaced = store.Unchanged, store.Touched, store.Copied, store.Replaced
+	voters := council.New(0, 5, three...)
+	for name, c := range map[string]struct {
+		disks            [3]store.Change // the caller's first
+		mayResume, newer bool
+		want             bool
+	}{
+		"all were touched":                           {disks: [3]store.Change{touched, touched, touched}, want: true},
+		"one other has lost its disk":                {disks: [3]store.Change{touched, replaced, same}, want: true},
+		"a majority has lost its disks":              {disks: [3]store.Change{same, replaced, replaced}, mayResume: true},
+		"the voters have changed":                    {disks: [3]store.Change{touched, same, same}, newer: true},
+		"a copy can take a new seat from the others": {disks: [3]store.Change{copied, same, touched}, mayResume: true},
+		"a copy has no sounder majority":             {disks: [3]store.Change{copied, copied, same}, mayResume: true, want: true},
+		"a copy whose original may be running":       {disks: [3]store.Change{copied, copied, same}},
+	} {
+		answers := roll{}
+		for i, change := range c.disks {
+			answers[three[i]] = attendee{&wire.Attendance{Change: uint32(change), Council: voters}}
+		}
+		if c.newer {
+			answers[three[2]].Council = council.New(0, 6, three[1:]...)
+		}
+		if got := answers.vouchesFor(three[0], voters, c.mayResume); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestARollCallsBestLogIsTheOneThatWouldWinAnElection(t *testing.T) {
+	term, end := roll{
+		three[0]: {&wire.Attendance{Term: 4, LastTerm: 3, LastIndex: 90}},
+		three[1]: {&wire.Attendance{Term: 4, LastTerm: 4, LastIndex: 70}},
+		three[2]: {&wire.Attendance{Term: 7, LastTerm: 2, LastIndex: 99}},
+	}.best()
+	if term != 7 || end != (consensus.Position{Term: 4, Index: 70}) {
+		t.Errorf("got term %d and log %v", term, end)
+	}
+}
