@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Member is a person, or a host, with one or more devices.
@@ -123,9 +124,6 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 	return position, err
 }
 
-// handOverTime is how long a removal waits for the remaining storage devices to take over.
-const handOverTime = 30 * time.Second
-
 func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
 	began, unseated := time.Now(), false
 	for attempt := 1; ; attempt++ {
@@ -139,7 +137,7 @@ func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
 				return 0, err
 			}
 		}
-		if time.Since(began) > handOverTime || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
+		if time.Since(began) > timing.Call || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
 			return 0, err
 		}
 	}

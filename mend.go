@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Records that are found damaged can be rebuilt only while nothing uses them. So a Node closes the node inside it and
@@ -33,7 +34,7 @@ func (n *Node) mend(ctx context.Context, reopen func() (*node.Node, error)) {
 				failures = 0
 			} else {
 				failures++
-				task.Sleep(ctx, task.Backoff(failures, time.Second, time.Minute))
+				task.Sleep(ctx, task.Backoff(failures, time.Second, timing.OutageRetry))
 			}
 		}
 	}

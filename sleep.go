@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Suspend closes every socket and stops every timer until Resume. Stale reads and Queue keep working.
@@ -57,7 +58,7 @@ func (s *Strand) sync(ctx context.Context) error {
 		if !errors.Is(err, ErrCatchingUp) {
 			return err
 		}
-		if !task.Sleep(ctx, progressEvery) {
+		if !task.Sleep(ctx, timing.Progress) {
 			return context.Cause(ctx)
 		}
 	}

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -33,12 +33,10 @@ func (s *Strand) Member() string {
 	return s.strand().Member()
 }
 
-const progressEvery = 200 * time.Millisecond
-
 // WaitReady waits until the local replica can answer reads. progress may be nil.
 func (s *Strand) WaitReady(ctx context.Context, progress func(Progress)) error {
 	for {
-		wait, cancel := context.WithTimeout(ctx, progressEvery)
+		wait, cancel := context.WithTimeout(ctx, timing.Progress)
 		err := s.outlast(wait, func(p *part) error { return p.WaitReady(wait) })
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
@@ -63,7 +64,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		}
 		task.Sleep(ctx, took) // a slow query over a busy table takes half a core at most
 		if r.Position < applied {
-			task.Sleep(ctx, progressEvery) // the disk has yet to take the change, and no other need follow
+			task.Sleep(ctx, timing.Progress) // the disk has yet to take the change, and no other need follow
 		} else if err := awaitChange(ctx, watcher, tables, outboxChanged); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Config says where a node keeps its data. Only Dir is required.
@@ -45,8 +46,6 @@ func (w logWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-const defaultTimeout = 30 * time.Second
-
 // Node is this device. An app opens one, and keeps it for as long as its process lives.
 type Node struct {
 	node    *strandline.Node
@@ -68,7 +67,7 @@ func Open(c *Config) (*Node, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
-	n := &Node{node: node, timeout: cmp.Or(millis(c.TimeoutMillis), defaultTimeout)}
+	n := &Node{node: node, timeout: cmp.Or(millis(c.TimeoutMillis), timing.Call)}
 	n.open, n.stop = context.WithCancel(context.Background())
 	return n, nil
 }

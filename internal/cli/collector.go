@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -15,8 +17,6 @@ const (
 	// A process that has not collected for quietAfter gives its spare memory back, if that is at least worthReturning.
 	quietAfter     = 10 * time.Second
 	worthReturning = 64 << 20
-	// It does so once more after restedAfter, when the strands that were busy have let go of theirs.
-	restedAfter = 30 * time.Second
 )
 
 // ballast is never touched, so it takes no real memory, but the collector counts it as live.
@@ -54,11 +54,12 @@ func returnMemoryWhenQuiet() {
 	if isCollectorSet() {
 		return
 	}
-	rested := time.AfterFunc(restedAfter, debug.FreeOSMemory)
+	// Memory is given back once more when the strands that were busy have let go of theirs.
+	rested := time.AfterFunc(timing.InUse, debug.FreeOSMemory)
 	rested.Stop()
 	quiet := time.AfterFunc(quietAfter, func() {
 		if returnSpareMemory() {
-			rested.Reset(restedAfter)
+			rested.Reset(timing.InUse)
 		}
 	})
 	afterEachCollection(func() { quiet.Reset(quietAfter) })

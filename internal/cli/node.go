@@ -3,17 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing"
 )
-
-// requestGrace is how long a stopping node lets requests finish.
-const requestGrace = 5 * time.Second
 
 type nodeOptions struct {
 	config      strandline.Config
@@ -94,7 +91,7 @@ func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 		return explainListen(err)
 	}
 	defer func() {
-		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestGrace)
+		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Patience)
 		defer cancel()
 		if err := server.Shutdown(finishing); err != nil {
 			log.Warn("some requests were cut off", "error", err)

@@ -2,12 +2,12 @@ package consensus
 
 import (
 	"context"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // abstained is a vote for nobody: no member has this id.
@@ -27,12 +27,11 @@ func Abstain(log Log, term uint64) error {
 
 // Settle returns the member's term, once its log has been given everything that it had accepted at the call.
 func (g *Group) Settle(ctx context.Context) (term uint64, err error) {
-	const lookEvery = 5 * time.Millisecond
 	g.mu.Lock()
 	term, last := g.term, g.last
 	g.mu.Unlock()
 	for g.Log.State().GetLastIndex() < last {
-		if !task.Sleep(ctx, lookEvery) {
+		if !task.Sleep(ctx, timing.Poll) {
 			return 0, context.Cause(ctx)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -96,8 +97,7 @@ func (g *Group) prepare(writing bool) {
 // remind sends each follower a heartbeat now and then while the strand is only read. One that has lost its disk
 // learns of the strand only by being sent something.
 func (g *Group) remind() {
-	const remindEvery = time.Minute
-	if time.Since(g.reminded) < remindEvery {
+	if time.Since(g.reminded) < timing.Complaint {
 		return
 	}
 	g.reminded = time.Now()

@@ -9,13 +9,13 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
 	// The gate closes once closeAt of the last 16 transactions have conflicted, which a guard that flips now and then
-	// never reaches. It opens when they have been fewer than stayAt for calmTime.
+	// never reaches. It opens when they have been fewer than stayAt for timing.LoadMemory.
 	closeAt, stayAt = 11, 4
-	calmTime        = 5 * time.Second
 	// lingerTime is how long a chain waits for the retry of a transaction that has just conflicted.
 	lingerTime = 10 * time.Millisecond
 	// PlaceTime is how long a transaction may keep its place in a chain while the others wait.
@@ -28,7 +28,7 @@ const (
 	longWait, oldestEvery = time.Second, 8
 	// One that is still there after patientWait has a patient caller, and goes first. Otherwise it could starve
 	// where chains are too short to have a place for the oldest.
-	patientWait = 6 * time.Second
+	patientWait = timing.Patience + longWait
 	// Places overlap more and more until one in four conflicts for it. With no overlap, it is tried once in a while.
 	maxOverlap                 = 7
 	widenBy, narrowBy, probeBy = 1.0 / 8, 3.0 / 8, 1.0 / 128
@@ -82,7 +82,7 @@ func (g *Gate[T]) Note(conflict bool) {
 	}
 	g.history |= 1
 	if n, now := bits.OnesCount16(g.history), time.Now(); n >= closeAt || n >= stayAt && now.Before(g.closedUntil) {
-		g.closedUntil = now.Add(calmTime)
+		g.closedUntil = now.Add(timing.LoadMemory)
 	}
 }
 

@@ -10,12 +10,13 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
 	// GiveUpAfter is how long a device looks for a quorum before it says that there is none.
-	GiveUpAfter = 4 * time.Second
+	GiveUpAfter = timing.Search
 	// crowdPatience extends that while a relay makes the device wait its turn. Together they are under the promised 5 s.
 	crowdPatience = 600 * time.Millisecond
 	// freshFor is how long proof of a quorum lets transactions leave without a probe.

@@ -6,13 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // bufferBytes holds a few tens of milliseconds of a busy server's packets. The system may allow less.
 const bufferBytes = 4 << 20
-
-// errorPause keeps a socket that fails every read from spinning.
-const errorPause = 10 * time.Millisecond
 
 // Listen opens a device's socket.
 func Listen(address string) (Socket, error) { return listen(address, false) }
@@ -63,7 +62,7 @@ func keepReading(read func() error) {
 		if err := read(); errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			time.Sleep(errorPause)
+			time.Sleep(timing.Poll) // a socket that fails every read must not spin
 		}
 	}
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
-	pollEvery = 20 * time.Millisecond
 	// askLimit keeps a paused node from holding up a question that the others can answer.
 	askLimit = 500 * time.Millisecond
 )
@@ -119,7 +119,7 @@ func poll(ctx context.Context, check func() error) error {
 		if ctx.Err() == nil {
 			wrong = err
 		}
-		if !task.Sleep(ctx, pollEvery) {
+		if !task.Sleep(ctx, timing.Poll) {
 			return errors.Join(ctx.Err(), wrong)
 		}
 	}

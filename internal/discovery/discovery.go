@@ -21,11 +21,11 @@ import (
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
-	lookUpTime  = 3 * time.Second
 	lookUpPause = 2 * time.Second
 	// maxFound bounds the devices, and the relays, that rendezvous may add to those in the roster.
 	maxFound = 64
@@ -303,7 +303,7 @@ func (p *Presence) LookUp(ctx context.Context) {
 		secrets = append(secrets, l.Secret())
 	}
 	for _, secret := range secrets {
-		ctx, cancel := context.WithTimeout(ctx, lookUpTime)
+		ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 		if err := p.Network.Lookup(ctx, secret, relays, p.follow); err != nil {
 			p.Logger.Debug("rendezvous failed", "error", err)
 		}

@@ -4,11 +4,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
-	// preferEvery keeps a preferred source that fails from being tried over and over.
-	preferEvery = 10 * time.Second
 	// A preferred source has too many subscribers if maxLateMarks entries in a row, each chosen when the last arrived,
 	// take lateAfter. One alone may be a stall. It is then left alone for shunFor.
 	lateAfter    = 250 * time.Millisecond
@@ -36,7 +35,8 @@ func (f *Follower) Prefer(source ids.Device) {
 		return
 	}
 	f.favour.source, f.pressed = source, time.Now()
-	move := !previous.IsZero() && source != previous && time.Since(f.favour.switched) > preferEvery
+	// A preferred source that fails is not tried over and over.
+	move := !previous.IsZero() && source != previous && time.Since(f.favour.switched) > timing.BackgroundRetry
 	if move {
 		f.source, f.favour.switched, f.asked = source, time.Now(), time.Now()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -21,15 +22,13 @@ const (
 	// It also allows this many times the voters' recent delay.
 	lagFactor = 3
 	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
-	// For livelyFor after a use, a source that fails is soon replaced.
-	livelyCheck, livelyFor = 2 * time.Second, 30 * time.Second
+	// For timing.InUse after a use, a source that fails is soon replaced.
+	livelyCheck = 2 * time.Second
 	// A device wakes for one strand, and often only for a moment. The others subscribe between dozeFor and twice that later,
 	// unless they are read, written to twice, or due their idle check.
 	dozeFor = 5 * time.Second
 	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
 	IdleCheck = 20 * time.Minute
-	// lastRetry is the longest pause between attempts to find a source, for a strand in use.
-	lastRetry = 3 * time.Second
 	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
 	eagerMoves = 4
 	// maxInbox bounds the bytes that wait to be applied. What comes beyond that is dropped, and asked for again.
@@ -84,7 +83,7 @@ type Follower struct {
 
 // NewFollower starts following.
 func NewFollower(o FollowerOptions) *Follower {
-	f := &Follower{FollowerOptions: o, interest: interest{read: time.Now().Add(livelyCheck*4 - livelyFor)}}
+	f := &Follower{FollowerOptions: o, interest: interest{read: time.Now().Add(livelyCheck*4 - timing.InUse)}}
 	f.worker = task.NewWorker(f.work)
 	f.timer = time.AfterFunc(IdleCheck, f.worker.Kick)
 	f.worker.Kick()
@@ -123,7 +122,7 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	note(now)
 	f.wanted = max(f.wanted, index)
 	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
-	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wroteEarlier) >= livelyFor
+	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wroteEarlier) >= timing.InUse
 	if fallsBehind {
 		f.wantedAt = now
 	}
@@ -374,12 +373,12 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		return wait
 	}
 	slack := max(lagFactor*(lag-stalledAfter/2), 0)
-	patience := task.Backoff(f.failures+1, 2*stalledAfter, lastRetry) + slack
+	patience := task.Backoff(f.failures+1, 2*stalledAfter, timing.AwaitedRetry) + slack
 	switch lively := f.lively(now) || watched; {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, lastRetry) + slack + min(f.told, writerPace))
+		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + min(f.told, writerPace))
 	case watched || f.readUnchecked():
 		due = f.heard.Add(livelyCheck)
 	}

@@ -3,6 +3,8 @@ package feed
 import (
 	"math"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
@@ -23,20 +25,20 @@ const (
 
 // interest is what an application has lately done with a strand.
 type interest struct {
-	// read is the latest read, and readSince the first of those that followed one another within livelyFor.
+	// read is the latest read, and readSince the first of those that followed one another within timing.InUse.
 	read, readSince, pressed time.Time
 	wrote, wroteEarlier      time.Time
 }
 
 func (i *interest) noteRead(now time.Time) {
-	if now.Sub(i.read) >= livelyFor || i.readSince.IsZero() {
+	if now.Sub(i.read) >= timing.InUse || i.readSince.IsZero() {
 		i.readSince = now
 	}
 	i.read = now
 }
 
 func (i *interest) lively(now time.Time) bool {
-	return now.Sub(i.read) < livelyFor || now.Sub(i.wrote) < livelyFor
+	return now.Sub(i.read) < timing.InUse || now.Sub(i.wrote) < timing.InUse
 }
 
 func (i *interest) pace(now time.Time, watched bool) time.Duration {
@@ -46,11 +48,11 @@ func (i *interest) pace(now time.Time, watched bool) time.Duration {
 		reading = i.read.Sub(i.readSince)
 	}
 	switch sinceRead := now.Sub(i.read); {
-	case now.Sub(i.pressed) < livelyFor:
+	case now.Sub(i.pressed) < timing.InUse:
 		return promptPace
 	case watched || sinceRead < min(loneReadFor+reading, readerFor):
 		return readerPace
-	case sinceRead < livelyFor && reading > readerFor || now.Sub(i.wroteEarlier) < livelyFor:
+	case sinceRead < timing.InUse && reading > readerFor || now.Sub(i.wroteEarlier) < timing.InUse:
 		return writerPace
 	default:
 		return idlePace

@@ -4,12 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -17,8 +17,7 @@ const (
 	// maxPeerDonors bounds the devices that one copy keeps in mind.
 	maxPeerDonors = 8
 	// worthAPeer is the size of a transfer, in bytes, for which the member's other devices are called.
-	worthAPeer   = 4 << 20
-	greetTimeout = 3 * time.Second
+	worthAPeer = 4 << 20
 	// Two requests and their replies are enough traffic for the network to try for a direct path.
 	greetings = 2
 )
@@ -41,7 +40,7 @@ func (p *peerDonors) consider(ctx context.Context, devices []ids.Device) {
 }
 
 func (p *peerDonors) greet(ctx context.Context, d ids.Device) {
-	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	s := p.strand
 	for range greetings {

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -112,4 +112,4 @@ func (s *Strand) SetOutline(r *roster.Roster) {
 }
 
 // LongestCatchUp is how long a request waits for the replica.
-const LongestCatchUp = 3 * courier.GiveUpAfter
+const LongestCatchUp = 3 * timing.Search

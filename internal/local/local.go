@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/ids"
@@ -15,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -101,12 +101,6 @@ func (s *Strand) prepareWithoutCopy(m *wire.Membership) error {
 	return SaveMembership(s.Device.Disk, s.ID, m)
 }
 
-// A chore that fails pauses for a time that doubles from FirstRetry to LastRetry.
-const (
-	FirstRetry = 100 * time.Millisecond
-	LastRetry  = 10 * time.Second
-)
-
 // Chore repeats fn until it succeeds, and then calls Changed. One runs at a time for each flag.
 func (s *Strand) Chore(running *atomic.Bool, fn func(context.Context) error) {
 	if !running.CompareAndSwap(false, true) {
@@ -120,7 +114,7 @@ func (s *Strand) Chore(running *atomic.Bool, fn func(context.Context) error) {
 			if err == nil {
 				err = fn(s.Context())
 			}
-			if err == nil || !task.Sleep(s.Context(), task.Backoff(failures, FirstRetry, LastRetry)) {
+			if err == nil || !task.Sleep(s.Context(), task.Backoff(failures, timing.FirstRetry, timing.BackgroundRetry)) {
 				return
 			}
 			s.Log.Debug("trying again", "after", err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (o *OwnCommits) Acknowledge(index uint64) {
 		}
 		select {
 		case <-saved:
-		case <-time.After(FirstRetry):
+		case <-time.After(timing.FirstRetry):
 		}
 	}
 }

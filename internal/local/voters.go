@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -37,9 +38,9 @@ func (s *Strand) rank(voter ids.Device) uint64 {
 // ProbeSoon asks the voters how things stand without waking them, and at most a few times a second.
 func (s *Strand) ProbeSoon() {
 	s.Once(&s.probing, func(ctx context.Context) {
-		task.Sleep(ctx, FirstRetry/10) // a request's own round is often about to leave, and will do
+		task.Sleep(ctx, timing.FirstRetry/10) // a request's own round is often about to leave, and will do
 		s.Courier.Probe(wire.Probe_CURIOUS)
-		task.Sleep(ctx, 2*max(FirstRetry, s.Courier.Lag()))
+		task.Sleep(ctx, 2*max(timing.FirstRetry, s.Courier.Lag()))
 	})
 }
 

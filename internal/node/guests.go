@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // A guest is a strand that this node stores as a host, and its creator is the device that asked for that.
@@ -26,9 +26,6 @@ const (
 	// addressKey holds what makes the present host address differ from earlier ones.
 	addressKey = 'a'
 )
-
-// farewellTime is how long an eviction tries to tell the strand.
-const farewellTime = 3 * time.Second
 
 var errBarred = failure.New(failure.Forbidden, "the host's operator has turned this strand or this device away")
 
@@ -123,11 +120,11 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 
 // farewell has the host leave, if the strand has a majority and other storage.
 func farewell(ctx context.Context, s *strand.Strand) bool {
-	ctx, cancel := context.WithTimeout(ctx, farewellTime)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	_, err := s.Submit(ctx, strand.Request{Op: roster.Unseat(roster.Self), Harmless: true})
 	for left := false; err == nil || errors.Is(err, failure.Overloaded); { // as it is until the host's vote has gone
-		if left || !task.Sleep(ctx, farewellTime/30) {
+		if left || !task.Sleep(ctx, timing.FirstRetry) {
 			return left
 		}
 		_, err = s.Submit(ctx, strand.Request{Op: roster.Remove(roster.Self), Harmless: true})

@@ -8,13 +8,10 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
-	// A node that stores strands looks at its relays this often, which is well within a relay's drain.
-	checkRelaysEvery = 5 * time.Second
-	// While the same replacements stay on offer, it goes through its strands less and less often.
-	longestMendPause = time.Hour
 	// maxMending bounds the strands that are woken at once to commit a replacement.
 	maxMending = 16
 )
@@ -24,7 +21,7 @@ const (
 func (n *Node) mendRelays() {
 	var offered map[string]string
 	var due time.Time
-	for rounds := 0; task.Sleep(n.ctx, task.OnGrid(checkRelaysEvery/2, checkRelaysEvery)) && n.device.Awake(n.ctx) == nil; {
+	for rounds := 0; task.Sleep(n.ctx, task.OnGrid(timing.Sweep/2, timing.Sweep)) && n.device.Awake(n.ctx) == nil; {
 		replacements := map[string]string{}
 		for _, r := range n.device.Network.Relays(ids.Strand{}) {
 			if r.Replacement != "" {
@@ -46,6 +43,7 @@ func (n *Node) mendRelays() {
 			n.device.Logger.Debug("a strand's relays could not be mended yet", "error", err)
 		}
 		rounds++
-		due = time.Now().Add(task.Backoff(rounds, checkRelaysEvery, longestMendPause))
+		// While the same replacements stay on offer, the strands are gone through less and less often.
+		due = time.Now().Add(task.Backoff(rounds, timing.Sweep, timing.Rarely))
 	}
 }

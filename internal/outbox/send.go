@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -19,10 +20,6 @@ const (
 
 	// More than smallBacklog writes start with just one, so that a leader whom a crowd has come back to can put off the rest.
 	smallBacklog = 8
-	// For so long after being put off, a message holds no more than that, since each becomes a burst in the feed.
-	crowdLasts = 5 * time.Second
-
-	firstRetry, lastRetry = 250 * time.Millisecond, time.Minute
 )
 
 // Kick tries again now, because the strand may have come within reach.
@@ -54,7 +51,7 @@ func (o *Outbox) send() {
 	o.unreachable = errors.Is(err, failure.NoQuorum)
 	if err != nil {
 		o.failures++
-		o.retry.Reset(max(task.Backoff(o.failures, firstRetry, lastRetry), failure.From(err).RetryAfter))
+		o.retry.Reset(max(task.Backoff(o.failures, timing.FirstRetry, timing.OutageRetry), failure.From(err).RetryAfter))
 		o.Logger.Debug("queued writes stay queued", "reason", err)
 		return
 	}
@@ -115,7 +112,8 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(o.waiting) > smallBacklog
 	if opening {
 		count = 1
-	} else if time.Since(o.Courier.Appointment()) < crowdLasts {
+	} else if time.Since(o.Courier.Appointment()) < timing.LoadMemory {
+		// Each message becomes a burst in the feed, so they stay small for a while after being put off.
 		count = smallBacklog
 	}
 	for _, ordinal := range o.waiting[:min(len(o.waiting), count)] {
@@ -192,6 +190,6 @@ func (o *Outbox) Retry() {
 	defer o.mu.Unlock()
 	if o.unreachable && o.retry.Stop() {
 		o.unreachable = false
-		o.retry.Reset(firstRetry)
+		o.retry.Reset(timing.FirstRetry)
 	}
 }

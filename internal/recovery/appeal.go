@@ -12,15 +12,13 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
-	// The pause between appeals is a tenth of the newest one's age, within these bounds, and settledPause after appealSettles.
-	leastAppealPause, longestAppealPause = 2 * time.Second, time.Minute
-	settledPause                         = time.Hour
 	// hearingTime covers a circuit's handshake, and a fresh read by a voter whose strand must first elect a leader.
-	hearingTime = 6 * time.Second
+	hearingTime = timing.Search * 3 / 2
 	// maxRounds bounds the changes of voters, in pages of councils, that one hearing follows.
 	maxRounds = 8
 	// maxFound bounds the devices and the relays that one rendezvous adds to a hearing.
@@ -87,9 +85,10 @@ func (a *Arbiter) Warnings() []string {
 
 func appealPause(age time.Duration) time.Duration {
 	if age > appealSettles {
-		return settledPause
+		return timing.Rarely
 	}
-	return min(max(age/10, leastAppealPause), longestAppealPause)
+	// The longer that the lost voters have been silent, the less likely they are to return just now.
+	return min(max(age/10, timing.Answer), timing.OutageRetry)
 }
 
 // appealAll acts on the oldest appeal that is upheld. If that can't be saved, the next appeal finds the same.

@@ -11,15 +11,14 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
 	// inquiryTime is how long the voters must stay silent while the bearer of a claim can be heard.
-	inquiryTime  = 12 * time.Second
+	inquiryTime  = 3 * timing.Search
 	inquiryPause = 250 * time.Millisecond
-	// claimLife is how long the bearer may be silent. A device that has merely gone offline must conclude nothing.
-	claimLife = 4 * time.Second
 )
 
 // claim is a chain of councils that leads to another history.
@@ -45,7 +44,7 @@ func (a *Arbiter) Shown(bearer ids.Device, chain []*wire.Council) {
 // Unproven reports whether the device has just been shown a recovery that it can't check for want of a roster.
 func (a *Arbiter) Unproven() bool {
 	at := a.unproven.Load()
-	return at != nil && time.Since(*at) < claimLife
+	return at != nil && time.Since(*at) < timing.Search
 }
 
 // later returns the move to a later history that a chain proves by the roster as it is, with no inquiry.
@@ -83,7 +82,8 @@ func (a *Arbiter) judge(chain []*wire.Council) (m Move, ok bool) {
 func (a *Arbiter) inquire(ctx context.Context) {
 	for silentSince := time.Now(); ; {
 		c := a.claim.Load()
-		if _, stands := a.judge(c.chain); !stands || time.Since(c.at) > claimLife {
+		// The bearer must still be heard: a device that has merely gone offline must conclude nothing.
+		if _, stands := a.judge(c.chain); !stands || time.Since(c.at) > timing.Search {
 			return
 		}
 		if a.State().Roster == nil {
@@ -99,7 +99,7 @@ func (a *Arbiter) inquire(ctx context.Context) {
 		if !errors.Is(err, failure.NoQuorum) {
 			silentSince = time.Now()
 		}
-		if err == nil || time.Since(silentSince) > inquiryTime && time.Since(a.claim.Load().at) < claimLife {
+		if err == nil || time.Since(silentSince) > inquiryTime && time.Since(a.claim.Load().at) < timing.Search {
 			a.conclude(ctx, c, err == nil)
 			return
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -26,8 +27,6 @@ import (
 // its followers hear of that. Of the logs that continue the first step's, it takes the one that would win an election.
 
 const (
-	// surveyTime is how long a recovery waits for other replicas to say how far they have got.
-	surveyTime = 3 * time.Second
 	// entriesTime and entriesBytes bound one request for stored entries. A single entry may be far larger.
 	entriesTime, entriesBytes = 10 * time.Minute, 16 << 20
 )
@@ -68,7 +67,7 @@ func (s Survivor) holders() []ids.Device {
 
 // survey lists the devices that answer, the furthest first, and equals in the order given.
 func (s Survivor) survey(ctx context.Context, devices []ids.Device) []progress {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	answers := make([]progress, len(devices))
 	var asking sync.WaitGroup
@@ -129,7 +128,7 @@ func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers
 		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
 			continue
 		}
-		reply, err := s.askHolder(ctx, a.device, surveyTime, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: s.endOf(draft)}})
+		reply, err := s.askHolder(ctx, a.device, timing.Answer, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: s.endOf(draft)}})
 		if err != nil {
 			return err
 		}

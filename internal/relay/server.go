@@ -236,17 +236,16 @@ func (s *Server) Load() Load { return s.registry.load() }
 // Drain tells devices to move, a few at a time, and goes on forwarding meanwhile. It returns when they have gone,
 // when those left have had time enough and so have nowhere to go, or when ctx ends.
 func (s *Server) Drain(ctx context.Context) error {
-	const step = 10 * timing.Granularity
 	s.log.Info("draining", "reservations", s.Load().Reservations)
 	s.leaving.Store(true)
 	// A notice may be lost, so those that remain are told again.
 	for range 2 {
 		for guests := range slices.Chunk(s.registry.all(), noticesTogether) {
 			s.tell(guests, func(t *turn, g *guest) { t.status(g, 0, false) })
-			task.Sleep(ctx, step)
+			task.Sleep(ctx, timing.Poll)
 		}
 		for end := time.Now().Add(timing.TryElsewhere); s.Load().Connections > 0 && time.Now().Before(end); {
-			if !task.Sleep(ctx, step) {
+			if !task.Sleep(ctx, timing.Poll) {
 				return ctx.Err()
 			}
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/secretfile"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -23,8 +24,6 @@ const (
 	// Keys cost nothing to make, so only the heaviest are counted, and fewer still are written down.
 	countedDevices = 100_000
 	savedDevices   = 100
-	// idleSaveGap spares the disk of a relay that only answers pings.
-	idleSaveGap = time.Hour
 )
 
 // Usage is what a relay has sent in one calendar month, by UTC.
@@ -125,7 +124,8 @@ func (m *meter) turnMonth(now time.Time) {
 // save writes the counts down if they have changed enough, or if it must. Only one call may run at a time.
 func (m *meter) save(now time.Time, must bool) error {
 	m.mu.Lock()
-	if m.turnMonth(now); !must && !m.changed && now.Sub(m.savedAt) < idleSaveGap {
+	// A relay that only answers pings spares its disk.
+	if m.turnMonth(now); !must && !m.changed && now.Sub(m.savedAt) < timing.Rarely {
 		m.mu.Unlock()
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -13,7 +14,7 @@ const (
 	checkpointBytes   = 32 << 20
 	checkpointEntries = 20_000
 	// restAfter is how long an unused replica keeps its memory, files and SQLite connections.
-	restAfter = 15 * time.Second
+	restAfter = timing.InUse / 2
 	// A checkpoint costs more than a commit. So a replica that was needed again within recurEvery of resting puts off
 	// the next one for as long, if it has no more than fewPages to write and fewEntries to replay.
 	recurEvery           = 6 * restAfter

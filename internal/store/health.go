@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -65,7 +67,7 @@ type health struct {
 
 func newHealth(f folder, log *slog.Logger) *health {
 	h := &health{folder: f, free: unknownSpace, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
-	h.complaints.Interval = time.Minute
+	h.complaints.Interval = timing.Complaint
 	// Writes that are waiting get a last try, since space may just have come back.
 	h.stop = sync.OnceFunc(func() { time.AfterFunc(3*recheck, func() { close(h.stopped) }) })
 	return h

@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/voting"
 )
 
@@ -66,7 +67,7 @@ func (r *roles) drop() {
 
 // seize takes the lock, and ends a copy that holds it, which may be waiting for voters that are gone.
 func (r *roles) seize(ctx context.Context) (release func(), err error) {
-	for locked := r.lock.TryLock(); !locked; locked = r.lock.LockWithin(local.FirstRetry) {
+	for locked := r.lock.TryLock(); !locked; locked = r.lock.LockWithin(timing.FirstRetry) {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}

@@ -1,4 +1,5 @@
-// Package timing is the one table of the transport's durations. Its test says how they relate.
+// Package timing holds the transport's durations, and the few from which those of other packages follow.
+// Its tests say how they relate.
 package timing
 
 import "time"
@@ -80,8 +81,6 @@ const (
 	ShedStep = 8 * time.Millisecond
 	// CappedQueue is the longest that a packet waits for its share of a bandwidth cap.
 	CappedQueue = 100 * time.Millisecond
-	// Sweep is how often a relay forgets silent connections.
-	Sweep = 5 * time.Second
 )
 
 // Earlier returns the earlier of two deadlines, where the zero time is none.

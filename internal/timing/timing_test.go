@@ -3,11 +3,13 @@ package timing
 import (
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing/timingtest"
 )
 
 func TestDurationsKeepTheirOrder(t *testing.T) {
 	const natMemory, rehomingTarget = 30 * time.Second, 20 * time.Second
-	for why, pair := range map[string][2]time.Duration{
+	timingtest.Order{
 		"a delayed acknowledgement causes no resend":            {2 * AckDelay, FirstResend},
 		"other relays are tried several times before giving up": {TryElsewhere + 3*MaxResendGap, GiveUp},
 		"a route outlasts the slowest acknowledgement":          {2 * UnhurriedAckDelay, RouteIdle},
@@ -21,9 +23,18 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"a route is doubted before its connection is closed":    {RouteIdle, ConnIdle},
 		"a reservation survives two lost keepalives":            {3 * Keepalive, ConnIdle},
 		"an idle device leaves a dead relay in time":            {Keepalive + 10*PingGap, rehomingTarget},
-	} {
-		if pair[0] >= pair[1] {
-			t.Errorf("%s: %v should be less than %v", why, pair[0], pair[1])
-		}
-	}
+	}.Check(t)
+}
+
+func TestBaseQuantitiesKeepTheirOrder(t *testing.T) {
+	timingtest.Order{
+		"an answer survives a resend through another relay":          {TryElsewhere + MaxResendGap, Answer},
+		"a search outlasts a slow voter's answer":                    {Answer, Search},
+		"a patient caller hears that there is no quorum":             {Search, Patience},
+		"a request is pursued for as long as the network resends it": {GiveUp, Pursuit},
+		"a voter that was paused is back within one search":          {AwaitedRetry, Search},
+		"awaited work is tried more often than other work":           {AwaitedRetry, BackgroundRetry},
+		"an outage is polled less than a passing fault":              {BackgroundRetry, OutageRetry},
+		"a silent connection is forgotten soon after it has expired": {4 * Sweep, ConnIdle},
+	}.Check(t)
 }

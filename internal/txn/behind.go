@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/role"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // A payment never waits for a catch-up. These are the rules by which it goes to a voter instead.
@@ -16,8 +17,6 @@ const (
 	leastPatience = 100 * time.Millisecond
 	// contendedPatience is longer, because only the local replica can put a transaction in a chain.
 	contendedPatience = 2 * time.Second
-	// After missLasts, the replica gets another chance even if it is still behind the index that it missed.
-	missLasts = 10 * time.Second
 )
 
 // miss is a committed index that the replica failed to reach in time.
@@ -29,7 +28,7 @@ type miss struct {
 // behind reports whether the replica is known not to be worth waiting for.
 func (m *Manager) behind() bool {
 	missed := m.missed.Load()
-	return m.copying() || m.strand.KeepsNoCopy() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < missLasts
+	return m.copying() || m.strand.KeepsNoCopy() || missed != nil && m.replica.State().Index < missed.index && time.Since(missed.at) < timing.BackgroundRetry
 }
 
 // reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -92,9 +93,6 @@ func topicOf(first engine.Statement) uint64 {
 
 var topics = maphash.MakeSeed()
 
-// longestInLine bounds the wait for a place. Where forty devices want one value, each has a turn about every five seconds.
-const longestInLine = 15 * time.Second
-
 var errLongLine = &failure.Error{
 	Code: failure.Overloaded, RetryAfter: time.Second,
 	Message: "too many transactions are waiting for data that keeps changing: try again later, or make this one a batch",
@@ -109,7 +107,8 @@ func (m *Manager) awaitPlace(ctx context.Context, claim contention.Claim) (*plac
 	defer done()
 	// A chain that is already being built may be older than what this device has since shown or acknowledged.
 	claim.Needs = max(m.replica.SafeIndex(), m.strand.Own.Acknowledged())
-	ctx, cancel := context.WithTimeoutCause(ctx, longestInLine, errLongLine)
+	// Where forty devices want one value, each has a turn about every five seconds.
+	ctx, cancel := context.WithTimeoutCause(ctx, timing.Pursuit, errLongLine)
 	defer cancel()
 	return m.gate.Wait(ctx, claim, m.chaining.Kick)
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func (c *RemoteClient) RenewOutlineIfOld() {
 	}
 	c.Once(&c.renewing, func(ctx context.Context) {
 		if c.RenewOutline(ctx) != nil {
-			task.Sleep(ctx, local.LastRetry)
+			task.Sleep(ctx, timing.BackgroundRetry)
 		}
 	})
 }

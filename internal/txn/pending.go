@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
-
-// overlapLasts is how long an application counts as concurrent after two of its writes were in flight at once.
-const overlapLasts = 5 * time.Second
 
 // pending holds a few of the device's writes that its replica doesn't have yet, oldest first. The zero value is empty.
 type pending struct {
@@ -68,5 +66,5 @@ func (p *pending) after(applied uint64) (programs [][]byte, latest uint64) {
 func (p *pending) overlapping() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Since(p.overlapped) < overlapLasts
+	return time.Since(p.overlapped) < timing.LoadMemory
 }

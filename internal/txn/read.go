@@ -176,9 +176,11 @@ func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
 	return index, err
 }
 
+// longestRequest bounds the wait for the voters and the wait for the replica together.
+const longestRequest = 20 * time.Second
+
 // finishWaiting is WaitApplied for a request that may have waited long for the voters already, as it does across a recovery.
 func (r *Reader) finishWaiting(ctx context.Context, began time.Time, index uint64) error {
-	const longestRequest = 20 * time.Second
 	ctx, cancel := context.WithDeadlineCause(ctx, began.Add(longestRequest), replica.ErrCopying)
 	defer cancel()
 	return r.WaitApplied(ctx, index)

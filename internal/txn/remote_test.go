@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -221,7 +222,7 @@ func TestACurrentReplicaRunsItsOwnTransactions(t *testing.T) {
 
 func TestRetriesEnd(t *testing.T) {
 	simulate(t, func(w *world) {
-		w.within(txn.RetryFor+5*time.Second, func() {
+		w.within(timing.Call+5*time.Second, func() {
 			_, err := w.update(optimistic, func(tx *txn.Tx) error {
 				must(w.run(tx, "SELECT balance FROM account WHERE id = 2"))
 				w.exec(credit)

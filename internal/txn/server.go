@@ -12,12 +12,11 @@ import (
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
-	// turnTimeout is how long a remote read waits to be run, so that its sender hears why in time.
-	turnTimeout = 3 * time.Second
 	// slowLinkBytesPerS gives a large result time to arrive.
 	slowLinkBytesPerS = 128 << 10
 )
@@ -105,7 +104,8 @@ func (s *Server) readFor(ctx context.Context, reader ids.Device, index uint64) (
 
 // inTurn runs SQL for another device when the node has room, and keeps that device patient.
 func (s *Server) inTurn(ctx context.Context, from ids.Device, promise local.Promise, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
-	waiting, cancel := context.WithTimeoutCause(ctx, turnTimeout, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+	// The sender must hear why it was not served before it gives up.
+	waiting, cancel := context.WithTimeoutCause(ctx, timing.Answer, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
 	defer cancel()
 	err = s.shared.turns.Do(waiting, from, func() (err error) {
 		defer keepPromising(promise)()

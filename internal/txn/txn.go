@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Level says what a transaction may be shown.
@@ -96,11 +97,9 @@ func New(reader *Reader, submitter *Submitter) *Manager {
 // Close waits for the background work, which must have been told to end.
 func (m *Manager) Close() { m.chaining.Close() }
 
-// RetryFor bounds how long a call goes on starting new attempts, unless its context has a deadline of its own.
-const RetryFor = 30 * time.Second
-
 // Retry calls attempt with one transaction after another, until one ends in anything but a conflict or a lost snapshot.
 // attempt must end the transaction, and return what [Tx.Finish] did.
+// Unless ctx has a deadline, no attempt starts after [timing.Call].
 //
 // This is the only loop that repeats a transaction. It needs no pause, since each conflict has cost a round trip
 // and a contended device waits in line. Every other error is final, overloaded too.
@@ -113,7 +112,7 @@ func (m *Manager) Retry(ctx context.Context, o Options, attempt func(*Tx) (Recei
 			return Receipt{}, err
 		}
 		receipt, err := attempt(t)
-		if !failure.BeginAgain(err) || !bounded && time.Since(began) > RetryFor {
+		if !failure.BeginAgain(err) || !bounded && time.Since(began) > timing.Call {
 			return receipt, err
 		}
 		// A verdict was given after the call began, so its index is as good as a read index.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -23,9 +23,6 @@ import (
 // covers every vote. The voter then takes its old seat again, and votes only in later terms and for logs as good.
 //
 // A voter whose relays can't say whether its disk is old calls the roll too, and votes once it or they have answered.
-
-// rollCallTime is how long the voters have to answer a roll call.
-const rollCallTime = 2 * time.Second
 
 // InDoubt reports whether this device has a seat that its disk can't answer for.
 func (s *Seat) InDoubt() bool {
@@ -58,7 +55,7 @@ func (s *Seat) Reclaim(ctx context.Context) {
 		return
 	}
 	defer s.callingRoll.Store(false)
-	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	before, disk, voters := s.Membership(), s.Device.Witness.Disk(), s.Courier.Voters()
 	if !s.shared.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 && !s.Device.Witness.HasRival(before.GetSeatDisk()) {
@@ -78,7 +75,7 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	if !roll.vouchesFor(s.Device.Self, voters, s.mayResumeCopy(before.GetSeatDisk(), voters)) {
 		return
 	}
-	if !s.roleLock.LockWithin(rollCallTime) {
+	if !s.roleLock.LockWithin(timing.Answer) {
 		return
 	}
 	defer s.Changed()
@@ -206,7 +203,7 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device) (*wire.Reply
 	if !s.IsStorage(from) {
 		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
 	}
-	ctx, cancel := context.WithTimeout(ctx, rollCallTime)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	if from != s.Device.Self {
 		s.Device.Witness.Online()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -16,21 +17,20 @@ type halt struct {
 	unseated bool
 }
 
-// setback is the latest of a run of failures, which ends once a voter has lasted for longestSetback.
+// setback is the latest of a run of failures, which ends once a voter has lasted as long as the longest pause.
 type setback struct {
 	cause error
 	count int
 	at    time.Time
 }
 
-// The pause after a failure doubles from firstSetback to longestSetback.
-const firstSetback, longestSetback = 100 * time.Millisecond, 3 * time.Second
-
-func (b *setback) pause() time.Duration { return task.Backoff(b.count, firstSetback, longestSetback) }
+func (b *setback) pause() time.Duration {
+	return task.Backoff(b.count, timing.FirstRetry, timing.AwaitedRetry)
+}
 
 // Failure returns the cause of a run of failures that has not ended.
 func (s *Seat) Failure() error {
-	if b := s.setback.Load(); b != nil && time.Since(b.at) < b.pause()+longestSetback {
+	if b := s.setback.Load(); b != nil && time.Since(b.at) < b.pause()+timing.AwaitedRetry {
 		return b.cause
 	}
 	return nil

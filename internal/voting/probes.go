@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// A device that probed during an election is told its result, if that comes within askerLife.
-	askerLife = 2 * time.Second
 	maxAskers = 1024
 )
 
@@ -73,7 +71,7 @@ func (w *askers) take() map[ids.Device]asker {
 
 func (s *Seat) answerAskers() {
 	for d, a := range s.askers.take() {
-		if time.Since(a.at) < askerLife {
+		if time.Since(a.at) < courier.ProbeLife {
 			s.answerProbe(d, a)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Shared is what all the seats of one node share.
@@ -73,7 +74,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		return false
 	}
 	state, m := s.Replica.State(), s.Membership()
-	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), shortages: rate.Sometimes{Interval: time.Minute}}
+	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), shortages: rate.Sometimes{Interval: timing.Complaint}}
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,

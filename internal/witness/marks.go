@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -20,8 +21,7 @@ const (
 	markEvery = time.Second
 	// relayPatience is how long a relay has to answer, once the network is known to work. A relay that is slower
 	// holds up no vote if another has shown a mark, but is asked until it answers.
-	relayPatience               = 2 * time.Second
-	firstAskAgain, lastAskAgain = relayPatience / 8, time.Minute
+	relayPatience = 2 * time.Second
 	// rivalTime is how long a run that is still alive has to move its mark, once a copy of it has come to its relays.
 	rivalTime = time.Second
 	// lastMarkTime is how long a node that stops waits for the relays, before its last mark and again after it.
@@ -199,7 +199,7 @@ func (m *marks) startAsking(address string) {
 		defer stop()
 		online := m.online
 		for failures := 1; m.awake(ctx) == nil && ctx.Err() == nil && !m.ask(ctx, address, relay); failures++ {
-			pause := task.Backoff(failures, firstAskAgain, lastAskAgain)
+			pause := task.Backoff(failures, timing.FirstRetry, timing.OutageRetry)
 			if !m.w.Checked(false) {
 				pause = min(pause, relayPatience)
 			}
@@ -283,7 +283,7 @@ func (m *marks) renew() {
 			task.Sleep(m.ctx, markEvery-time.Since(began))
 			return
 		}
-		if !task.Sleep(m.ctx, task.Backoff(failures, firstAskAgain, lastAskAgain)) {
+		if !task.Sleep(m.ctx, task.Backoff(failures, timing.FirstRetry, timing.OutageRetry)) {
 			return
 		}
 	}
