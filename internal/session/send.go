@@ -22,9 +22,9 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 	if s.leading {
 		flags |= Follow
 	}
-	// An acknowledgement that is due goes before a backlog, and never in bulk, which relays drop first.
+	// An acknowledgement that is due goes before a backlog, and never in packets that a relay may be dropping.
 	for c := range channels {
-		if c == Bulk && s.ackIsDue(now) {
+		if !s.carriesAcks(now, c) && s.ackIsDue(now) {
 			b = s.appendHeader(b, Urgent, s.senders[Urgent].next, flags)
 			s.senders[Urgent].next++
 			return s.sealPacket(s.appendRepeats(s.appendAcks(b, now), now)), Urgent
@@ -58,6 +58,12 @@ func (s *Session) wantsPacket(now time.Time, c Channel, q *Queue) (wanted bool) 
 	return wanted
 }
 
+// carriesAcks reports whether a channel's packets are as likely to arrive as urgent ones. A full relay drops bulk first,
+// and then feeds. If those took the acknowledgements of a device's payments with them, its urgent window would collapse.
+func (s *Session) carriesAcks(now time.Time, c Channel) bool {
+	return c == Urgent || c == Steady && (s.Quorum || s.receivers[Urgent].unacked == 0 || now.Sub(s.lossAt) > timing.LossMemory)
+}
+
 func (s *Session) ackIsDue(now time.Time) bool {
 	for c := range channels {
 		if due := s.receivers[c].ackDue; !due.IsZero() && !now.Before(due) {
@@ -82,7 +88,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	p := sentPacket{number: out.next, at: now}
 	out.next++
 	b = s.appendHeader(b, c, p.number, flags|out.ackFlags())
-	if c != Bulk {
+	if s.carriesAcks(now, c) {
 		b = s.appendAcks(b, now)
 	}
 	for _, lane := range channelLanes[c] {

@@ -52,7 +52,8 @@ type path struct {
 
 	delay, jitter   time.Duration
 	loss, duplicate float64
-	rate            int // bytes a second, behind a queue of 100 ms
+	steadyLoss      float64 // as at a relay that drops feeds
+	rate            int     // bytes a second, behind a queue of 100 ms
 	longestQueue    time.Duration
 }
 
@@ -97,13 +98,15 @@ func (p *path) run(length time.Duration) {
 			e := ends[0]
 			e.Expire(p.now, func(time.Duration) bool { return true })
 			for {
-				packet, _ := e.Next(p.now, make([]byte, 0, MaxPacket), &e.queue, 0)
+				packet, channel := e.Next(p.now, make([]byte, 0, MaxPacket), &e.queue, 0)
 				if packet == nil {
 					break
 				} else if len(packet) > MaxPacket {
 					panic("a packet is too large")
 				}
-				p.carry(e, ends[1], packet)
+				if channel != Steady || p.steadyLoss == 0 || p.random.Float64() >= p.steadyLoss {
+					p.carry(e, ends[1], packet)
+				}
 			}
 			next = timing.Earlier(next, e.Deadline())
 		}
@@ -310,5 +313,21 @@ func TestAReplayedCallDeliversNothingButEarlyMessagesAndThoseOnlyIfFresh(t *test
 		if New(2, 0).Accept(must(Answer(calleeKey, callerKey.Device, call.packet, Greeting{}, newest)), &a); len(a.Messages) != want {
 			t.Errorf("after stamp %d, a call with stamp 5 delivered %d messages", newest, len(a.Messages))
 		}
+	}
+}
+
+func TestAFeedThatIsBeingDroppedCostsPaymentsNoAcknowledgements(t *testing.T) {
+	p := connect(1)
+	p.steadyLoss, p.delay = 0.3, 2*time.Millisecond
+	p.send(p.b, link.Message{Lane: link.Steady, Data: make([]byte, 16<<20)})
+	p.run(time.Second)
+	for n := range 100 {
+		p.send(p.a, link.Message{Lane: link.Urgent, Data: numbered(n, 400)})
+		if p.run(2*p.delay + timing.AckDelay + timing.Granularity); p.a.Delivering(link.Urgent) {
+			t.Fatalf("payment %d has not been acknowledged", n)
+		}
+	}
+	if len(p.a.got) > 0 {
+		t.Error("the feed ended before the payments did")
 	}
 }
