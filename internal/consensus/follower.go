@@ -153,15 +153,16 @@ func (g *Group) awaitsSuspect() bool {
 			g.ping(g.suspect)
 		}
 	}
-	if node.dead || g.questions > missedQuestions {
-		g.suspected, g.questions = time.Now(), 0
-		if !node.dead {
-			g.suspect = none
-		}
-		return false
+	switch {
+	case g.questions > missedQuestions:
+		g.suspect, g.questions = none, 0
+	case node.dead:
+		g.suspected = time.Now() // its questions stand, or one that is heard only now and then would be awaited for ever
+	default:
+		g.lookAt(node.next)
+		return true
 	}
-	g.lookAt(node.next)
-	return true
+	return false
 }
 
 // loseLeader forgets the leader, and wants another if anyone was relying on this one.

@@ -131,3 +131,23 @@ func TestAVoterInALaterTermKeepsTellingTheLeader(t *testing.T) {
 		}
 	})
 }
+
+// A leader that sends but hears nothing pings at such gaps that it is judged dead in each, and then heard again.
+func TestALeaderThatIsHeardOnlyNowAndThenHoldsNoElectionUp(t *testing.T) {
+	for gap := 4 * beat; gap <= 7*beat; gap += 2 * grid {
+		runTrio(t, func(t *testing.T, c *trio) {
+			deaf := c.members[0]
+			deaf.group.Close()
+			c.queue.Store(int64(beat / 2))
+			for end := time.Now().Add(12 * time.Second); time.Now().Before(end); {
+				for _, follower := range c.members[1:] {
+					c.pass(gap/2, c.wakeAll, c.members[1:]...)
+					follower.hear(deaf.device)
+				}
+			}
+			if c.leader() == nil {
+				t.Errorf("with gaps of %v, nobody leads", gap)
+			}
+		})
+	}
+}
