@@ -24,6 +24,8 @@ type schemaPages struct {
 	rest  map[uint32]pages.Page
 	// partial says that the connection depends on more than these, and so can't keep its schema for another strand.
 	partial bool
+	// sized says that the cache has a Writer's size, which SQLite keeps with the schema.
+	sized bool
 }
 
 func (s *schemaPages) add(n uint32, page *pages.Page) {

@@ -106,3 +106,26 @@ func TestStrandsWithOneSchemaShareCompiledStatements(t *testing.T) {
 		t.Error("the second strand compiled the statement again")
 	}
 }
+
+func TestWritersThatRestTakeTurnsOnOneConnection(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	var writers []*Writer
+	for _, rows := range []string{``, `INSERT INTO t VALUES(zeroblob(1e5))`} {
+		w, err := pool.NewWriter(newStrand(t, `CREATE TABLE t(v);`+rows).head)
+		must(t, err)
+		defer w.Close()
+		w.Rest()
+		writers = append(writers, w)
+	}
+	for round := range 20 {
+		for i, w := range writers { // nothing is cut, so each must also find its own unsaved pages again
+			check := fmt.Sprintf(`SELECT require(count(*) = %d, 'rows') FROM t;`, round+i)
+			must(t, w.Run(admin, script(t, check+`INSERT INTO t VALUES(zeroblob(3000))`), Budget{}).Err)
+			w.Rest()
+		}
+	}
+	if len(pool.idle) != 1 {
+		t.Errorf("they used %d connections", len(pool.idle))
+	}
+}

@@ -12,16 +12,19 @@ import (
 
 // In exclusive mode SQLite neither rereads the header before a transaction nor counts commits in it,
 // so most commits leave page 0 alone.
-const writerSettings = `PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=-4096;`
-
-// SQLite also trusts the file's size in that mode, and leaves it only at the end of the next read.
-const writerUnlock = `PRAGMA locking_mode=NORMAL; PRAGMA schema_version`
+// It also trusts the file's size in that mode, and leaves it only at the end of the next read.
+const (
+	writerLock   = `PRAGMA locking_mode=EXCLUSIVE`
+	writerUnlock = `PRAGMA locking_mode=NORMAL`
+	shortestRead = `PRAGMA schema_version`
+	writerCache  = `PRAGMA cache_size=-4096`
+)
 
 // Writer is the leader's connection. It commits programs one after another on top of a head, and hands over the
 // changed pages in batches. One goroutine uses it.
 type Writer struct {
 	pool   *Pool
-	conn   *pooled       // nil until it is next needed, after one was spoiled
+	conn   *pooled       // nil until it is next needed, after one was spoiled or given back
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
 	closed bool
@@ -50,7 +53,7 @@ func (w *Writer) connect() error {
 	if err != nil {
 		return err
 	}
-	if err := c.guard(context.Background(), func() error { return c.exec(writerSettings) }); err != nil {
+	if err := c.guard(context.Background(), c.lock); err != nil {
 		c.close()
 		return asFault(err)
 	}
@@ -121,12 +124,41 @@ func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	return c, tables
 }
 
+// Rest lets other strands use the connection until this one next needs it, unless its schema would have to be loaded
+// again. Quiet strands then share a few connections, which stay in the processor's caches.
+func (w *Writer) Rest() {
+	if w.conn != nil && !w.conn.schema.partial {
+		w.disconnect()
+	}
+}
+
 // Close gives the connection back to the pool, and must come while head can still be read. What hasn't been cut is lost.
 func (w *Writer) Close() {
 	if w.closed = true; w.conn != nil {
-		c := w.conn
-		c.spoiled = c.spoiled || c.guard(context.Background(), func() error { return c.exec(writerUnlock) }) != nil
-		w.pool.keep(c, time.Now())
-		w.conn = nil
+		w.disconnect()
 	}
+}
+
+func (w *Writer) disconnect() {
+	c := w.conn
+	c.spoiled = c.spoiled || c.guard(context.Background(), c.unlock) != nil
+	w.pool.keep(c, time.Now())
+	w.conn = nil
+}
+
+func (c *conn) lock() error {
+	if !c.schema.sized {
+		if err := c.exec(writerCache); err != nil {
+			return err
+		}
+		c.schema.sized = true
+	}
+	return c.exec(writerLock)
+}
+
+func (c *conn) unlock() error {
+	if err := c.exec(writerUnlock); err != nil {
+		return err
+	}
+	return c.exec(shortestRead)
 }

@@ -131,7 +131,7 @@ func (h *head) cut() error {
 		h.announce(b, h.Replica.State().Index) // these verdicts were all committed before
 		return nil
 	}
-	h.lastCut = time.Now()
+	h.quiet, h.lastCut = time.Since(h.lastCut) >= quietGap, time.Now()
 	b.base, b.cutAt = *h.pages, h.lastCut
 	above := h.flights.takeOff(b)
 	// Taken after the list above, the snapshot can only be newer than the first batch in it, which does no harm.

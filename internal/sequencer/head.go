@@ -52,6 +52,7 @@ type head struct {
 	open    *batch
 	backlog int // jobs that were waiting when the last began
 	lastCut time.Time
+	quiet   bool // the last batch came long after the one before
 	cuts    chan *batch
 	piped   chan struct{}
 }

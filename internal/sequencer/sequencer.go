@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// idleAfter is how long the SQLite connection outlives the last transaction.
+	// idleAfter is how long the head outlives the last transaction.
 	idleAfter = 3 * time.Second
+	// A strand whose batches are quietGap apart keeps no SQLite connection between them.
+	quietGap = 100 * time.Millisecond
 	// MaxWindow bounds how far an incarnation's transactions may run ahead of its oldest unanswered one.
 	MaxWindow = 8192
 )
@@ -148,11 +150,11 @@ func (s *Sequencer) Busy() bool {
 	return onTrial || dirty > maxFlightPages/8 || !s.working.IsZero() && time.Since(s.working) > firstBudget
 }
 
-// Warm opens the SQLite connection while a transaction is still on its way.
+// Warm opens the head while a transaction is still on its way.
 func (s *Sequencer) Warm() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() == nil {
+	if s.ctx.Err() == nil && !s.running {
 		s.start()
 	}
 }
@@ -224,6 +226,9 @@ func (s *Sequencer) runHead() error {
 		}
 		if ran || due && wait <= 0 {
 			continue
+		}
+		if !due && h.quiet {
+			h.writer.Rest()
 		}
 		h.turn.release()
 		timer.Reset(min(wait, untilRound))
