@@ -77,6 +77,13 @@ func (w *watchdog) finish() (stopped bool, limit time.Duration) {
 	return w.stop.Load(), w.limit
 }
 
+// disarm is for when no run will follow soon. It spares the process a waking.
+func (w *watchdog) disarm() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.armed = w.armed && !w.timer.Stop()
+}
+
 func (w *watchdog) tick() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -142,6 +142,7 @@ func (w *Writer) Close() {
 func (w *Writer) disconnect() {
 	c := w.conn
 	c.spoiled = c.spoiled || c.guard(context.Background(), c.unlock) != nil
+	c.watchdog.disarm()
 	w.pool.keep(c, time.Now())
 	w.conn = nil
 }

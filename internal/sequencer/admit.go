@@ -99,11 +99,17 @@ func (s *Sequencer) admit(member string, j *job) error {
 		return err
 	}
 	s.held[j.id()] = struct{}{}
-	if !s.sweeping {
-		s.sweeping = true
-		time.AfterFunc(sweepEvery, s.sweep)
+	if s.sweeper == nil {
+		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)
 	}
 	return nil
+}
+
+// cancelSweep spares the process a waking if the queue has emptied. The caller holds the lock.
+func (s *Sequencer) cancelSweep() {
+	if s.sweeper != nil && s.queue.empty() && s.sweeper.Stop() {
+		s.sweeper = nil
+	}
 }
 
 // sweep runs beside the SQL goroutine, so that callers hear in time even while that is held up.
@@ -120,8 +126,8 @@ func (s *Sequencer) sweep() {
 	for _, j := range s.queue.queued {
 		j.swept = true
 	}
-	if s.sweeping = !s.queue.empty() && s.ctx.Err() == nil; s.sweeping {
-		time.AfterFunc(sweepEvery, s.sweep)
+	if s.sweeper = nil; !s.queue.empty() && s.ctx.Err() == nil {
+		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)
 	}
 	s.mu.Unlock()
 	s.refuse(errOverloaded, late...)

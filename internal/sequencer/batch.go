@@ -28,6 +28,9 @@ const (
 	// A timer can't keep a spacing below minSpacing, so the return of a batch is used in its place.
 	minSpacing = time.Millisecond
 
+	// maxPagesProposedInPlace bounds what the goroutine that runs SQL encodes itself.
+	maxPagesProposedInPlace = 64
+
 	maxFlights     = 256
 	maxFlightPages = 32_000
 )
@@ -123,6 +126,7 @@ func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
 func (h *head) cut() error {
 	b := h.open
 	h.open = nil
+	h.batching.Store(false)
 	if err := h.memory.save(); err != nil {
 		return err
 	}
@@ -140,46 +144,58 @@ func (h *head) cut() error {
 		return err
 	}
 	*h.pages = layers{base: committed, above: above, count: b.changes.Count}
+	// With no batch before it and none in sight, another goroutine would only add a waking.
+	if h.quiet && len(above) == 1 && h.backlog == 0 && len(b.changes.Pages) <= maxPagesProposedInPlace {
+		h.propose(b)
+		return nil
+	}
 	select {
 	case h.cuts <- b:
 	default:
 		h.turn.release()
 		h.cuts <- b
 	}
+	h.proposer.Kick()
 	return nil
 }
 
-// pipe encodes and proposes batches in order.
-func (h *head) pipe(sum pages.Checksum) {
-	defer close(h.piped)
-	encoder := encoders.Get().(*pages.Encoder) //nolint:forcetypeassert // the pool holds nothing else
-	defer encoders.Put(encoder)
-	var named []string
-	for b := range h.cuts {
-		delta, after, err := encoder.Encode(&b.base, sum, b.changes)
-		b.base.base.Release()
-		b.base = layers{}
-		entry := &wire.Batch{Before: uint64(sum), After: uint64(after), Commits: b.commits, Delta: delta}
-		entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
-		if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, named) {
-			entry.Tables, named = tables, tables
-		}
-		if errors.Is(err, pages.ErrTooLarge) {
-			h.Oversized.last.Store(digest(b.lastRun))
-		}
-		var index uint64
-		if err == nil && h.ctx.Err() == nil {
-			h.Replica.Prepare(sum, after, b.changes)
-			index, err = h.Propose(wire.MarshalEntry(entry, &b.results))
-		}
-		if err != nil || index == 0 {
-			h.cancel()
-			continue
-		}
-		sum = after
-		h.flights.proposed(b, index)
-		h.Applied()
+// proposals is what each entry takes over from the one before. It belongs to whoever proposes the next batch.
+type proposals struct {
+	sum   pages.Checksum
+	named []string
+}
+
+func (h *head) proposeCuts() {
+	for len(h.cuts) > 0 {
+		h.propose(<-h.cuts)
 	}
+}
+
+// propose encodes the next batch and appends it to the log.
+func (h *head) propose(b *batch) {
+	delta, after, err := new(pages.Encoder).Encode(&b.base, h.sum, b.changes)
+	b.base.base.Release()
+	b.base = layers{}
+	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Delta: delta}
+	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
+	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
+		entry.Tables, h.named = tables, tables
+	}
+	if errors.Is(err, pages.ErrTooLarge) {
+		h.Oversized.last.Store(digest(b.lastRun))
+	}
+	var index uint64
+	if err == nil && h.ctx.Err() == nil {
+		h.Replica.Prepare(h.sum, after, b.changes)
+		index, err = h.Propose(wire.MarshalEntry(entry, &b.results))
+	}
+	if err != nil || index == 0 {
+		h.cancel()
+		return
+	}
+	h.sum = after
+	h.flights.proposed(b, index)
+	h.Applied()
 }
 
 // Oversized remembers a transaction whose delta would not fit in an entry, although it did in its trial. That shows
@@ -192,8 +208,6 @@ func (o *Oversized) holds(tx *wire.Transaction) bool {
 	return last != 0 && last == digest(tx)
 }
 
-var encoders = sync.Pool{New: func() any { return new(pages.Encoder) }}
-
 // Applied releases the verdicts of every batch that the replica has applied.
 func (s *Sequencer) Applied() {
 	state := s.Replica.State()
@@ -204,7 +218,7 @@ func (s *Sequencer) Applied() {
 	for _, b := range landed {
 		s.announce(b, b.index)
 	}
-	if len(landed) > 0 {
+	if len(landed) > 0 && s.batching.Load() {
 		task.Notify(s.wake)
 	}
 }

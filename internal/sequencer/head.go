@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -53,8 +54,10 @@ type head struct {
 	backlog int // jobs that were waiting when the last began
 	lastCut time.Time
 	quiet   bool // the last batch came long after the one before
-	cuts    chan *batch
-	piped   chan struct{}
+	// cuts are the batches that wait for the proposer.
+	cuts     chan *batch
+	proposer *task.Worker
+	proposals
 }
 
 func openHead(s *Sequencer) (*head, error) {
@@ -67,13 +70,13 @@ func openHead(s *Sequencer) (*head, error) {
 	h := &head{
 		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
 		roster: committed.Roster, position: committed.Position, seeds: mathrand.NewChaCha8(seed),
-		cuts: make(chan *batch, 2), piped: make(chan struct{}), turn: s.Cores.newTurn(),
+		cuts: make(chan *batch, 2), proposals: proposals{sum: committed.Checksum}, turn: s.Cores.newTurn(),
 	}
+	h.proposer = task.NewWorker(h.proposeCuts)
 	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
 		committed.Release()
 		return nil, err
 	}
-	go h.pipe(committed.Checksum)
 	if h.memory, err = openMemory(h.writer, s.Replica.Log()); err != nil {
 		h.close()
 		return nil, err
@@ -84,8 +87,7 @@ func openHead(s *Sequencer) (*head, error) {
 
 func (h *head) close() {
 	h.turn.release()
-	close(h.cuts)
-	<-h.piped
+	h.proposer.Close()
 	h.writer.Close()
 	h.pages.base.Release()
 }
@@ -122,6 +124,7 @@ func (h *head) runNext() (bool, error) {
 		earliest, latest := h.Now()
 		now := h.clock.read(earliest, latest)
 		h.clock.set(now)
+		h.batching.Store(true)
 		h.open = newBatch(began, h.memory.advanceClock(now))
 		if err := h.lapseInvitations(latest); err != nil {
 			return false, err

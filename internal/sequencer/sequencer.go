@@ -2,7 +2,7 @@
 // batches, and gives out verdicts once a batch has been committed.
 //
 // Two goroutines share the work. One runs SQL and nothing else. The other encodes and proposes the batch before,
-// so neither waits for a quorum. Both stop when the strand is idle.
+// so neither waits for a quorum. In a quiet strand the first does both. They stop when the strand is idle.
 package sequencer
 
 import (
@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
@@ -24,8 +25,8 @@ import (
 )
 
 const (
-	// idleAfter is how long the head outlives the last transaction.
-	idleAfter = 3 * time.Second
+	// idleAfter is how long the head outlives the last transaction. Many strands' heads then end in one waking.
+	idleAfter, idleGrid = 3 * time.Second, time.Second / 4
 	// A strand whose batches are quietGap apart keeps no SQLite connection between them.
 	quietGap = 100 * time.Millisecond
 	// MaxWindow bounds how far an incarnation's transactions may run ahead of its oldest unanswered one.
@@ -70,9 +71,11 @@ type Sequencer struct {
 	workers sync.WaitGroup
 	born    time.Time
 	flights flights
-	large   largeResults
-	clock   clock
-	trials  *task.Turns[string] // by member
+	// batching says that a batch is open, which may be waiting for another to land.
+	batching atomic.Bool
+	large    largeResults
+	clock    clock
+	trials   *task.Turns[string] // by member
 	// These belong to the head, but outlast its idle times.
 	countdown roster.Countdown
 	stages    stages
@@ -84,9 +87,9 @@ type Sequencer struct {
 	running bool
 	working time.Time // when the present job began
 	// paused is how long, in all, jobs have outrun their first budgets.
-	paused   time.Duration
-	sweeping bool
-	held     map[jobID]struct{}
+	paused  time.Duration
+	sweeper *time.Timer // nil unless a sweep is due
+	held    map[jobID]struct{}
 }
 
 // New returns a sequencer for a replica that has applied its whole log.
@@ -228,10 +231,13 @@ func (s *Sequencer) runHead() error {
 			continue
 		}
 		if !due && h.quiet {
-			h.writer.Rest()
+			h.rest()
 		}
 		h.turn.release()
-		timer.Reset(min(wait, untilRound))
+		if wait = min(wait, untilRound); wait == idleAfter {
+			wait = task.OnGrid(wait, idleGrid)
+		}
+		timer.Reset(wait)
 		select {
 		case <-s.wake:
 		case <-s.ctx.Done():
@@ -242,6 +248,14 @@ func (s *Sequencer) runHead() error {
 		}
 	}
 	return s.ctx.Err()
+}
+
+// rest gives up what a quiet strand can do without until its next transaction.
+func (h *head) rest() {
+	h.writer.Rest()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cancelSweep()
 }
 
 // retire ends an idle run, if no batch is in flight and nothing waits.
