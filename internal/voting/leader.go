@@ -16,6 +16,9 @@ func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
 		sequencer.Refuse(s.Send, from, m, sequencer.ErrNotLeading)
 	case s.Replica.Full():
 		sequencer.Refuse(s.Send, from, m, failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full"))
+		if v := s.voter.Load(); v != nil {
+			v.group.Warm() // a leader that was resting now finds that it must hand over
+		}
 	default:
 		s.scheduleBacklog(from, m)
 		q.Submit(from, m)
