@@ -196,6 +196,8 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		case channel == session.Bulk:
 			class = hop.Bulk
 			c.bulkPackets++
+		case channel == session.Echo:
+			class = hop.Bulk
 		case c.Quorum:
 			class = hop.Quorum
 		case channel == session.Steady && m.directory.storesFor(p.id):

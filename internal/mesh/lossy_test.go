@@ -21,21 +21,27 @@ func (c *committer) Receive(from ids.Device, _ link.Lane, message []byte) {
 	time.AfterFunc(60*time.Millisecond, func() { c.Send(from, link.Message{Lane: link.Urgent, Data: message}) })
 }
 
-// The floor is 170 ms, and one payment in fifty loses a packet.
-func TestPaymentsOnAMobileLinkRecoverALossQuicklyAndSendNoExtraPackets(t *testing.T) {
+// onMobile connects a phone to a server that answers after a quorum's delay. The floor of a request is 170 ms.
+func onMobile(t *testing.T) *device {
+	const serverHost = "127.0.0.3"
+	_, addresses := startRelays(t, 1)
+	server := new(committer)
+	var err error
+	if server.Mesh, err = New(keyOf("server"), server, Options{Listen: serverHost + ":0", Sockets: socketsOf(t), RelayedOnly: true}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	server.SetCircle(testStrand, link.Circle{Relays: addresses, Peers: []ids.Device{idOf("phone")}, Storage: true})
+	worldOf(t).SetLink(serverHost, packetnet.Link{Delay: 15 * time.Millisecond})
+	worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 40 * time.Millisecond, Loss: 0.01})
+	return startDevice(t, "phone", onOwnHost).join(addresses, false, "server").awaitHomes(t, 1)
+}
+
+// One payment in fifty loses a packet.
+func TestPaymentsOnAMobileLinkHardlyWaitForALoss(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		const payments, serverHost = 4000, "127.0.0.3"
-		_, addresses := startRelays(t, 1)
-		server := new(committer)
-		var err error
-		if server.Mesh, err = New(keyOf("server"), server, Options{Listen: serverHost + ":0", Sockets: socketsOf(t), RelayedOnly: true}); err != nil {
-			t.Fatal(err)
-		}
-		defer server.Close()
-		server.SetCircle(testStrand, link.Circle{Relays: addresses, Peers: []ids.Device{idOf("phone")}, Storage: true})
-		phone := startDevice(t, "phone", onOwnHost).join(addresses, false, "server").awaitHomes(t, 1)
-		worldOf(t).SetLink(serverHost, packetnet.Link{Delay: 15 * time.Millisecond})
-		worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 40 * time.Millisecond, Loss: 0.01})
+		const payments = 4000
+		phone := onMobile(t)
 		go func() {
 			random := rand.New(rand.NewPCG(1, 1))
 			for range payments {
@@ -50,7 +56,31 @@ func TestPaymentsOnAMobileLinkRecoverALossQuicklyAndSendNoExtraPackets(t *testin
 		}
 		slices.Sort(waits)
 		p99, sent := waits[payments*99/100], worldOf(t).Traffic(ownHost)
-		if t.Logf("p99 %v, p99.9 %v, %+v", p99, waits[payments*999/1000], sent); p99 > 250*time.Millisecond || sent.Packets > 2*payments {
+		if t.Logf("p99 %v, p99.9 %v, %+v", p99, waits[payments*999/1000], sent); p99 > 180*time.Millisecond || sent.Packets > 3*payments {
+			t.Fail()
+		}
+	})
+}
+
+func TestAPhoneThatWakesOnAMobileLinkHardlyWaitsForALoss(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const wakings = 1000
+		phone := onMobile(t)
+		var waits []time.Duration
+		for range wakings {
+			phone.Suspend()
+			time.Sleep(time.Minute)
+			began := time.Now()
+			phone.Resume()
+			for _, lane := range []link.Lane{link.Early, link.Urgent} { // a probe, and the payment
+				phone.Send(idOf("server"), link.Message{Lane: lane, Data: make([]byte, 400)})
+				phone.next(t)
+			}
+			waits = append(waits, time.Since(began))
+		}
+		slices.Sort(waits)
+		p99 := waits[wakings*99/100]
+		if t.Logf("p99 %v, slowest %v, %+v", p99, waits[wakings-10:], worldOf(t).Traffic(ownHost)); p99 > 350*time.Millisecond {
 			t.Fail()
 		}
 	})

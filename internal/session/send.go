@@ -17,6 +17,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 		return append(b, s.flight.packet...), Urgent
 	}
 	if !s.Established() || s.Spent() {
+		s.echo.due = time.Time{}
 		return nil, 0
 	}
 	if s.leading {
@@ -35,10 +36,13 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 		out := s.sender(c)
 		out.quorum = c != Bulk && s.Quorum
 		if out.maySend(now) {
-			return s.sealPacket(s.fill(now, b, c, q, flags)), c
+			if packet = s.sealPacket(s.fill(now, b, c, q, flags)); c == Urgent {
+				s.noteForEcho(now, packet)
+			}
+			return packet, c
 		}
 	}
-	return nil, 0
+	return s.takeEcho(now, b), Echo
 }
 
 func (q *Queue) lane(l link.Lane) *fifo {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/strandline/strandline/internal/timing"
@@ -29,12 +30,12 @@ func (p *sentPacket) lose() {
 
 // roundTrip is the estimator of RFC 9002, section 5.
 type roundTrip struct {
-	smoothed, variation, latest time.Duration
-	measured                    bool
+	smoothed, variation, latest, least time.Duration
+	measured                           bool
 }
 
 func (t *roundTrip) add(sample time.Duration) {
-	t.latest = sample
+	t.latest, t.least = sample, min(cmp.Or(t.least, sample), sample)
 	if !t.measured {
 		// The RFC starts the variation at a half. That would make a woken phone wait three round trips for a lost packet.
 		t.smoothed, t.variation, t.measured = sample, sample/16, true

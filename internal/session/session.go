@@ -89,6 +89,7 @@ type Session struct {
 	leading bool
 	// lossAt is when a packet was last missed, in either direction.
 	lossAt time.Time
+	echo   echo
 }
 
 // New returns a session that has no keys yet. A caller goes on with [Session.FirstFrames], and a callee with
@@ -169,6 +170,7 @@ func (s *Session) TakeResent() (bytes int) {
 
 // Deadline returns when [Session.Expire] and [Session.Next] must be called again, or the zero time.
 func (s *Session) Deadline() (at time.Time) {
+	at = s.echo.due
 	for c, out := range s.senders {
 		at = timing.Earlier(at, s.receivers[c].ackDue)
 		if out != nil {
@@ -247,7 +249,7 @@ func (s *Session) Abandon() {
 			out.abandon()
 		}
 	}
-	s.waiting = time.Time{}
+	s.waiting, s.echo = time.Time{}, echo{}
 }
 
 // Salvage gives back to the queue the Early messages that may not have arrived, since only those are safe to repeat.
