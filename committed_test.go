@@ -46,3 +46,15 @@ func TestBusyStrandWithCommittedReads(t *testing.T) {
 		}
 	}
 }
+
+// A follower's feed brings each commit 20 ms after the read index that covers it.
+func TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 60, Members: 8}, func(b *busyStrand) {
+		for i, db := range b.payers {
+			b.payers[i] = onDefaultURL{db.(load.Embedded)}
+		}
+		if s, _ := b.offer(load.Guarded, 160, 0, 2*time.Second, 3*time.Second); s.P99Ms > 185 {
+			b.Error("want little more than a read index and a commit, which take 160 ms")
+		}
+	})
+}

@@ -221,10 +221,14 @@ func (g *Gate[T]) next(suits func(Claim) bool, admitted int, linger bool) waiter
 func (g *Gate[T]) linger(admitted int) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.turn || len(g.waiting) > 0 || admitted > shortChain*growth {
+	switch away := max(time.Until(g.retriesDue), 0); {
+	case g.turn && len(g.waiting) == 0 && admitted <= shortChain*growth:
+		return min(away+lingerTime, maxBuildTime)
+	case away > 0 && admitted > 0:
+		return 0
+	default:
 		return lingerTime
 	}
-	return min(max(time.Until(g.retriesDue), 0)+lingerTime, maxBuildTime)
 }
 
 // RetriesTake says that the retries of the chain just answered need this long to get back in line.

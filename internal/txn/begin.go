@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
+	"github.com/strandline/strandline/internal/engine"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	OwnWritesWait = 500 * time.Millisecond
 	// For a transaction that is retried, a longer wait than retriedWait would cost more than the conflict that it might spare.
 	retriedWait = 100 * time.Millisecond
+	// Two waits for the feed within waitingSpell show that more will follow.
+	waitingSpell = 2 * time.Second
 )
 
 // Begin starts a transaction, which the caller must Close.
@@ -67,6 +70,9 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 		}
 	}
 	needs := max(o.fresh, m.strand.Own.Acknowledged()) // a retry's index may be older than other transactions of this device
+	if !o.ReadOnly && m.replica.State().Index < needs {
+		m.noteFeedWait()
+	}
 	if m.strand.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs) {
 		t.goRemote(needs)
 		return nil
@@ -77,6 +83,16 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 	return err
 }
 
+// noteFeedWait moves a device whose transactions keep waiting for the feed to the leader's. That brings each commit
+// along with the read index that covers it, where another voter's is half a round trip later. The move itself holds
+// the feed up for a round trip, so one wait is not enough.
+func (m *Manager) noteFeedWait() {
+	now := time.Now()
+	if last := m.waited.Swap(&now); last != nil && now.Sub(*last) < waitingSpell {
+		m.feed.PreferLeader()
+	}
+}
+
 // declared reports whether the transaction means to write.
 func (t *Tx) declared() bool {
 	return !t.options.ReadOnly && (t.options.Declared || t.options.Level >= Optimistic)
@@ -84,7 +100,7 @@ func (t *Tx) declared() bool {
 
 func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 	m, o := t.manager, t.options
-	if o.Level == Chained && m.gate.Closed() {
+	if o.Level == Chained && m.gate.Closed() && !m.linesUpLater(o.First) {
 		if t.place, err = m.awaitPlace(ctx, contention.Claim{Topic: topicOf(o.First)}); err != nil {
 			return err
 		}
@@ -109,6 +125,12 @@ func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 	}
 	t.reading, err = m.readStale(ctx, wait)
 	return err
+}
+
+// linesUpLater reports whether a transaction can run its first query, if that is known, before it waits for a place.
+func (m *Manager) linesUpLater(first engine.Statement) bool {
+	from, _ := m.openings.find(first.SQL)
+	return first.SQL != "" && from > 1
 }
 
 func (m *Manager) readStale(ctx context.Context, wait time.Duration) (*Reading, error) {

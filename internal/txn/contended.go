@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
@@ -15,21 +14,15 @@ import (
 // to it, or none but to its automatic row ids: see [engine.Speculation]. A statement to which they do make a difference
 // waits for them, as it would for a lock, and the transaction goes on at the head of a later chain.
 //
-// Nothing says in advance whether such a transaction will write, so it lines up at its first statement,
-// and only if others that began with that statement have conflicted.
+// Nothing says in advance whether such a transaction will write, so it lines up only if others with the same first
+// statement have conflicted. A chain's transactions run one at a time while all the other devices wait, so each lines
+// up as late as it can: just before the first statement whose answer has been changing.
 
 // runLocally runs a statement on the replica, in a chain if the transaction is one that needs it.
 func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result, error) {
 	m := t.manager
-	if !t.ran && t.options.Level == Fresh && !t.options.ReadOnly {
-		t.opening = s.SQL
-		if hot, alone := m.conflictsAfter(s.SQL); hot {
-			if err := t.lineUp(ctx, t.local.Record, contention.Claim{Topic: topicOf(s), Alone: alone}); err != nil {
-				return nil, err
-			}
-		} else if err := t.foreseeFresh(ctx, s); err != nil {
-			return nil, err
-		}
+	if err := t.prepareFor(ctx, s); err != nil {
+		return nil, err
 	}
 	if t.ran = true; t.speculation == nil {
 		return t.local.Run(ctx, s)
@@ -42,7 +35,7 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 	m.gate.Note(true) // it would have conflicted
 	if t.speculation.Ahead() {
 		// Its row ids hold only in this chain, so it can't wait. It will conflict, and its like must not follow others.
-		m.openings.note(t.opening, true)
+		m.openings.note(t.opening, 0, true)
 		t.place.leave(nil)
 		return result, err
 	}
@@ -52,20 +45,41 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 	return t.runLocally(ctx, s)
 }
 
+// prepareFor has the transaction wait, if its next statement would otherwise be likely to conflict. An error has ended it.
+func (t *Tx) prepareFor(ctx context.Context, next engine.Statement) error {
+	m, level := t.manager, t.options.Level
+	if !t.ran && !t.options.ReadOnly && (level == Fresh || level == Chained) {
+		if t.opening = next.SQL; t.place == nil && m.gate.Closed() {
+			t.linesUpAt, t.alone = m.openings.find(next.SQL)
+		}
+		if t.linesUpAt == 0 && level == Fresh {
+			return t.foreseeFresh(ctx, next)
+		}
+	}
+	if t.linesUpAt != t.local.Statements()+1 || t.Err() != nil {
+		return nil
+	}
+	t.linesUpAt = 0
+	return t.lineUp(ctx, t.local.Record, contention.Claim{Topic: topicOf(next), Alone: t.alone && level == Fresh})
+}
+
 // lineUp waits for a place, and moves the transaction there as it was when record was its own.
 // If what it has seen no longer holds, it goes on where it was. An error has ended it.
 func (t *Tx) lineUp(ctx context.Context, record engine.Record, claim contention.Claim) error {
 	m := t.manager
 	t.leaveSnapshot()
 	p, err := m.awaitPlace(ctx, claim)
-	if p != nil {
+	switch {
+	case p != nil:
 		if err = t.moveTo(ctx, record, p); err == nil {
 			return nil
 		}
 		p.reading.Release()
-		p.leave(nil)
-	}
-	if err == nil || errors.Is(err, failure.Conflict) {
+		// On the present state it could overtake the chain, and spoil all of that.
+		if p.leave(nil); errors.Is(err, failure.Conflict) {
+			err = t.resumeInPlace(ctx, record)
+		}
+	case err == nil:
 		err = t.resumeAlone(ctx, record)
 	}
 	if err != nil {
@@ -75,6 +89,13 @@ func (t *Tx) lineUp(ctx context.Context, record engine.Record, claim contention.
 }
 
 func (t *Tx) moveTo(ctx context.Context, record engine.Record, p *place) error {
+	if t.options.Level == Chained {
+		err := t.resumeOn(ctx, record, p.reading)
+		if err == nil {
+			t.place = p
+		}
+		return err
+	}
 	committed := *p.reading
 	committed.Base, committed.Env.Stale, committed.LacksOwnWrites = p.chain.base.Base, false, false
 	s, err := t.manager.pool.Speculate(ctx, record, committed.Base, p.reading.Base, committed.Env)
@@ -88,63 +109,36 @@ func (t *Tx) moveTo(ctx context.Context, record engine.Record, p *place) error {
 
 // resumeAlone prefers the replica's present state, since the wait has made the transaction's own snapshot old.
 func (t *Tx) resumeAlone(ctx context.Context, record engine.Record) error {
-	m := t.manager
-	if present, err := m.reader.freshAt(ctx, time.Now(), t.options.fresh); err == nil {
-		if resumed, err := m.pool.Resume(ctx, record, present.Base, present.Env); err == nil {
-			t.reading.Release()
-			t.reading, t.local = present, resumed
+	if present, err := t.present(ctx); err == nil {
+		if t.resumeOn(ctx, record, present) == nil {
 			return nil
 		}
 		present.Release()
 	}
-	resumed, err := m.pool.Resume(ctx, record, t.reading.Base, t.reading.Env)
-	if err == nil {
-		t.local = resumed
+	return t.resumeInPlace(ctx, record)
+}
+
+// resumeInPlace goes on with the transaction's own snapshot.
+func (t *Tx) resumeInPlace(ctx context.Context, record engine.Record) error {
+	return explainLoss(t.resumeOn(ctx, record, t.reading), record.Wrote() || t.options.Level == Chained)
+}
+
+func (t *Tx) present(ctx context.Context) (*Reading, error) {
+	if t.options.Level == Fresh {
+		return t.manager.reader.freshAt(ctx, time.Now(), t.options.fresh)
 	}
-	return explainLoss(err, record.Wrote())
+	return t.manager.reader.Stale(ctx, 0)
 }
 
-func (m *Manager) conflictsAfter(opening string) (hot, alone bool) {
-	if !m.gate.Closed() {
-		return false, false
+// resumeOn replays a record on a reading, which becomes the transaction's if all that it has seen holds there.
+func (t *Tx) resumeOn(ctx context.Context, record engine.Record, r *Reading) error {
+	resumed, err := t.manager.pool.Resume(ctx, record, r.Base, r.Env)
+	if err != nil {
+		return err
 	}
-	return m.openings.find(opening)
-}
-
-const (
-	maxOpenings  = 256
-	openingLasts = time.Minute
-)
-
-// openings remembers the first statements of transactions that have lately conflicted. The zero value is empty.
-type openings struct {
-	mu     sync.Mutex
-	byForm map[uint64]opening
-}
-
-type opening struct {
-	// conflicted is when one last did, and aloneUntil how long they must not follow others in a chain.
-	conflicted, aloneUntil time.Time
-}
-
-func (o *openings) note(sql string, alone bool) {
-	form, now := engine.FormOf(sql), time.Now()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	known, isKnown := o.byForm[form]
-	if o.byForm == nil || !isKnown && len(o.byForm) >= maxOpenings {
-		o.byForm = map[uint64]opening{}
+	if r != t.reading {
+		t.reading.Release()
 	}
-	if known.conflicted = now; alone {
-		known.aloneUntil = now.Add(openingLasts)
-	}
-	o.byForm[form] = known
-}
-
-func (o *openings) find(sql string) (hot, alone bool) {
-	form := engine.FormOf(sql)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	known := o.byForm[form]
-	return time.Since(known.conflicted) < openingLasts, time.Now().Before(known.aloneUntil)
+	t.reading, t.local = r, resumed
+	return nil
 }

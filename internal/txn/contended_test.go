@@ -153,3 +153,29 @@ func TestNewcomersDoNotStarveThoseInLine(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestATransactionLinesUpOnlyAtTheStatementThatConflicts(t *testing.T) {
+	for name, o := range map[string]txn.Options{"fresh": {}, "optimistic": {Level: txn.Chained, First: statements(opening)[0]}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.contend(o, opening) // at the second statement
+				var all sync.WaitGroup
+				w.within(5*commitTrip, func() {
+					for range 8 {
+						all.Go(func() {
+							tx := w.begin(o)
+							must(w.run(tx, opening))
+							time.Sleep(60 * time.Millisecond) // which would lose it a place
+							tx.LastInsertID(w.Context(), must(w.run(tx, "INSERT INTO orders VALUES (NULL, '')")))
+							if _, err := tx.Finish(w.Context(), true); err != nil {
+								w.Error(err)
+							}
+						})
+					}
+					all.Wait()
+				})
+				w.want("SELECT count(*), max(id) FROM orders", "[[8 8]]")
+			})
+		})
+	}
+}

@@ -40,7 +40,7 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	}
 	if misread {
 		m.misread.Store(true)
-		m.openings.note(t.opening, false)
+		m.openings.note(t.opening, failure.From(err).Statement, false)
 	}
 	if conflict {
 		m.conflicted.Store(true)

@@ -23,9 +23,13 @@ type Tx struct {
 
 	// place is set if it is to be a link of a chain.
 	place *place
-	// speculation is set if it is Fresh and has a place. opening is a Fresh transaction's first statement.
+	// speculation is set if it is Fresh and has a place.
 	speculation *engine.Speculation
-	opening     string
+	// opening is its first statement. From that follow linesUpAt, the number of the statement before which it is to
+	// wait for a place or else 0, and whether that must be the first of a chain.
+	opening   string
+	linesUpAt int
+	alone     bool
 	// asked is set if a read index was asked for when it began.
 	asked *question
 }

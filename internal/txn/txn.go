@@ -79,6 +79,8 @@ type Manager struct {
 	conflicted atomic.Bool
 	// misread says that one of them conflicted on something other than a guard.
 	misread atomic.Bool
+	// waited is when a fresh transaction last had to wait for the feed.
+	waited atomic.Pointer[time.Time]
 	// missed is the latest index that the replica failed to reach in time.
 	missed atomic.Pointer[miss]
 }
