@@ -30,10 +30,11 @@ type capacity struct {
 	failures     int
 	notBefore    time.Time
 
-	// In the period since began, so many pages arrived, in so many seats at most, and somebody wanted a seat in vain.
-	began       time.Time
-	pages, most int
-	wanted      bool
+	// In the period since began, so many pages arrived, and seats were given out up to the most'th of a size.
+	// Somebody wanted one in vain, while full were taken.
+	began             time.Time
+	pages, most, full int
+	wanted            bool
 	// rate is that of the period before, and peak the best of the recent ones, fading. A trial must beat the peak, since
 	// the last pages of a transfer that ends are never reported, and make its periods look poor.
 	rate, peak float64
@@ -41,9 +42,17 @@ type capacity struct {
 
 func (c *capacity) limit() int { return max(leastSeats, c.proven, c.trial) }
 
+// asked notes whether a receiver was seated beside so many others of its size.
+func (c *capacity) asked(rivals int, seated bool) {
+	if seated {
+		c.most = max(c.most, min(rivals+1, c.trial))
+	} else {
+		c.wanted, c.full = true, rivals
+	}
+}
+
 // review ends the period if it is time. It returns how many seats are enough if a trial has failed, and else allSeats.
-func (c *capacity) review(taken int, now time.Time) (enough int) {
-	c.most = max(c.most, min(taken, c.trial))
+func (c *capacity) review(now time.Time) (enough int) {
 	elapsed := now.Sub(c.began)
 	if enough = allSeats; elapsed < trialTime {
 		return enough
@@ -64,7 +73,7 @@ func (c *capacity) review(taken int, now time.Time) (enough int) {
 		c.notBefore = now.Add(task.Backoff(c.failures, firstTrialPause, lastTrialPause))
 	}
 	if c.trial = 0; wanted && !now.Before(c.notBefore) && (hungry || c.rate <= before*steadyWithin) {
-		c.proven, c.taken = c.limit(), max(c.limit(), taken)
+		c.proven, c.taken = c.limit(), max(c.limit(), min(c.full, enough))
 		// One newcomer alone might come through a relay that is full, and would be the first in line again next time.
 		if c.trial = min(c.taken+max(c.taken/2, 2), allSeats); hungry {
 			c.trial = min(2*c.taken, allSeats)

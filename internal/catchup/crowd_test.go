@@ -45,7 +45,7 @@ func TestAFullLinkSeatsFew(t *testing.T) {
 		stop := every(100*time.Millisecond, func() {
 			donor.donor.mu.Lock()
 			defer donor.donor.mu.Unlock()
-			seated, looks = seated+len(donor.donor.seats.long.taken), looks+1
+			seated, looks = seated+len(donor.donor.seats.taken), looks+1
 		})
 		finished := w.fetchAll(20, donor, length, func(*device) {})
 		stop()

@@ -20,29 +20,31 @@ const (
 	maxVacancy = 2 * holdFor
 )
 
-// queue gives out free seats in the order in which receivers first asked for one. The zero value is ready.
+// queue gives out free seats in the order in which receivers of like size first asked for one. The zero value is ready.
 type queue struct {
 	waiting []*place // by rank
 	spread  task.Spread
-	vacant  time.Time // since when a free seat has been kept for somebody
 }
 
 // place is one receiver's. It keeps its rank while seated, so one that loses its seat is the next to get one.
 type place struct {
 	since    time.Time
 	in       *queue
-	pages    uint32
+	size     size
 	returnAt time.Time
+	// passedOver is since when it has found a seat free, but kept for others.
+	passedOver time.Time
 }
 
-// ask reports whether a receiver may have one of the free seats, and otherwise when it should ask again.
-func (q *queue) ask(p *place, free int, pages uint32, goesAhead bool, now time.Time) (wait time.Duration, admitted bool) {
-	if p.pages = pages; p.in != q {
+// ask reports whether a receiver may have one of the seats that are free for its size, the last of which was given out
+// at lastSeated. Otherwise it says when to ask again.
+func (q *queue) ask(p *place, free int, lastSeated time.Time, goesAhead bool, now time.Time) (wait time.Duration, admitted bool) {
+	if p.in == nil {
 		q.join(p, now)
 	}
 	if free <= 0 {
-		q.vacant = time.Time{}
-	} else if q.vacant = cmp.Or(q.vacant, now); now.Sub(q.vacant) >= maxVacancy {
+		p.passedOver = time.Time{}
+	} else if p.passedOver = cmp.Or(p.passedOver, now); now.Sub(task.Later(p.passedOver, lastSeated)) >= maxVacancy {
 		goesAhead = true
 	}
 	wait = minReturnIn
@@ -50,20 +52,23 @@ func (q *queue) ask(p *place, free int, pages uint32, goesAhead bool, now time.T
 		if other == p || goesAhead || free <= 0 && wait > maxReturnIn {
 			break
 		}
+		if !p.size.waitsFor(other.size) {
+			continue
+		}
 		late := now.Sub(other.returnAt)
 		if late.Abs() <= holdFor {
 			free--
 		}
 		if late <= holdFor {
-			wait += min(time.Duration(other.pages)*returnGapPerPage, maxReturnGap)
+			wait += min(time.Duration(other.size)*returnGapPerPage, maxReturnGap)
 		}
 	}
 	if free > 0 {
 		p.stepOut()
-		q.vacant = time.Time{}
+		p.passedOver = time.Time{}
 		return 0, true
 	}
-	if !q.vacant.IsZero() {
+	if !p.passedOver.IsZero() {
 		wait = min(wait, maxVacancy)
 	} else if wait > maxReturnIn {
 		wait = maxReturnIn - time.Duration(q.spread.Next()*float64(maxReturnIn/2))
@@ -73,7 +78,6 @@ func (q *queue) ask(p *place, free int, pages uint32, goesAhead bool, now time.T
 }
 
 func (q *queue) join(p *place, now time.Time) {
-	p.stepOut()
 	p.in, p.since = q, cmp.Or(p.since, now)
 	at := len(q.waiting)
 	for at > 0 && q.waiting[at-1].since.After(p.since) {

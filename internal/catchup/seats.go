@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/strandline/strandline/internal/task"
 )
 
 const (
@@ -11,37 +13,45 @@ const (
 	// a busy strand. With fewer than leastSeats, too often all would meet other donors' transfers at relays that are full.
 	leastSeats, allSeats = 3, 48
 	seatTimeout          = 2500 * time.Millisecond
-	// Whoever had a seat this recently may take it again, so that the log can follow the pages without a second wait.
-	rejoinWithin = 30 * time.Second
-	// Short transfers have allSeats of their own, and so never wait for long ones. They are those of up to smallTransfer
-	// pages, and those that are muchShorter than the long ones under way.
+	// Transfers compete for seats unless one is muchShorter than the other.
 	muchShorter = 4
-	// One stays short for standingPages, or for twice what it first said that it needed.
+	// A receiver may take standingPages, or twice what it said that it needed, before its word counts for nothing.
 	standingPages = 4 * smallTransfer
 	// A transfer of up to tinyTransfer pages needs no seat, until it has taken twice that.
 	tinyTransfer = 256
 )
 
-// seats decides who may take pages now, and when the others should return. The zero value is ready.
-type seats struct {
-	short, long room
-	capacity    capacity // of long
+// size is how many pages a transfer needed when it asked for its seat.
+type size uint32
+
+// unknownSize is that of a receiver which has taken far more than it said it would.
+const unknownSize = ^size(0)
+
+func (a size) isSmall() bool { return a <= smallTransfer }
+
+// waitsFor reports whether a transfer must share seats and a queue with another. Only those of like size do, so that
+// none waits long for its size, and none is starved by a stream of shorter ones.
+func (a size) waitsFor(b size) bool {
+	if a.isSmall() || b.isSmall() {
+		return a.isSmall() == b.isSmall()
+	}
+	return a == unknownSize || max(a, b)/muchShorter < min(a, b)
 }
 
-// room holds the seats for one kind of transfer, and the queue for them.
-type room struct {
-	taken []*ticket
-	queue queue
+// seats decides who may take pages now, and when the others should return. The zero value is ready.
+type seats struct {
+	taken    []*ticket
+	queue    queue
+	capacity capacity
 }
 
 // ticket is one receiver's standing with seats.
 type ticket struct {
-	seatedIn  *room
-	last      time.Time // of the last request
-	wasLong   bool      // that request
-	remaining uint32
-	// It has taken so many pages as a short transfer, of an allowance.
-	standing, allowance int
+	seated         bool
+	seatedAt, last time.Time // last is that of the last request
+	remaining      uint32
+	// It has taken so many pages. The most that it has been seated for is claimed.
+	took, claimed int
 	place
 }
 
@@ -59,74 +69,79 @@ func (s *seats) admit(t *ticket, c claim, now time.Time) (wait time.Duration, ad
 	if c.pages == 0 && c.remaining <= smallTransfer {
 		return 0, true
 	}
-	if t.seatedIn == nil && c.remaining <= tinyTransfer && t.standing+c.pages <= 2*tinyTransfer {
-		t.standing += c.pages
+	if !t.seated && c.remaining <= tinyTransfer && t.took+c.pages <= 2*tinyTransfer {
+		t.took += c.pages
 		return 0, true
 	}
-	r, limit := s.roomFor(t, c, now)
-	if t.seatedIn != r {
-		t.leave()
-		if wait, admitted := r.queue.ask(&t.place, limit-len(r.taken), c.remaining, r == &s.long && t.goesAhead(c, now), now); !admitted {
-			s.capacity.wanted = s.capacity.wanted || r == &s.long
+	if need := t.sizeOf(c); !t.seated || need > t.size && !need.waitsFor(t.size) || need == unknownSize && t.size != need {
+		t.seated, t.size = false, need
+		if wait, admitted = s.seat(t, c.pressing, now); !admitted {
 			return wait, false
 		}
-		t.seatedIn, r.taken = r, append(r.taken, t)
+		t.claimed = max(t.claimed, int(min(c.remaining, 1<<29)))
 	}
-	if t.last, t.wasLong, t.remaining = now, r == &s.long, c.remaining; !t.wasLong {
-		t.standing, t.allowance = t.standing+c.pages, t.allowanceFor(c)
-	}
+	t.last, t.remaining, t.took = now, c.remaining, t.took+c.pages
 	if c.remaining == 0 {
 		t.finish()
 	}
 	return 0, true
 }
 
-// roomFor returns where a request belongs, and how many seats there are for it. Some are added to a full house.
-func (s *seats) roomFor(t *ticket, c claim, now time.Time) (_ *room, limit int) {
-	short := t.seatedIn == &s.short || c.remaining <= smallTransfer || s.long.dwarfs(c.remaining)
-	if short && t.seatedIn != &s.long && t.standing+c.pages <= t.allowanceFor(c) {
-		return &s.short, allSeats
+func (t *ticket) sizeOf(c claim) size {
+	if t.took+c.pages > max(standingPages, 2*t.claimed) {
+		return unknownSize
 	}
-	if limit = s.capacity.limit(); t.goesAhead(c, now) {
-		limit = 2*limit + leastSeats
-	}
-	return &s.long, min(limit, allSeats)
+	return size(c.remaining)
 }
 
-func (t *ticket) goesAhead(c claim, now time.Time) bool {
-	return c.pressing || t.wasLong && now.Sub(t.last) < rejoinWithin
-}
-
-func (t *ticket) allowanceFor(c claim) int {
-	return cmp.Or(t.allowance, max(standingPages, 2*int(min(c.remaining, 1<<29))))
-}
-
-// dwarfs reports whether the transfers under way are on average much longer than so many pages.
-func (r *room) dwarfs(remaining uint32) bool {
-	var total uint64
-	for _, t := range r.taken {
-		total += uint64(t.remaining)
-	}
-	return uint64(remaining)*muchShorter*uint64(len(r.taken)) < total
-}
-
-// review frees the seats of the silent. If more seats have proved useless, it frees those of the longest transfers too.
-func (s *seats) review(now time.Time) {
-	taken := s.long.taken
-	if enough := s.capacity.review(len(taken), now); enough < len(taken) {
-		slices.SortStableFunc(taken, func(a, b *ticket) int { return cmp.Compare(a.remaining, b.remaining) })
-		for _, t := range taken[enough:] {
-			t.last = time.Time{}
+// seat gives a receiver a seat if it is its turn. A pressing one goes ahead, and may be added to a full house.
+func (s *seats) seat(t *ticket, pressing bool, now time.Time) (wait time.Duration, seated bool) {
+	s.taken = slices.DeleteFunc(s.taken, func(other *ticket) bool { return other == t })
+	rivals, lastSeated := rivalsOf(t, s.taken)
+	limit := allSeats
+	if !t.size.isSmall() {
+		if limit = s.capacity.limit(); pressing {
+			limit = min(2*limit+leastSeats, allSeats)
 		}
 	}
-	for _, r := range []*room{&s.short, &s.long} {
-		r.taken = slices.DeleteFunc(r.taken, func(t *ticket) bool {
-			if now.Sub(t.last) >= t.timeout() {
-				t.seatedIn = nil
-			}
-			return t.seatedIn == nil
-		})
+	if wait, t.seated = s.queue.ask(&t.place, limit-rivals, lastSeated, pressing, now); t.seated {
+		t.seatedAt, s.taken = now, append(s.taken, t)
 	}
+	if !t.size.isSmall() && !pressing {
+		s.capacity.asked(rivals, t.seated)
+	}
+	return wait, t.seated
+}
+
+// rivalsOf counts the transfers among some that a receiver must share seats with, and says when the last was seated.
+func rivalsOf(t *ticket, among []*ticket) (count int, lastSeated time.Time) {
+	for _, other := range among {
+		if t.size.waitsFor(other.size) {
+			count, lastSeated = count+1, task.Later(lastSeated, other.seatedAt)
+		}
+	}
+	return count, lastSeated
+}
+
+// review frees the seats of the silent. If more seats have proved useless, it frees those with the most to do too.
+func (s *seats) review(now time.Time) {
+	s.taken = slices.DeleteFunc(s.taken, func(t *ticket) bool {
+		t.seated = t.seated && now.Sub(t.last) < t.timeout()
+		return !t.seated
+	})
+	enough := s.capacity.review(now)
+	if enough == allSeats {
+		return
+	}
+	slices.SortStableFunc(s.taken, func(a, b *ticket) int { return cmp.Compare(a.remaining, b.remaining) })
+	var kept []*ticket
+	for _, t := range s.taken {
+		rivals, _ := rivalsOf(t, kept)
+		if t.seated = t.size.isSmall() || rivals < enough; t.seated {
+			kept = append(kept, t)
+		}
+	}
+	s.taken = kept
 }
 
 // timeout is short near the end, since the request that says so may have overtaken others.
@@ -137,15 +152,8 @@ func (t *ticket) timeout() time.Duration {
 	return seatTimeout
 }
 
-func (t *ticket) leave() {
-	if r := t.seatedIn; r != nil {
-		t.seatedIn, r.taken = nil, slices.DeleteFunc(r.taken, func(other *ticket) bool { return other == t })
-	}
-}
-
 // finish gives up the seat, and the rank that earned it.
 func (t *ticket) finish() {
-	t.leave()
 	t.stepOut()
-	t.place = place{}
+	t.seated, t.place = false, place{}
 }

@@ -188,14 +188,14 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	if r.GetState() != nil && !v.holds(r.GetState()) {
 		return refuse(catchuppb.Refusal_GONE)
 	}
-	if v.seatedIn == &d.seats.long {
+	if v.seated && !v.size.isSmall() {
 		d.seats.capacity.pages += int(min(r.GetArrived(), maxCredit))
 	}
 	// Digests are never rationed, since they let the receiver take its pages from someone else.
 	wait, admitted := minReturnIn, d.queued < maxQueued
 	if admitted && r.GetCompare() == nil {
 		wait, admitted = d.seats.admit(&v.ticket, j.claim, now)
-	} else if admitted && v.seatedIn != nil && !v.ticket.last.IsZero() {
+	} else if admitted && v.seated {
 		v.ticket.last = now // comparing is part of the transfer for which it has the seat
 	}
 	switch {

@@ -1,0 +1,53 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+)
+
+// keepAsking has some receivers, numbered from first, ask for so many pages for as long as they are let.
+func (d *device) keepAsking(first, count int, pages uint32) (stop func()) {
+	ask := func() {
+		for phone := range count {
+			d.ask(byte(first+phone), openRequest(pages))
+		}
+	}
+	ask()
+	return every(seatTimeout/10, ask)
+}
+
+func TestACopyWaitsOnlyForOthersOfItsOwnSize(t *testing.T) {
+	for name, test := range map[string]struct {
+		seated, waiting uint32
+		own             int
+	}{
+		"large copies fill the seats that huge ones leave": {seated: 500_000, waiting: 50_000, own: 600},
+		"huge copies queue behind middling ones":           {seated: 1100, waiting: 500_000, own: 1100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, w *world) {
+				donor := w.add().commit(test.own, 0)
+				leave := donor.keepAsking(0, leastSeats, test.seated)
+				defer donor.keepAsking(leastSeats, 200, test.waiting)()
+				if test.seated == uint32(test.own) {
+					time.AfterFunc(time.Second, leave)
+				} else {
+					defer leave()
+				}
+				time.Sleep(time.Millisecond)
+				w.add().mustReach(donor, 6*time.Second, Options{Trusted: list(donor)})
+			})
+		})
+	}
+}
+
+// Each is over after a few round trips, and would leave the link idle.
+func TestACrowdOfMiddlingCopiesIsSoonOver(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const phones = 100
+		took := w.fetchAll(phones, w.add().commit(smallTransfer+100, 0), time.Minute, func(*device) {})
+		if t.Log(took[len(took)-1]); len(took) < phones || took[phones-1] > 15*time.Second {
+			t.Errorf("%d phones finished, the last after %v", len(took), took[len(took)-1])
+		}
+	})
+}
