@@ -17,8 +17,10 @@ type roles struct {
 	*local.Strand
 	feed *follow.Feed
 	seat *voting.Seat
-	// lock is held by whoever replaces the pages or changes who applies entries. It guards following.
-	lock      task.LongLock
+	// lock is held by whoever replaces the pages or changes who applies entries. It guards the two below.
+	lock task.LongLock
+	// playing is the role that was last called for. following says that the feed runs, which drop ends in any role.
+	playing   role.Role
 	following bool
 	// stopCopy ends the latest copy, which holds the lock while it runs.
 	stopCopy atomic.Pointer[context.CancelFunc]
@@ -33,7 +35,12 @@ func (r *roles) take() (beganVoting bool) {
 		r.Courier.Adopt(state.Council())
 	}
 	facts := r.Facts()
-	switch next, _ := role.Next(facts); next {
+	next, _ := role.Next(facts)
+	if next != r.playing {
+		r.Log.Debug("this device's role has changed", "role", next)
+		r.playing = next
+	}
+	switch next {
 	case role.Following:
 		if !r.following {
 			r.drop()
