@@ -97,7 +97,7 @@ func (g *Group) prepare(writing bool) {
 // remind sends each follower a heartbeat now and then while the strand is only read. One that has lost its disk
 // learns of the strand only by being sent something.
 func (g *Group) remind() {
-	if time.Since(g.reminded) < timing.Complaint {
+	if time.Since(g.reminded) < timing.OutageRetry {
 		return
 	}
 	g.reminded = time.Now()
