@@ -114,7 +114,7 @@ func (m *memory) recordKey(member string, tx *wire.Transaction, v *wire.Verdict)
 		kept.Results, kept.ResultsLost = nil, true
 	}
 	return m.writer.System(func(s engine.System) error {
-		err := s.Exec(`DELETE FROM strand_private_keys WHERE id IN (SELECT id FROM strand_private_keys ORDER BY id LIMIT 2) AND at < ?`,
+		err := s.Exec(`DELETE FROM strand_private_keys WHERE id < (SELECT min(id) + 2 FROM strand_private_keys) AND at < ?`,
 			m.clock.Add(-KeyLifetime).Unix())
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -174,27 +175,42 @@ func (f *slotFile) punchFree(keep int) error {
 type slotWriter struct {
 	file  *slotFile
 	first uint32
-	run   []byte
+	run   *bytes.Buffer // nil while nothing is held back
 	err   error
 }
 
+var runs = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 func (w *slotWriter) put(page *pages.Page) pointer {
 	slot := w.file.allocate()
-	if length := uint32(len(w.run) / pages.Size); slot != w.first+length || length == longestRun {
+	if length := w.held(); slot != w.first+length || length == longestRun {
 		_ = w.drain()
 	}
-	if len(w.run) == 0 {
-		w.first = slot
+	if w.run == nil {
+		w.first, w.run = slot, runs.Get().(*bytes.Buffer) //nolint:forcetypeassert // the pool holds nothing else
 	}
-	w.run = append(w.run, page[:]...)
+	w.run.Write(page[:])
 	return pointer{slot, pages.Hash(page)}
 }
 
-// drain writes what put has held back.
-func (w *slotWriter) drain() error {
-	if len(w.run) > 0 && w.err == nil {
-		w.err = w.file.write(w.first, w.run)
+// held counts the pages that put has held back.
+func (w *slotWriter) held() uint32 {
+	if w.run == nil {
+		return 0
 	}
-	w.run = w.run[:0]
+	return uint32(w.run.Len() / pages.Size)
+}
+
+// drain writes them.
+func (w *slotWriter) drain() error {
+	if w.run == nil {
+		return w.err
+	}
+	if w.err == nil {
+		w.err = w.file.write(w.first, w.run.Bytes())
+	}
+	w.run.Reset()
+	runs.Put(w.run)
+	w.run = nil
 	return w.err
 }

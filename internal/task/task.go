@@ -56,9 +56,13 @@ func (w *Worker) takeKick() bool {
 //
 //go:noinline
 func GrowStack() {
-	var room [10 << 10]byte
-	use(room[:])
+	if never { // the frame is all that is wanted, and clearing it would only push other things out of the cache
+		var room [10 << 10]byte
+		use(room[:])
+	}
 }
+
+var never bool
 
 //go:noinline
 func use([]byte) {}

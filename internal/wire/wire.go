@@ -6,6 +6,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,12 +39,17 @@ func LaneFor(bytes int) link.Lane {
 
 // Marshal encodes a message or record.
 func Marshal(m proto.Message) []byte {
-	return Append(append(make([]byte, 0, 1+proto.Size(m)), Version), m)
+	return appendSized(append(make([]byte, 0, 1+proto.Size(m)), Version), m)
 }
 
 // Append encodes m without a version, as a part of something that has one.
 func Append(b []byte, m proto.Message) []byte {
-	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
+	return appendSized(slices.Grow(b, proto.Size(m)), m)
+}
+
+// appendSized is Append for a message that [proto.Size] has just measured.
+func appendSized(b []byte, m proto.Message) []byte {
+	b, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, m)
 	if err != nil {
 		panic(err) // only a string that isn't UTF-8 can fail, and callers clean theirs
 	}
