@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api"
+	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -72,7 +73,7 @@ func (a *app) runNode(ctx context.Context, o nodeOptions) (err error) {
 // serveNode runs the node until ctx ends.
 func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 	log, metrics := a.serverSetup(o.log)
-	returnMemoryWhenQuiet()
+	collector.TuneForNode()
 	o.config.Listen, o.config.Logger, o.config.Metrics = string(o.listen), log, metrics
 	node, err := strandline.Open(o.config)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
+	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/relay"
 )
 
@@ -62,6 +63,7 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 		return err
 	}
 	log, metrics := a.serverSetup(o.log)
+	collector.TuneForRelay()
 	if o.metrics != "" {
 		server, err := serveMetrics(string(o.metrics), metrics)
 		if err != nil {

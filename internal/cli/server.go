@@ -28,9 +28,8 @@ func (o *logOptions) register(cmd *cobra.Command) {
 	})
 }
 
-// serverSetup readies the process for a long life, and returns its log and its metrics.
+// serverSetup returns the log and the metrics of a process with a long life.
 func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
-	tuneCollector()
 	options := &slog.HandlerOptions{Level: o.level}
 	log := slog.New(slog.NewTextHandler(a.stderr, options))
 	if o.format == "json" {

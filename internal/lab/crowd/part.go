@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/load"
@@ -272,6 +273,7 @@ func (p *Part) openNodes(ctx context.Context) error {
 	config, count := strandline.Config{RelayedOnly: !p.Layout.DirectDevices}, p.Plan.Devices
 	if p.ID.Role == Storage {
 		config, count = strandline.Config{RelayedOnly: !p.Layout.DirectStorage, Relays: p.Relays}, p.Plan.Servers
+		collector.TuneForNode() // as the command does
 	}
 	if !p.Layout.Spread() && !p.Layout.inLab() {
 		config.Listen = "127.0.0.1:0"

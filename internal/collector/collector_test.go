@@ -1,4 +1,4 @@
-package cli
+package collector
 
 import (
 	"runtime"
@@ -11,7 +11,7 @@ func TestSpareMemoryGoesBack(t *testing.T) {
 	runtime.KeepAlive(burst)
 	runtime.GC()
 	returnSpareMemory()
-	if _, spare := heapBytes(); spare >= worthReturning {
+	if spare := readHeap().spare; spare >= worthReturning {
 		t.Errorf("%d bytes are still spare", spare)
 	}
 }
@@ -33,6 +33,21 @@ func TestEachCollectionIsNoticed(t *testing.T) {
 			if time.Now().After(deadline) {
 				t.Fatal("only", seen, "collections were noticed")
 			}
+		}
+	}
+}
+
+func TestOnlyABusyHostGathersMuchGarbage(t *testing.T) {
+	const mb = 1 << 20
+	for name, c := range map[string]struct{ live, scanned, perS, want int64 }{
+		"a busy phone":   {50, 10, 100, 50},
+		"a large write":  {1000, 10, 1000, 152},
+		"an idle host":   {400, 200, 1, 200},
+		"a host":         {400, 200, 20, 600},
+		"a host at peak": {400, 200, 200, 1000},
+	} {
+		if got := (heap{live: c.live * mb, scanned: c.scanned * mb}).garbageForNode(c.perS * mb); got != c.want*mb {
+			t.Errorf("%s may gather %d MB, not %d", name, got/mb, c.want)
 		}
 	}
 }
