@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/link"
 )
 
@@ -75,4 +76,56 @@ func TestLongTransfersWithAHubSpreadOverTheRelays(t *testing.T) {
 			t.Errorf("%d relays carried %d requests", len(used), len(hub.inbox))
 		}
 	})
+}
+
+// The flows start a second apart, so the later ones first see the path with a queue in it.
+func TestBulkFlowsShareALinkEvenlyAndKeepItsQueueShort(t *testing.T) {
+	for _, l := range []struct {
+		megabits, flows int
+		delay           time.Duration
+	}{{4, 5, 30 * time.Millisecond}, {16, 3, 15 * time.Millisecond}} {
+		t.Run(fmt.Sprint(l.megabits, " Mbit"), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const piece, period = 20_000, 20 * time.Second
+				uplink, names := l.megabits*125_000, numberedNames(l.flows)
+				_, addresses := startRelays(t, 1)
+				worldOf(t).SetLink(ownHost, packetnet.Link{Up: uplink, Delay: 30 * time.Millisecond})
+				storage := startDevice(t, "storage", onOwnHost).join(addresses, true, append(names, "busy")...).awaitHomes(t, 1)
+				busy := startDevice(t, "busy", relayedOnly).join(addresses, false, "storage")
+				calm := busy.waits(t, storage, time.Second)[0]
+				var behind []*device
+				run := func(period time.Duration) (waits []time.Duration, got []int) {
+					got = make([]int, len(behind))
+					for end := time.Now().Add(period); time.Now().Before(end); {
+						for i, d := range behind {
+							for storage.Unsent(d.id, link.Bulk) < uplink {
+								storage.Send(d.id, link.Message{Lane: link.Bulk, Data: make([]byte, piece)})
+							}
+							for ; len(d.inbox) > 0; <-d.inbox {
+								got[i] += piece
+							}
+						}
+						waits = append(waits, busy.waits(t, storage, 100*time.Millisecond)...)
+					}
+					slices.Sort(waits)
+					return waits, got
+				}
+				for _, name := range names {
+					behind = append(behind, startDevice(t, name, relayedOnly).join(addresses, false, "storage").awaitHomes(t, 1))
+					run(time.Second)
+				}
+				run(3 * time.Second)
+				waits, got := run(period)
+				total := 0
+				for _, bytes := range got {
+					total += bytes
+				}
+				queued, used := waits[len(waits)*99/100]-calm, float64(total)/period.Seconds()/float64(uplink)
+				t.Logf("one echo in 100 queued over %v, and bulk had %.2f of the link: %v", queued, used, got)
+				if queued > l.delay || used < 0.8 || 2*l.flows*slices.Min(got) < total {
+					t.Fail()
+				}
+			})
+		})
+	}
 }

@@ -98,7 +98,7 @@ func (s *sender) maySend(now time.Time) bool {
 	if s.quorum {
 		s.window.resize(max(s.window.size, quorumWindow))
 	}
-	if s.bytes >= s.window.size && s.spare == 0 {
+	if s.bytes >= s.window.limit() && s.spare == 0 {
 		return false
 	}
 	s.pacedUntil = s.window.paceUntil(now, s.trip.smoothed)

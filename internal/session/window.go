@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,14 +23,14 @@ const (
 var channelLimits = [channels]struct {
 	// queue is the queueing delay at which the window stops growing.
 	queue time.Duration
-	// minWindow is as far as delay or loss alone shrinks the window, which starts at twice that.
-	minWindow int
+	// minWindow is as far as delay or loss alone shrinks the window.
+	minWindow, firstWindow int
 	// burst is how much may leave back to back. A fast flow may send what two timer ticks earn.
 	burst int
 }{
-	Urgent: {timing.UrgentQueue, 8 * MaxPacket, 16 * MaxPacket},
-	Steady: {timing.SteadyQueue, 8 * MaxPacket, 16 * MaxPacket},
-	Bulk:   {timing.BulkQueue, 4 * MaxPacket, 2 * MaxPacket},
+	Urgent: {timing.UrgentQueue, 8 * MaxPacket, 16 * MaxPacket, 16 * MaxPacket},
+	Steady: {timing.SteadyQueue, 8 * MaxPacket, 16 * MaxPacket, 16 * MaxPacket},
+	Bulk:   {timing.BulkQueue, MaxPacket, 8 * MaxPacket, 2 * MaxPacket},
 }
 
 // window limits a channel's bytes in flight, and paces them. It goes by queueing delay, as LEDBAT (RFC 6817) does,
@@ -40,12 +41,13 @@ type window struct {
 	// slowStart doubles the size in each round trip, until the first sign of a queue.
 	slowStart bool
 	// base is the path's round trip with no queue, and recent the latest samples.
-	base time.Duration
-	// noise is how much delay above the base has been seen not to be this flow's doing: a radio's jitter, a path that
-	// has got longer, or a queue that others keep full. It is allowed on top of the channel's own.
-	noise   time.Duration
+	base    time.Duration
 	recent  [4]time.Duration
 	samples uint8
+	// jitter is the mean difference between one sample and the next, which a queue changes far too slowly to cause.
+	jitter time.Duration
+	// standing is delay that the smallest window didn't cure: a path that has got longer, or a queue that others keep full.
+	standing time.Duration
 
 	// A round ends when a packet that was sent after its start is acknowledged.
 	roundStart  time.Time
@@ -55,10 +57,13 @@ type window struct {
 	lossyRounds int
 	// used says that the window was at least half full in this round, and wasUsed in the one before.
 	used, wasUsed bool
-	// calm counts the rounds in a row with no queue, and pinnedSince is since when the size has been at its least.
-	calm        int
+	// peak is the size that last caused a queue. While draining, the round's samples are from before the cut.
+	peak     int
+	draining bool
+	// calm counts the rounds in a row that found no queue where one was not expected either.
+	calm int
+	// pinnedSince is since when the size has been at its least, and pinnedQueue the shortest queue since then.
 	pinnedSince time.Time
-	// pinnedQueue is the longest queue since then.
 	pinnedQueue time.Duration
 
 	// credit is how many bytes the pace allowed as of creditAt.
@@ -67,7 +72,7 @@ type window struct {
 }
 
 func newWindow(c Channel) window {
-	return window{channel: c, size: 2 * channelLimits[c].minWindow, slowStart: true}
+	return window{channel: c, size: channelLimits[c].firstWindow, slowStart: true}
 }
 
 func (w *window) isLossy() bool { return w.lost > 0 || w.lossyRounds > 0 }
@@ -105,61 +110,97 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 	if w.roundMin == 0 || sample < w.roundMin {
 		w.roundMin = sample
 	}
+	if last := w.recent[int(w.samples-1)%len(w.recent)]; last > 0 {
+		w.jitter += ((sample - last).Abs() - w.jitter) / 16
+	}
 	w.recent[int(w.samples)%len(w.recent)] = sample
 	w.samples++
-	if w.slowStart && slices.Min(w.recent[:])-w.base-w.noise > channelLimits[w.channel].queue {
+	if w.slowStart && w.queueIn(slices.Min(w.recent[:])) > channelLimits[w.channel].queue {
 		// The samples are a round trip old, and the window has doubled since.
 		w.yield(0.5)
+		w.draining = true
 	}
 	if !sentAt.Before(w.roundStart) {
 		w.endRound(now)
 	}
 }
 
+// queueIn is how much of a round trip is a queue that this flow may have caused.
+func (w *window) queueIn(trip time.Duration) time.Duration {
+	return trip - w.base - w.standing - 2*w.jitter
+}
+
 func (w *window) endRound(now time.Time) {
-	limits, queue := channelLimits[w.channel], w.roundMin-w.base-w.noise
-	calm, arrived := 0, float64(w.acked)/float64(w.acked+w.lost)
+	limits, queue := channelLimits[w.channel], w.queueIn(w.roundMin)
+	calm, draining, arrived := 0, false, float64(w.acked)/float64(w.acked+w.lost)
 	switch {
-	case w.lost > 0 && queue > limits.queue/2 && w.size < 2*limits.minWindow:
+	case w.lost > 0 && queue > limits.queue/2 && w.size < limits.firstWindow:
 		// A small window has too few packets to tell a rate of loss, but with a queue one loss is enough.
 		w.slowStart = false
 		w.resize(int(float64(w.size) * min(0.5, arrived)))
 	case w.lost > 1 && w.lost*lossTolerance > w.acked+w.lost:
 		w.yield(min(0.7, arrived))
+	case w.draining:
 	case queue > limits.queue:
-		// This leaves about half of the allowed queue.
-		w.yield(max(0.5, float64(w.base+w.noise+limits.queue/2)/float64(w.roundMin)))
+		// This empties the queue, so that a flow which started behind it learns the path's own round trip.
+		w.peak, draining = w.size, true
+		w.yield(max(0.5, 0.95*float64(w.roundMin-queue)/float64(w.roundMin)))
 	case w.slowStart || !w.used && w.size >= limits.minWindow:
-	case queue < limits.queue/2:
-		calm = min(w.calm+1, 8)
-		w.resize(w.size + MaxPacket + w.size/64*calm)
 	default:
-		w.resize(w.size + min(MaxPacket, w.size/8))
+		if nearPeak := w.size > w.peak*85/100 && w.size <= w.peak*102/100; queue < limits.queue/2 && !nearPeak {
+			calm = w.calm + 1
+		}
+		w.resize(w.size + w.growth(calm))
 	}
-	w.judgeNoise(now)
+	w.judgeStanding(now)
 	if w.lossyRounds = max(w.lossyRounds-1, 0); w.lost > 0 {
 		w.lossyRounds = lossMemory
 	}
-	w.roundStart, w.roundMin, w.acked, w.lost, w.calm = now, 0, 0, 0, calm
+	w.roundStart, w.roundMin, w.acked, w.lost, w.calm, w.draining = now, 0, 0, 0, calm, draining
 	w.used, w.wasUsed = false, w.used
 }
 
-// judgeNoise blames the path for a delay that the smallest window doesn't cure, and slowly forgets one that has gone.
-func (w *window) judgeNoise(now time.Time) {
+// growth is what a round adds. A queue is seen two rounds late, so bulk creeps up on the size that last caused one, and
+// hurries only away from that, as CUBIC does (RFC 9438). Small windows gain a larger part, which evens the shares out.
+func (w *window) growth(calm int) int {
+	size := float64(w.size)
+	step := 0.07 * math.Sqrt(size*float64(MaxPacket))
+	if w.channel != Bulk {
+		step = min(float64(MaxPacket), size/8)
+	}
+	// Hurrying may add no more than this much queue in a round.
+	most := float64(2*channelLimits[w.channel].queue) / float64(w.roundMin)
+	return int(step + size*min(float64(max(calm-1, 0))/128, most, 0.125))
+}
+
+// judgeStanding blames the path for a delay that the smallest window doesn't cure, and slowly forgets one that has gone.
+func (w *window) judgeStanding(now time.Time) {
 	queue := w.roundMin - w.base
 	switch {
-	case w.size > 2*channelLimits[w.channel].minWindow || !w.used:
-		if w.pinnedSince = (time.Time{}); queue < w.noise/2 {
-			w.noise -= w.noise / 32
+	case w.size > channelLimits[w.channel].minWindow || !w.used:
+		if w.pinnedSince = (time.Time{}); queue < w.standing/2 {
+			w.standing -= w.standing / 32
 		}
 	case w.pinnedSince.IsZero():
-		w.pinnedSince, w.pinnedQueue = now, 0
+		w.pinnedSince, w.pinnedQueue = now, queue
 	case now.Sub(w.pinnedSince) < timing.StandingDelay:
-		w.pinnedQueue = max(w.pinnedQueue, queue)
+		w.pinnedQueue = min(w.pinnedQueue, queue)
 	default:
-		w.noise, w.pinnedSince = w.pinnedQueue, time.Time{}
+		w.standing, w.pinnedSince = w.pinnedQueue, time.Time{}
 		w.slowStart = !w.isLossy()
 	}
+}
+
+// isPaced reports whether the pace holds the flow back, and the window only guards it. A window of a few packets can
+// only be a whole number of them, and lets them out in bursts, which live traffic then waits behind.
+func (w *window) isPaced() bool { return w.channel == Bulk && !w.slowStart }
+
+// limit is how many bytes may be in flight.
+func (w *window) limit() int {
+	if w.isPaced() {
+		return w.size * 3 / 2
+	}
+	return w.size
 }
 
 // paceUntil returns the zero time if a packet may leave now, and otherwise when to ask again.
@@ -167,9 +208,11 @@ func (w *window) paceUntil(now time.Time, trip time.Duration) time.Time {
 	if trip == 0 {
 		return time.Time{}
 	}
-	rate := 1.25 * float64(w.size) / trip.Seconds()
+	rate := float64(w.size) / trip.Seconds()
 	if w.slowStart {
-		rate *= 2
+		rate *= 2.5
+	} else if !w.isPaced() {
+		rate *= 1.25
 	}
 	burst := float64(min(channelLimits[w.channel].burst, w.size))
 	if w.isLossy() {

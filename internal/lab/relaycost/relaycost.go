@@ -75,6 +75,7 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (r Result, err error) {
 		return r, err
 	}
 	defer n.close()
+	log.Print("every device has its sessions")
 	try := func(p pattern, rate float64) Trial {
 		t := n.trial(ctx, pid, p, rate, s.Trial)
 		log.Printf("%+v", t)
