@@ -24,6 +24,7 @@ type turn struct {
 	owners []*guest
 	open   map[*guest]int
 
+	received  int
 	forwarded [hop.Classes]int
 	nonce     hop.Nonce
 	scratch   [hop.MaxBody]byte
@@ -49,11 +50,14 @@ func (t *turn) finish() {
 	}
 	t.batch.Send(t.socket)
 	t.meter.sent.Add(int64(bytes))
+	t.metrics.received.Add(float64(t.received))
+	t.metrics.sent.Add(float64(len(t.owners)))
 	for class, n := range t.forwarded {
 		if n > 0 {
 			t.metrics.forwarded[class].Add(float64(n))
 		}
 	}
+	t.received = 0
 	clear(t.owners)
 	clear(t.open)
 	t.Server, t.socket, t.shedder, t.batch, t.owners, t.forwarded = nil, nil, nil, nil, t.owners[:0], [hop.Classes]int{}
@@ -76,6 +80,7 @@ func (s *Server) serve(socket datagram.Socket) {
 
 // take handles one packet. It reports whether that keeps its stream open, as only a new one from a proved address does.
 func (t *turn) take(p *datagram.Packet) bool {
+	t.received++
 	up, ok := hop.ParseUp(p.Data)
 	if !ok {
 		t.refuseOtherVersion(p)

@@ -9,6 +9,7 @@ import (
 type metrics struct {
 	refusals                map[hop.Reason]prometheus.Counter
 	connected, hellos, full prometheus.Counter
+	received, sent          prometheus.Counter
 	forwarded, dropped      [hop.Classes]prometheus.Counter
 	all                     []prometheus.Collector
 	registerer              prometheus.Registerer
@@ -28,6 +29,8 @@ func newMetrics(s *Server) *metrics {
 		refusals:  map[hop.Reason]prometheus.Counter{},
 		connected: prometheus.NewCounter(counter("connections_total", "Connections taken, by ticket or by hello.")),
 		full:      refusals.WithLabelValues("reservation"),
+		received:  prometheus.NewCounter(counter("received_packets_total", "Packets read.")),
+		sent:      prometheus.NewCounter(counter("sent_packets_total", "Packets sent.")),
 		hellos:    prometheus.NewCounter(counter("hellos_total", "Connections that needed public-key work.")),
 	}
 	for reason, name := range reasonNames {
@@ -37,7 +40,7 @@ func newMetrics(s *Server) *metrics {
 		m.forwarded[class], m.dropped[class] = forwarded.WithLabelValues(class.String()), dropped.WithLabelValues(class.String())
 	}
 	m.all = []prometheus.Collector{
-		refusals, forwarded, dropped, m.connected, m.hellos,
+		refusals, forwarded, dropped, m.connected, m.hellos, m.received, m.sent,
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
 		gauge("max_reservations", "The limit on reservations.", func() int { return s.registry.maxReservations }),

@@ -3,12 +3,9 @@ package relaycost
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/load"
@@ -62,11 +59,12 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (r Result, err error) {
 	if s.Devices < 2 || s.Servers < 2 {
 		return r, errors.New("it takes at least two devices and two servers")
 	}
-	pid, address, stop, err := startRelay(ctx, env, s.Devices+s.Servers+s.Extras)
+	server, err := startRelay(ctx, env, s.Devices+s.Servers+s.Extras)
 	if err != nil {
 		return r, err
 	}
-	defer stop()
+	defer server.stop()
+	pid, address := server.Process.Pid, server.address
 	if err := confine(pid); err != nil {
 		return r, err
 	}
@@ -77,7 +75,7 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (r Result, err error) {
 	defer n.close()
 	log.Print("every device has its sessions")
 	try := func(p pattern, rate float64) Trial {
-		t := n.trial(ctx, pid, p, rate, s.Trial)
+		t := n.trial(ctx, server, p, rate, s.Trial)
 		log.Printf("%+v", t)
 		r.Trials = append(r.Trials, t)
 		return t
@@ -158,26 +156,4 @@ func (s *Scenario) fill(ctx context.Context, env rig.Env, pid int, address strin
 	meter := rig.Meter(pid)
 	load.SleepUntil(ctx, time.Now().Add(2*timing.Keepalive))
 	return meter(), nil
-}
-
-func startRelay(ctx context.Context, env rig.Env, reservations int) (pid int, address string, stop func(), err error) {
-	cmd := exec.CommandContext(ctx, env.Program, "relay", "--json", "--data", env.Dir, "--listen", "127.0.0.1:0", "--max-reservations", fmt.Sprint(reservations*2))
-	cmd.SysProcAttr, cmd.Env = rig.Tethered(), append(os.Environ(), "GOMAXPROCS=1")
-	output, err := cmd.StdoutPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		return 0, "", nil, err
-	}
-	stop = func() {
-		_ = cmd.Process.Kill()
-		_ = cmd.Wait()
-	}
-	var started struct{ Address string }
-	if err := json.NewDecoder(output).Decode(&started); err != nil || started.Address == "" {
-		stop()
-		return 0, "", nil, errors.Join(errors.New("the relay did not start"), err)
-	}
-	return cmd.Process.Pid, started.Address, stop, nil
 }

@@ -28,8 +28,11 @@ type Trial struct {
 	Pattern       pattern `json:"pattern"`
 	OfferedPerS   float64 `json:"offered_per_s"`
 	DeliveredPerS float64 `json:"delivered_per_s"`
-	RelayCores    float64 `json:"relay_cores"`
-	LabCores      float64 `json:"lab_cores"`
+	// PacketsIn and PacketsOut are the relay's, for each message or waking that was offered.
+	PacketsIn  float64 `json:"packets_in"`
+	PacketsOut float64 `json:"packets_out"`
+	RelayCores float64 `json:"relay_cores"`
+	LabCores   float64 `json:"lab_cores"`
 }
 
 type tally struct {
@@ -40,7 +43,7 @@ type tally struct {
 }
 
 // trial offers an open loop: arrivals are drawn beforehand, and a wait runs from when each was due.
-func (n *network) trial(ctx context.Context, relay int, p pattern, rate float64, length time.Duration) Trial {
+func (n *network) trial(ctx context.Context, server *relay, p pattern, rate float64, length time.Duration) Trial {
 	const questionAndAnswer = 2
 	arrivals, each := rate, 1.0
 	if p != wakings {
@@ -50,7 +53,8 @@ func (n *network) trial(ctx context.Context, relay int, p pattern, rate float64,
 	total := int(arrivals * length.Seconds())
 	t := &tally{trial: n.trials, seen: make([]atomic.Uint32, 2*total)}
 	n.current.Store(t)
-	relayCost, labCost, start := rig.Meter(relay), rig.Meter(os.Getpid()), time.Now()
+	receivedBefore, sentBefore := server.packets()
+	relayCost, labCost, start := rig.Meter(server.Process.Pid), rig.Meter(os.Getpid()), time.Now()
 	var offered atomic.Int64
 	var running sync.WaitGroup
 	senders := runtime.GOMAXPROCS(0)
@@ -81,6 +85,9 @@ func (n *network) trial(ctx context.Context, relay int, p pattern, rate float64,
 		delivered = t.wakers.Load()
 	}
 	result.OfferedPerS, result.DeliveredPerS = float64(offered.Load())*each/length.Seconds(), float64(delivered)/length.Seconds()
+	received, sent := server.packets()
+	result.PacketsIn = load.Ratio(float64(received-receivedBefore), float64(offered.Load())*each)
+	result.PacketsOut = load.Ratio(float64(sent-sentBefore), float64(offered.Load())*each)
 	return result
 }
 
