@@ -39,6 +39,9 @@ type Message struct {
 	// Unhurried says that nobody is waiting for the message. It leaves at once, but its acknowledgement may wait
 	// some seconds to share a packet, and so may its resending.
 	Unhurried bool
+	// Reply says that the message answers one that has just come, and that the sender expects nothing back. If it is lost
+	// the peer's own resend shows that, so its acknowledgement may wait some seconds to share a packet.
+	Reply bool
 }
 
 // Circle is the part of the network that one strand uses.

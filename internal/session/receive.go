@@ -52,8 +52,15 @@ func (s *Session) Open(now time.Time, packet []byte, a *Arrival) bool {
 		a.Signal = plain[1:]
 	} else if s.readFrames(now, plain[1:], a) {
 		outOfTurn := r.add(number)
+		if c == Urgent && len(s.senders[c].flying) > 0 {
+			a.Flags &^= unhurried // the peer starts to time a reply when this side's packet reaches it
+		}
 		if r.schedule(now, a.Flags, outOfTurn); outOfTurn {
 			s.lossAt = now
+		}
+		if out := s.senders[Urgent]; c == Urgent && !r.ackDue.IsZero() && len(out.flying) > 0 {
+			// The next acknowledgement will stop the peer's timer, which was all that watched over a reply.
+			out.flying[0].unhurried = false
 		}
 		if out := s.senders[Steady]; out != nil && c != Bulk {
 			out.hurry(now)

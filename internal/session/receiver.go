@@ -89,6 +89,10 @@ func (r *receiver) schedule(now time.Time, flags Flags, outOfTurn bool) {
 	}
 }
 
+func (r *receiver) owesPromptAck(now time.Time) bool {
+	return r.unacked > 0 && r.ackDue.Sub(now) <= timing.AckDelay
+}
+
 func (r *receiver) appendAck(b []byte, c Channel, now time.Time) []byte {
 	count := 1
 	for i, s := range r.spans[:min(len(r.spans), ackRanges)] {

@@ -91,6 +91,8 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	out := s.senders[c]
 	p := sentPacket{number: out.next, at: now}
 	out.next++
+	// The peer is timing a packet that this one is the first to acknowledge. So it will notice if this one is lost.
+	watched := c == Urgent && len(out.flying) == 0 && s.receivers[c].owesPromptAck(now)
 	b = s.appendHeader(b, c, p.number, flags|out.ackFlags())
 	if s.carriesAcks(now, c) {
 		b = s.appendAcks(b, now)
@@ -105,7 +107,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 			b, p.chunks = next.append(b), append(p.chunks, next)
 		}
 	}
-	hurried := func(c *chunk) bool { return !c.message.Unhurried }
+	hurried := func(c *chunk) bool { return !c.message.Unhurried && (!watched || !c.message.Reply) }
 	if p.unhurried = Flags(b[headerSize])&wantsAckNow == 0 && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
 	}

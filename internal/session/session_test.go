@@ -331,3 +331,38 @@ func TestAFeedThatIsBeingDroppedCostsPaymentsNoAcknowledgements(t *testing.T) {
 		t.Error("the feed ended before the payments did")
 	}
 }
+
+// converse has a ask at random times and b reply at once, and returns the longest wait and how many replies came.
+func (p *path) converse(questions int, meanGap time.Duration) (longest time.Duration, replies int) {
+	const step = time.Millisecond
+	for idle := time.Duration(0); idle < 2*timing.UnhurriedAckDelay; idle += step {
+		if questions > 0 && p.random.Float64() < float64(step)/float64(meanGap) {
+			p.send(p.a, link.Message{Lane: link.Urgent, Data: binary.BigEndian.AppendUint64(nil, uint64(p.now.UnixNano()))})
+			questions, idle = questions-1, 0
+		}
+		p.run(step)
+		for _, m := range p.b.got {
+			p.send(p.b, link.Message{Lane: link.Urgent, Data: m.Data, Reply: true})
+		}
+		for _, m := range p.a.got {
+			longest, replies = max(longest, p.now.Sub(time.Unix(0, int64(binary.BigEndian.Uint64(m.Data))))), replies+1
+		}
+		p.a.got, p.b.got = nil, nil
+	}
+	return longest, replies
+}
+
+func TestRepliesDrawNoAcknowledgementOfTheirOwnAndLostOnesComeSoon(t *testing.T) {
+	const questions = 1000
+	p := connect(1)
+	if p.converse(questions, 500*time.Millisecond); p.a.packets > questions*5/4 || p.b.packets > questions || p.b.TakeResent() > 0 {
+		t.Errorf("%d questions took %d packets, and their replies %d", questions, p.a.packets, p.b.packets)
+	}
+	for _, gap := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+		p = connect(2)
+		p.loss = 0.1
+		if longest, replies := p.converse(questions, gap); replies != questions || longest > timing.UnhurriedAckDelay/2 {
+			t.Errorf("with a question every %v, %d replies came, and one took %v", gap, replies, longest)
+		}
+	}
+}

@@ -134,7 +134,7 @@ func (d *device) post(to ids.Device, m []byte, due time.Time) {
 	binary.BigEndian.PutUint64(m[atDue:], uint64(due.UnixNano()))
 	copy(m[atFor:], to[:8])
 	binary.BigEndian.PutUint32(m[atChecksum:], crc32.ChecksumIEEE(m[:atChecksum]))
-	d.Send(to, link.Message{Lane: link.Urgent, Data: m, Deadline: due.Add(patience)})
+	d.Send(to, link.Message{Lane: link.Urgent, Data: m, Deadline: due.Add(patience), Reply: m[0] == 1})
 }
 
 // Displaced implements [link.Handler].
