@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"runtime"
@@ -45,32 +46,32 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		pools = serverReadings
 	}
 	pool := pools[0]
-	var r *reading
-	var errno unix.Errno
-	receive := func(fd uintptr) (done bool) {
-		r = pool.Get().(*reading)
-		if errno = r.receive(s, fd); errno != 0 {
-			pool.Put(r)
-		}
-		return errno != unix.EAGAIN
-	}
-	keepReading(func() error {
-		if err := s.raw.Read(receive); err != nil {
-			return err
+	// readOnce reports whether to wait for the next packet, in place of looking for one.
+	readOnce := func(fd uintptr) (wait bool, err error) {
+		r := pool.Get().(*reading)
+		defer pool.Put(r)
+		if errno := r.receive(s, fd); errno == unix.EAGAIN {
+			return true, nil
 		} else if errno != 0 {
-			return errno
+			return false, errno
 		}
 		packets := r.unpack()
-		full, bulky := r.used == len(r.headers), pool == pools[0] && isBulky(packets)
-		handle(packets)
-		pool.Put(r)
-		if bulky && setOption(s.raw, unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
+		if pool == pools[0] && isBulky(packets) && unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
 			pool = pools[1]
 		}
-		if full {
+		if handle(packets); r.used == len(r.headers) {
 			runtime.Gosched() // nothing else would interrupt a reader that always finds more
 		}
-		return nil
+		return r.used == 1, nil // a packet that came alone seldom has another close behind
+	}
+	// The handling is inside Read, because each call of that forgets whether a packet has come since the last look.
+	keepReading(func() (err error) {
+		closed := s.raw.Read(func(fd uintptr) (done bool) {
+			wait := false
+			wait, err = readOnce(fd)
+			return !wait
+		})
+		return cmp.Or(closed, err)
 	})
 }
 

@@ -183,7 +183,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 
 func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	p, m := c.peer, c.peer.mesh
-	c.Quorum = m.directory.storing > 0 && p.isStorage()
+	c.Quorum = m.directory.storing > 0 && p.is().voter
 	for ; packets < turnPackets; packets++ {
 		packet, channel := c.Next(now, m.awake.scratch(), queue, m.flags())
 		if packet == nil {
@@ -200,7 +200,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 			class = hop.Bulk
 		case c.Quorum:
 			class = hop.Quorum
-		case channel == session.Steady && m.directory.storesFor(p.id):
+		case channel == session.Steady && p.is().served:
 			class = hop.Feed
 		}
 		m.send(now, p, way, class, packet)
@@ -220,8 +220,8 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 			batch.Packets[i].Data = append(append(batch.Packets[i].Data, hop.Version, byte(hop.KindDirect)), packet...)
 		}
 	case way.conn != 0:
-		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: to != nil && to.isStorage(), Conn: way.conn, Body: packet})
+		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: to != nil && to.is().voter, Conn: way.conn, Body: packet})
 	default:
-		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: to.isStorage(), Device: to.id, Body: packet})
+		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: to.is().voter, Device: to.id, Body: packet})
 	}
 }

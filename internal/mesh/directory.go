@@ -50,6 +50,8 @@ type directory struct {
 	storing int
 	// stores counts the circles that each device stores.
 	stores map[ids.Device]int
+	// version rises with every change.
+	version uint64
 }
 
 func newDirectory(self ids.Device, standing []string) *directory {
@@ -114,6 +116,7 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 	}
 	before := p.reservations()
 	d.storing += storing
+	d.version++
 	p.circles, p.storing = p.circles+change, p.storing+storing
 	if d.pools[p.key] = p; p.circles == 0 {
 		delete(d.pools, p.key)
@@ -160,9 +163,20 @@ func (d *directory) knows(device ids.Device) bool {
 	return len(d.ties[device]) > 0
 }
 
-// storesFor reports whether this device stores a strand that the other is in.
-func (d *directory) storesFor(device ids.Device) bool {
-	return slices.ContainsFunc(d.ties[device], func(t tie) bool { return t.storing > 0 })
+// relation is what another device is to this one.
+type relation struct {
+	// known says that it is in a circle, voter that it votes in one, and served that it is in one which this device stores.
+	known, voter, served bool
+	// version is the directory's when this was so.
+	version uint64
+}
+
+// refresh brings a relation up to date. Every packet asks, and a server's maps are too large for the processor's cache.
+func (d *directory) refresh(r *relation, device ids.Device) {
+	if r.version != d.version {
+		ties := d.ties[device]
+		*r = relation{len(ties) > 0, d.stores[device] > 0, slices.ContainsFunc(ties, func(t tie) bool { return t.storing > 0 }), d.version}
+	}
 }
 
 // whereabouts returns the relays of the circles that hold a device, and how many pools they come from. They are in

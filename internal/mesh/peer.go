@@ -38,6 +38,7 @@ type peer struct {
 	// current takes the messages from the queue. The other circuits only finish theirs, and receive.
 	current  *circuit
 	circuits []*circuit
+	relation relation
 	turn     turn
 	search   search
 
@@ -56,10 +57,13 @@ type peer struct {
 	held int
 }
 
-func (p *peer) known() bool { return p.mesh.directory.knows(p.id) }
+// is goes by the strands' rosters and councils, and not by what the peer says of itself.
+func (p *peer) is() *relation {
+	p.mesh.directory.refresh(&p.relation, p.id)
+	return &p.relation
+}
 
-// isStorage goes by the strands' councils, and not by what the peer says of itself.
-func (p *peer) isStorage() bool { return p.mesh.directory.stores[p.id] > 0 }
+func (p *peer) known() bool { return p.is().known }
 
 func (p *peer) limits() session.Limits {
 	if p.known() {

@@ -48,7 +48,11 @@ func (s *schedule) next(now time.Time) *peer {
 	}
 	p := s.ready[0]
 	s.ready[0], p.turn.ready = nil, false
-	s.ready = s.ready[1:]
+	if len(s.ready) == 1 {
+		s.ready = s.ready[:0] // which keeps the array, where a device with one busy peer would allocate for each packet
+	} else {
+		s.ready = s.ready[1:]
+	}
 	return p
 }
 
