@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -220,8 +221,10 @@ func (p *Presence) publish(secrets map[[32]byte]bool) {
 	}
 	// A record names only the listed relays. The passes of the node's own are not the strand's to know.
 	// Its first few are enough to reach this device, and a host files a record for each strand at every relay.
-	const named = 3
-	record := wire.Marshal(&wire.Whereabouts{Relays: relay.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
+	var record []byte
+	for named := 3; record == nil || len(record) > rendezvous.MaxRecord; named-- { // three very long names don't fit
+		record = wire.Marshal(&wire.Whereabouts{Relays: relay.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
+	}
 	for secret := range secrets {
 		p.Network.Publish(secret, p.allRelays(), record)
 	}

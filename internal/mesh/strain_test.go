@@ -114,7 +114,7 @@ func TestStampedeOfHellosAllGetsInAndSparesThoseInside(t *testing.T) {
 
 func TestLargestRecordsCrossALossyLink(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		const publishers = 3
+		const publishers = rendezvous.MaxPerTag
 		addresses, secret := []string{startOwnRelay(t).Address()}, [32]byte{1}
 		worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.05, Duplicate: 0.05})
 		want := map[ids.Device][]byte{}

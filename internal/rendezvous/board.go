@@ -39,7 +39,6 @@ type Board struct {
 	filed   uint64
 
 	lasting lasting
-	uploads uploads
 }
 
 // File replaces what publisher has under f's tag, and reports whether that was within the quotas.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +15,7 @@ import (
 )
 
 // Records travel in requests and replies that each fit one packet and are safe to repeat. So the device does all the
-// resending, and a relay holds nothing for it but the start of a large record.
+// resending, and a relay holds nothing for it.
 
 // MaxRequest is the size of the largest request or reply.
 const MaxRequest = 1100
@@ -26,22 +24,14 @@ const (
 	opPut = iota
 	opGet
 
-	// A put lists parts: a tag, the record's checksum and size, this part's offset and length, and the part.
-	partHeader = len(Tag{}) + 4 + 3*2
-	maxPart    = MaxRequest - 1 - partHeader
+	// A put lists filings, as an answer does: a tag, a size and the sealed record. Its reply counts those refused.
+	filingHeader = len(Tag{}) + 2
 	// A get is an offset and some tags. Its reply is the version and size of the whole answer, and a page of it.
 	searchTags = 3
 	pageSize   = MaxRequest - 8 - 4
-	maxAnswer  = searchTags * MaxPerTag * (len(Tag{}) + 2 + MaxSealed)
+	maxAnswer  = searchTags * MaxPerTag * (filingHeader + MaxSealed)
 	// together is how many requests a device has under way at one relay.
 	together = 16
-)
-
-// A put's reply has one of these for each part.
-const (
-	partTaken = iota
-	partRefused
-	partOutOfTurn
 )
 
 var (
@@ -54,47 +44,35 @@ type Ask func(ctx context.Context, request []byte) (reply []byte, err error)
 
 // Put files records at a relay, and returns how many it had no room for.
 func Put(ctx context.Context, ask Ask, batch []Filing) (refused int, err error) {
-	var refusals atomic.Int32
-	put := func(request []byte) error {
-		reply, err := ask(ctx, request)
-		refusals.Add(int32(bytes.Count(reply, []byte{partRefused})))
-		if slices.Contains(reply, partOutOfTurn) {
-			return errChanged
-		}
-		return err
-	}
-	var small, large [][]byte
+	var requests [][]byte
 	for _, f := range batch {
-		if len(f.Sealed) > maxPart {
-			for offset := 0; offset < len(f.Sealed); offset += maxPart {
-				large = append(large, appendPart([]byte{opPut}, f, offset))
-			}
-			continue
+		if len(requests) == 0 || len(requests[len(requests)-1])+filingHeader+len(f.Sealed) > MaxRequest {
+			requests = append(requests, []byte{opPut})
 		}
-		if len(small) == 0 || len(small[len(small)-1])+partHeader+len(f.Sealed) > MaxRequest {
-			small = append(small, []byte{opPut})
-		}
-		small[len(small)-1] = appendPart(small[len(small)-1], f, 0)
+		requests[len(requests)-1] = f.append(requests[len(requests)-1])
 	}
+	var refusals atomic.Int32
 	var group errgroup.Group
 	group.SetLimit(together)
-	for _, request := range small {
-		group.Go(func() error { return put(request) })
+	for _, request := range requests {
+		group.Go(func() error {
+			reply, err := ask(ctx, request)
+			if len(reply) == 1 {
+				refusals.Add(int32(reply[0]))
+			}
+			return err
+		})
 	}
 	err = group.Wait()
-	for i := 0; i < len(large) && err == nil; i++ {
-		err = put(large[i])
-	}
 	return int(refusals.Load()), err
 }
 
-func appendPart(b []byte, f Filing, offset int) []byte {
-	part := f.Sealed[offset:min(len(f.Sealed), offset+maxPart)]
-	b = binary.BigEndian.AppendUint32(append(b, f.Tag[:]...), crc32.ChecksumIEEE(f.Sealed))
-	for _, n := range []int{len(f.Sealed), offset, len(part)} {
-		b = binary.BigEndian.AppendUint16(b, uint16(n))
-	}
-	return append(b, part...)
+func (f Filing) append(b []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(b, f.Tag[:]...), uint16(len(f.Sealed))), f.Sealed...)
+}
+
+func (f *Filing) read(in *cryptobyte.String) bool {
+	return in.CopyBytes(f.Tag[:]) && in.ReadUint16LengthPrefixed((*cryptobyte.String)(&f.Sealed))
 }
 
 // Get returns what a relay holds under the tags of a [Search].
@@ -108,7 +86,7 @@ func Get(ctx context.Context, ask Ask, tags []Tag) (found []Filing, err error) {
 	}
 	for err == nil && !answer.Empty() {
 		var f Filing
-		if !answer.CopyBytes(f.Tag[:]) || !answer.ReadUint16LengthPrefixed((*cryptobyte.String)(&f.Sealed)) {
+		if !f.read(&answer) {
 			return nil, errMalformed
 		}
 		found = append(found, f)
@@ -165,31 +143,13 @@ func (b *Board) Serve(reply []byte, from ids.Device, request cryptobyte.String, 
 	if request.ReadUint8(&op) && op == opGet {
 		return b.serveGet(reply, request, now)
 	}
-	for op == opPut && !request.Empty() {
-		var p part
-		if !request.CopyBytes(p.Tag[:]) || !request.ReadUint32(&p.checksum) || !request.ReadUint16(&p.size) ||
-			!request.ReadUint16(&p.offset) || !request.ReadUint16LengthPrefixed((*cryptobyte.String)(&p.Sealed)) {
-			break
+	var refused byte
+	for f := (Filing{}); op == opPut && f.read(&request); {
+		if !b.File(from, Filing{f.Tag, bytes.Clone(f.Sealed)}, now) {
+			refused++
 		}
-		reply = append(reply, b.servePart(from, p, now))
 	}
-	return reply
-}
-
-func (b *Board) servePart(from ids.Device, p part, now time.Time) byte {
-	if int(p.size) > MaxSealed || int(p.offset)+len(p.Sealed) > int(p.size) {
-		return partRefused
-	}
-	file := func(sealed []byte) byte {
-		if !b.File(from, Filing{p.Tag, sealed}, now) {
-			return partRefused
-		}
-		return partTaken
-	}
-	if len(p.Sealed) == int(p.size) {
-		return file(bytes.Clone(p.Sealed))
-	}
-	return b.uploads.add(from, p, file)
+	return append(reply, refused)
 }
 
 func (b *Board) serveGet(reply []byte, request cryptobyte.String, now time.Time) []byte {

@@ -1,58 +1,32 @@
 package rendezvous
 
 import (
-	"bytes"
 	"context"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
 )
 
-func largeFiling(seed byte) Filing {
-	f := Filing{Sealed: make([]byte, MaxSealed)}
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(f.Sealed)
-	return f
-}
-
-func TestRepeatedAndLatePartsNeitherFailNorSpoilALargeRecord(t *testing.T) {
+func TestPutFitsItsRequestsToPacketsAndCountsRefusals(t *testing.T) {
 	var b Board
-	var late [][]byte
 	ask := func(_ context.Context, request []byte) ([]byte, error) {
-		for _, old := range late {
-			b.Serve(nil, ids.Device{}, old, time.Now())
+		if len(request) > MaxRequest {
+			t.Errorf("a request has %d bytes", len(request))
 		}
-		// The first reply is lost.
-		b.Serve(nil, ids.Device{}, request, time.Now())
-		late = append(late, request)
+		b.Serve(nil, ids.Device{}, request, time.Now()) // the first reply is lost
 		return b.Serve(nil, ids.Device{}, request, time.Now()), nil
 	}
-	for seed := range byte(2) {
-		f := largeFiling(seed)
-		refused, err := Put(t.Context(), ask, []Filing{f})
-		if found, _ := b.find([]Tag{{}}, time.Now()); refused > 0 || err != nil || len(found) != 1 || !bytes.Equal(found[0].Sealed, f.Sealed) {
-			t.Fatalf("record %d: %d refused, %v", seed, refused, err)
-		}
-	}
-}
-
-func TestUnfinishedUploadsAreBounded(t *testing.T) {
-	var b Board
-	first := appendPart([]byte{opPut}, largeFiling(1), 0)
-	for i := range 2 * maxUploads {
-		b.Serve(nil, ids.Device{byte(i), byte(i >> 8)}, first, time.Now())
-	}
-	if len(b.uploads.byKey) != maxUploads {
-		t.Errorf("%d are held", len(b.uploads.byKey))
+	batch := []Filing{{Tag{1}, make([]byte, MaxSealed)}, {Tag{2}, make([]byte, MaxSealed+1)}, {Tag{3}, []byte("a")}, {Tag{4}, []byte("b")}}
+	refused, err := Put(t.Context(), ask, batch)
+	if found, _ := b.find([]Tag{{1}, {2}, {3}, {4}}, time.Now()); refused != 1 || err != nil || len(found) != 3 {
+		t.Errorf("%d filed and %d refused: %v", len(found), refused, err)
 	}
 }
 
 // FuzzExchange tries any bytes as two requests, and as a relay's replies.
 func FuzzExchange(f *testing.F) {
-	large := Filing{Sealed: make([]byte, maxPart+1)}
-	f.Add(appendPart([]byte{opPut}, large, 0), appendPart([]byte{opPut}, large, maxPart))
-	f.Add(appendPart([]byte{opPut}, Filing{Sealed: []byte("x")}, 0), append([]byte{opGet}, make([]byte, 4+len(Tag{}))...))
+	f.Add(Filing{Sealed: []byte("x")}.append([]byte{opPut}), append([]byte{opGet}, make([]byte, 4+len(Tag{}))...))
 	f.Add(append(make([]byte, 11), 19, 0), []byte{})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var b Board

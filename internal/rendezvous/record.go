@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// MaxRecord is the size of the largest record in bytes.
-	MaxRecord = 30 << 10
+	// MaxRecord is the size of the largest record in bytes. Once sealed, it fits one request.
+	MaxRecord = 800
 	// MaxSealed is the size of the largest record once sealed.
 	MaxSealed = MaxRecord + 256
 

@@ -152,7 +152,7 @@ func TestBoardQuotas(t *testing.T) {
 		t.Errorf("%d records share a tag", len(found))
 	}
 	large, filed := make([]byte, MaxSealed), 0
-	for b.File(relay, Filing{Tag{2, byte(filed), byte(filed >> 8)}, large}, epoch) {
+	for b.File(relay, Filing{Tag{2, byte(filed), byte(filed >> 8), byte(filed >> 16)}, large}, epoch) {
 		filed++
 	}
 	if filed*MaxSealed > publisherBytes || !b.File(ids.Device{99}, Filing{Tag{3}, large}, epoch) {

@@ -99,8 +99,8 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 	// The deadline is fixed now, so that an answer that has to wait can't replace the answer to a later probe.
 	deadline := time.Now().Add(courier.ProbeLife)
 	send := func() {
-		s.Post(courier.Message{
-			To: to, Lane: link.Urgent, Envelope: &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}},
+		s.Transmit(to, &wire.Envelope{Body: &wire.Envelope_Standing{Standing: standing}}, link.Message{
+			Lane: link.Urgent, Reply: true,
 			Deadline: deadline, Key: binary.BigEndian.Uint64(s.ID[:]) | 1, // a newer answer replaces an older one
 		})
 	}
