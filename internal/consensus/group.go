@@ -50,7 +50,8 @@ type Host interface {
 	// Lead begins a tenure: this member leads, and has applied everything in its log. Yield ends it.
 	Lead(Tenure)
 	Yield()
-	// Lonely is called about once a second while the group wants a leader and has none.
+	// Lonely is called about once a second while the group wants a leader and has none, and when an idle leader
+	// has long called a member in vain.
 	Lonely()
 	// Halt says that the group has stopped for good, and why.
 	Halt(Trouble, error)

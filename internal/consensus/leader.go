@@ -188,6 +188,9 @@ func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
 	if !time.Now().Before(next()) {
 		m.called = time.Now()
 		g.call(seat)
+		if stalled >= lastRecall/2 && time.Since(g.active) >= lastRecall/2 {
+			g.later(g.Host.Lonely) // a member ignores a leader that was removed while it was cut off
+		}
 	}
 	g.lookAt(next())
 }

@@ -134,7 +134,7 @@ func (v *voter) Yield() {
 
 // Lonely implements [consensus.Host]. The group may have moved on without this seat.
 func (v *voter) Lonely() {
-	v.leaderless.Store(true)
+	v.leaderless.Store(v.sequencer.Load() == nil)
 	go v.ProbeSoon()
 }
 

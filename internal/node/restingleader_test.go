@@ -22,3 +22,23 @@ func TestALeaderWhoseDiskFillsWhileItRestsHandsOverAtTheFirstRefusal(t *testing.
 		member.mustExec(increment)
 	})
 }
+
+func TestARestingLeaderThatWasRemovedStopsCallingItsLaggard(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		former := c.devices[0]
+		heir, laggard := c.join("admin,storage"), c.join("write,storage")
+		c.awaitVoters(3, heir, laggard)
+		c.isolate(laggard)
+		former.mustExec(increment)
+		time.Sleep(time.Minute)
+		c.isolate(former)
+		heir.remove(former)
+		c.awaitVoters(2, heir, laggard)
+		time.Sleep(time.Minute)
+		c.net.SetFate(healthy)
+		time.Sleep(30 * time.Minute)
+		if sent := c.overhear(nil, func() { time.Sleep(time.Hour) }); len(sent) > 0 {
+			c.Fatalf("the idle strand sent %d messages in an hour, such as %v", len(sent), sent[0])
+		}
+	})
+}
