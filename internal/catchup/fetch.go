@@ -50,6 +50,8 @@ type Options struct {
 	Untrusted func() []ids.Device
 	// Referred, which may be nil, is told of devices that a storage member knows to be up to date. It must not block.
 	Referred func([]ids.Device)
+	// Spread, which may be nil, is told which of a donor's relays to use, by number. It must not block.
+	Spread func(donor ids.Device, way int)
 	// Failed, which may be nil, is called when a storage member has failed, since Trusted may then be out of date.
 	Failed func()
 	// Lag, which may be nil, is how long storage members have lately taken to answer anything.

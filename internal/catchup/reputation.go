@@ -73,6 +73,9 @@ func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.R
 	if request.GetOpen() != nil && len(reply.GetPeers()) > 0 {
 		f.Referred(devicesOf(reply.GetPeers()))
 	}
+	if reply.Way != nil && f.Spread != nil {
+		f.Spread(donor, int(reply.GetWay()%allSeats))
+	}
 	if refusal := reply.GetRefusal(); refusal != nil {
 		return nil, &donorError{donor, refusal, errors.New("refused")}
 	}

@@ -50,6 +50,8 @@ type ticket struct {
 	seated         bool
 	seatedAt, last time.Time // last is that of the last request
 	remaining      uint32
+	// way numbers the relay that it should use, so that a donor's few transfers don't all meet at one that is full.
+	way uint32
 	// It has taken so many pages. The most that it has been seated for is claimed.
 	took, claimed int
 	place
@@ -105,12 +107,21 @@ func (s *seats) seat(t *ticket, pressing bool, now time.Time) (wait time.Duratio
 		}
 	}
 	if wait, t.seated = s.queue.ask(&t.place, limit-rivals, lastSeated, pressing, now); t.seated {
-		t.seatedAt, s.taken = now, append(s.taken, t)
+		t.seatedAt, t.way = now, s.freeWay(t)
+		s.taken = append(s.taken, t)
 	}
 	if !t.size.isSmall() && !pressing {
 		s.capacity.asked(rivals, t.seated)
 	}
 	return wait, t.seated
+}
+
+// freeWay returns the lowest number that none of a receiver's rivals has.
+func (s *seats) freeWay(t *ticket) (way uint32) {
+	for slices.ContainsFunc(s.taken, func(other *ticket) bool { return other.way == way && t.size.waitsFor(other.size) }) {
+		way++
+	}
+	return way
 }
 
 // rivalsOf counts the transfers among some that a receiver must share seats with, and says when the last was seated.

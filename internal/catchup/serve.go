@@ -124,6 +124,9 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	if err != nil {
 		return nil, err
 	}
+	if j.visit.seated {
+		reply.Way = new(j.visit.way)
+	}
 	if piece := reply.GetPiece(); piece != nil && len(piece.GetData()) < int(r.GetTail().GetLength()) {
 		j.visit.finish()
 	}

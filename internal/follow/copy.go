@@ -116,7 +116,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 			callOwn()
 		}
 	}
-	o.Reserve = c.reserveCopy
+	o.Reserve, o.Spread = c.reserveCopy, c.Device.Network.Spread
 	turns := semaphore.NewWeighted(meteredCalls)
 	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 		if c.Device.Metered.Load() {

@@ -115,6 +115,9 @@ type Network interface {
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
+	// Spread moves a relayed session with a server to one of that server's relays, by number. Devices that are given
+	// consecutive numbers end up at different relays. It may be called as often as is convenient.
+	Spread(server ids.Device, way int)
 
 	// SetCircle starts or changes a strand's use of the network; DropCircle ends it. Neither blocks.
 	SetCircle(strand ids.Strand, circle Circle)

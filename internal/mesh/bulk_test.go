@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -62,18 +63,20 @@ func TestBulkYieldsOnUnknownLinks(t *testing.T) {
 func TestLongTransfersWithAHubSpreadOverTheRelays(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		_, addresses := startRelays(t, 4)
-		names, used := numberedNames(12), map[string]bool{}
+		names, used := numberedNames(12), map[string]int{}
 		hub := startHub(t, "hub", addresses, names...)
-		for _, name := range names {
+		const requests = 32
+		for way, name := range names {
 			phone := startDevice(t, name, relayedOnly).join(addresses, false, "hub")
-			for range 2 * longTransfer {
+			for range requests {
 				phone.Send(hub.id, link.Message{Lane: link.Bulk, Data: []byte("more pages")})
+				phone.Spread(hub.id, way)
 				time.Sleep(100 * time.Millisecond)
 			}
-			used[hub.Path(phone.id).Via] = true
+			used[hub.Path(phone.id).Via]++
 		}
-		if len(used) < 3 || len(hub.inbox) != len(names)*2*longTransfer {
-			t.Errorf("%d relays carried %d requests", len(used), len(hub.inbox))
+		if slices.Max(slices.Collect(maps.Values(used))) != len(names)/len(addresses) || len(hub.inbox) != len(names)*requests {
+			t.Errorf("the relays had %v phones, and carried %d requests", used, len(hub.inbox))
 		}
 	})
 }

@@ -60,9 +60,8 @@ type circuit struct {
 	// judgeAt is when the relay will have answered or missed the ping that a timeout caused.
 	judgeAt time.Time
 	punch   punch
-	// bulkPackets counts those sent, and spread says that they have had their chance to move the route.
-	bulkPackets int
-	spread      bool
+	// spreadAt is when [Mesh.Spread] last chose the route.
+	spreadAt time.Time
 }
 
 func (c *circuit) idle(now time.Time) time.Duration { return now.Sub(c.activeAt).Abs() }
@@ -166,7 +165,6 @@ func (c *circuit) serve(now time.Time) time.Time {
 		}
 		c.setRoute(now, way, true)
 	}
-	c.spreadBulk(now)
 	judge := !c.judgeAt.IsZero() && !now.Before(c.judgeAt)
 	if judge {
 		c.judgeAt = time.Time{}
@@ -193,10 +191,7 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		switch {
 		case !c.Established():
 			way.conn = 0 // a callee must be told who is calling
-		case channel == session.Bulk:
-			class = hop.Bulk
-			c.bulkPackets++
-		case channel == session.Echo:
+		case channel == session.Bulk || channel == session.Echo:
 			class = hop.Bulk
 		case c.Quorum:
 			class = hop.Quorum

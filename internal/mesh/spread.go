@@ -1,28 +1,37 @@
 package mesh
 
 import (
-	"crypto/subtle"
 	"time"
 
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/session"
+	"github.com/strandline/strandline/internal/timing"
 )
 
-// longTransfer is how many bulk packets show that a device is doing more than fetch a few pages.
-const longTransfer = 16
-
-// spreadBulk moves a long transfer with a hub, once, to a relay that follows from both ids and the relays' weights.
-// A device that didn't know its peer for a hub has called it at the hub's first relay, as all the others have, and their
-// transfers would share that one's link. Its own home won't do: those whose home that is arrive first, and get the seats.
-func (c *circuit) spreadBulk(now time.Time) {
-	p, m := c.peer, c.peer.mesh
-	if c.bulkPackets < longTransfer || c.spread || p.flags&session.Hub == 0 || m.hub || c.route.relay == nil || c != p.current {
+// Spread implements [link.Network]. Only a hub is sure to be at every relay. A session that has since left the relay,
+// as after a stall, is given a while elsewhere before it goes back.
+func (m *Mesh) Spread(device ids.Device, way int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p, now := m.peers.byID[device], time.Now()
+	if p == nil || p.flags&session.Hub == 0 || m.hub || m.awake == nil {
 		return
 	}
-	c.spread = true
-	pair := m.key.Device
-	subtle.XORBytes(pair[:], pair[:], p.id[:])
-	addresses, _ := m.directory.whereabouts(p.id, pair)
-	if relays := m.relays.Conns(addresses); len(relays) > 0 && relays[0] != c.route.relay && !relays[0].Down() && !relays[0].Suspect() {
-		c.setRoute(now, route{relay: relays[0]}, true)
+	c := p.current
+	if c == nil || c.route.relay == nil || now.Sub(c.spreadAt) < timing.Answer {
+		return
+	}
+	c.spreadAt = now
+	// The hub's own order starts with the relays that all its other callers use.
+	for i := range device {
+		device[i] = ^device[i]
+	}
+	addresses, _ := m.directory.whereabouts(p.id, device)
+	if relays := m.relays.Conns(addresses); len(relays) > 0 {
+		if at := relays[way%len(relays)]; at != c.route.relay && !at.Down() && !at.Suspect() {
+			c.setRoute(now, route{relay: at}, true)
+			m.schedule.now(p)
+			m.kick()
+		}
 	}
 }

@@ -551,7 +551,9 @@ type Reply struct {
 	//	*Reply_Piece
 	Kind isReply_Kind `protobuf_oneof:"kind"`
 	// In answer to an Open for a large transfer: some devices that are up to date.
-	Peers         [][]byte `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers [][]byte `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
+	// To a receiver with a seat: which of the donor's relays to use. Others of its size are given other numbers.
+	Way           *uint32 `protobuf:"varint,8,opt,name=way,proto3,oneof" json:"way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *Reply) GetPeers() [][]byte {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *Reply) GetWay() uint32 {
+	if x != nil && x.Way != nil {
+		return *x.Way
+	}
+	return 0
 }
 
 type isReply_Kind interface {
@@ -1021,15 +1030,17 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04Tail\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\xbc\x02\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xdb\x02\n" +
 	"\x05Reply\x127\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.strandline.catchup.RefusalH\x00R\arefusal\x121\n" +
 	"\x05offer\x18\x02 \x01(\v2\x19.strandline.catchup.OfferH\x00R\x05offer\x12C\n" +
 	"\vdifferences\x18\x03 \x01(\v2\x1f.strandline.catchup.DifferencesH\x00R\vdifferences\x121\n" +
 	"\x05pages\x18\x04 \x01(\v2\x19.strandline.catchup.PagesH\x00R\x05pages\x121\n" +
 	"\x05piece\x18\x06 \x01(\v2\x19.strandline.catchup.PieceH\x00R\x05piece\x12\x14\n" +
-	"\x05peers\x18\a \x03(\fR\x05peersB\x06\n" +
-	"\x04kind\"\xc6\x01\n" +
+	"\x05peers\x18\a \x03(\fR\x05peers\x12\x15\n" +
+	"\x03way\x18\b \x01(\rH\x01R\x03way\x88\x01\x01B\x06\n" +
+	"\x04kindB\x06\n" +
+	"\x04_way\"\xc6\x01\n" +
 	"\aRefusal\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".strandline.catchup.Refusal.ReasonR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\"Y\n" +

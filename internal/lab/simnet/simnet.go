@@ -210,6 +210,8 @@ func (p *port) deliver(name pipeName, message []byte) {
 	}
 }
 
+func (p *port) Spread(ids.Device, int) {}
+
 func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
