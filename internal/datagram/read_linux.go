@@ -67,7 +67,7 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 	// The handling is inside Read, because each call of that forgets whether a packet has come since the last look.
 	keepReading(func() (err error) {
 		closed := s.raw.Read(func(fd uintptr) (done bool) {
-			wait := false
+			var wait bool
 			wait, err = readOnce(fd)
 			return !wait
 		})

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// In a waking, a device with no socket asks two servers a question each, and sleeps when it has both answers.
 	wakings pattern = "wakings"
 )
+
+// trialGCPercent leaves room for the garbage of any trial that can pass.
+const trialGCPercent = 400
 
 // Trial is one rate of one pattern. It counts messages or wakings.
 type Trial struct {
@@ -49,6 +53,9 @@ func (n *network) trial(ctx context.Context, server *relay, p pattern, rate floa
 	if p != wakings {
 		arrivals, each = rate/questionAndAnswer, questionAndAnswer
 	}
+	// Real devices collect their garbage one by one. Here a collection would stall them all, and then flood the relay.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(trialGCPercent))
 	n.trials++
 	total := int(arrivals * length.Seconds())
 	t := &tally{trial: n.trials, seen: make([]atomic.Uint32, 2*total)}
