@@ -435,6 +435,10 @@ var stories = []struct {
 		op := s.read("a", Fresh, 0)
 		op.Code, op.HeldOpen = failure.SnapshotExpired, !flawed
 	}},
+	{"refusal while nothing is wrong", Converges, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "a", "b"), Calm, time.Minute)
+		s.fail(failure.NoQuorum, 1)
+	}},
 	{"hang", Answered, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "b", "a"), Stalled, time.Minute)
 		s.fail(TimedOut, 1)

@@ -19,19 +19,29 @@ const (
 	ResumeLimit = 5 * time.Second
 )
 
-// checkOutages judges the requests that a node got while it certainly had no majority.
+// checkOutages judges the requests that a node got while it certainly had no majority, or certainly had one.
 func (c *checker) checkOutages() {
 	for _, f := range c.record.Faults {
-		if f.Effect != NoMajority && f.Effect != CutOff {
+		if f.Effect != NoMajority && f.Effect != CutOff && f.Effect != Calm {
 			continue
 		}
 		from, _ := slices.BinarySearchFunc(c.ops, f.Start, startsAt)
 		to, _ := slices.BinarySearchFunc(c.ops, f.End, startsAt)
 		for _, op := range c.ops[from:to] {
-			if op.Node == f.Node {
+			if op.Node == f.Node && f.Effect == Calm {
+				c.checkDuringCalm(op, f)
+			} else if op.Node == f.Node {
 				c.checkDuringOutage(op, f)
 			}
 		}
+	}
+}
+
+// checkDuringCalm allows an unknown outcome, which a caller's own deadline can cause, unless it took long.
+func (c *checker) checkDuringCalm(op *Op, calm Fault) {
+	if op.End < calm.End && op.Kind != Settle {
+		gaveUp := op.Code == failure.UnknownOutcome && op.End-op.Start > doubtPeriod
+		c.expect(!gaveUp && op.Code != failure.NoQuorum && op.Code != failure.CatchingUp, Converges, "a request failed while nothing was wrong", op)
 	}
 }
 

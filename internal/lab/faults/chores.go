@@ -97,6 +97,24 @@ func (f *fault) writeLarge() error {
 	return nil
 }
 
+// returnLarge has payments return more than a verdict can carry. The rows of one that is acknowledged must all arrive.
+func (f *fault) returnLarge() error {
+	const selectLarge = `SELECT value, printf('%.*c', 1000, 'x') || hex(randomblob(500)) FROM generate_series(1, ?)`
+	for range 6 {
+		u, rows := f.newUser(oneOf(f.random, f.lasting(devnet.Device)...).node), 150+f.random.IntN(600)
+		t := u.transfer()
+		statements := append(forHrana(t.Relative()), client.SQL(selectLarge, rows))
+		u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+			reply, err := u.db(client.Fresh).Batch(ctx, "", statements...)
+			if op.Position = reply.Position; err == nil && len(reply.Rows()) != rows {
+				f.breach(check.Serializable, "transfer %d committed, and returned %d of its %d rows", t.ID, len(reply.Rows()), rows)
+			}
+			return err
+		})
+	}
+	return nil
+}
+
 // noise returns bytes that no compression can shorten or disguise.
 func (f *fault) noise(length int) []byte {
 	noise := make([]byte, length)

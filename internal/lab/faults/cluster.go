@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -64,7 +65,8 @@ type machine struct {
 	transient bool
 }
 
-func startCluster(ctx context.Context, o Options, profile netlab.Profile) (_ *cluster, err error) {
+// startCluster puts each node behind one of the usual kinds of NAT, or of those given.
+func startCluster(ctx context.Context, o Options, profile netlab.Profile, moreNATs ...netlab.NAT) (_ *cluster, err error) {
 	c := &cluster{site: &site{options: o}}
 	layout := devnet.Options{
 		Dir: o.Dir, Program: o.Program, Relays: o.Relays, Storage: o.Storage, Devices: o.Devices,
@@ -74,7 +76,12 @@ func startCluster(ctx context.Context, o Options, profile netlab.Profile) (_ *cl
 		c.network, err = devnet.Start(ctx, layout)
 	} else {
 		nats := rand.New(rand.NewPCG(o.Seed, 0))
-		nat := func(string) netlab.NAT { return oneOf(nats, netlab.None, netlab.Cone, netlab.Cone, netlab.Symmetric) }
+		choices := append([]netlab.NAT{netlab.None, netlab.Cone, netlab.Cone, netlab.Symmetric}, moreNATs...)
+		nat := func(name string) netlab.NAT {
+			nat := oneOf(nats, choices...)
+			log.Printf("%s has the NAT %s", name, nat)
+			return nat
+		}
 		if c.bed, err = testbed.Start(ctx, testbed.Options{Options: layout, Seed: o.Seed, Profile: profile, NAT: nat}); err == nil {
 			c.network = c.bed.Network
 		}

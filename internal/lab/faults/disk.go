@@ -18,8 +18,21 @@ import (
 // spared names the files that no fault touches: without its key a node is another device, and without its token not ours.
 var spared = []string{"device.key", jsonapi.TokenFile}
 
-func (f *fault) hangDisk() error {
-	m := f.claimNode()
+// onEveryVoter strikes all voters at once, each with random choices of its own.
+func (f *fault) onEveryVoter(strike func(*fault, *machine) error) error {
+	voters, own := f.lasting(devnet.Storage), map[*machine]*fault{}
+	for _, m := range voters {
+		own[m] = &fault{cluster: f.cluster, ctx: f.ctx, name: f.name, random: f.branch()}
+	}
+	err := each(voters, func(m *machine) error { return strike(own[m], m) })
+	f.awaitVoters()
+	return err
+}
+
+func (f *fault) hangDisk() error       { return f.hang(f.claimNode()) }
+func (f *fault) hangVoterDisks() error { return f.onEveryVoter((*fault).hang) }
+
+func (f *fault) hang(m *machine) error {
 	defer f.suffer(f.name, m.node, check.Stalled)()
 	if err := f.volume(m).freeze(); err != nil {
 		return err
@@ -28,9 +41,11 @@ func (f *fault) hangDisk() error {
 	return f.volume(m).thaw()
 }
 
-// fillDisk takes the free space, and goes on taking what the node frees. Half the time the node restarts meanwhile.
-func (f *fault) fillDisk() error {
-	m := f.claimNode()
+func (f *fault) fillDisk() error       { return f.fill(f.claimNode()) }
+func (f *fault) fillVoterDisks() error { return f.onEveryVoter((*fault).fill) }
+
+// fill takes the free space, and goes on taking what the node frees. Half the time the node restarts meanwhile.
+func (f *fault) fill(m *machine) error {
 	defer f.suffer(f.name, m.node, check.DiskFull)()
 	spare := oneOf[int64](f.random, 0, 0, 1<<20, 32<<20)
 	for range 1 + f.random.IntN(4) {

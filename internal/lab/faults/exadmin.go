@@ -73,9 +73,7 @@ func (f *fault) fork(former, sleeper *machine) (forked *check.Record, queued []c
 
 // amidReturn waits for the sleeper to leave the false history while the real one goes on, and nodes fail, the sleeper too.
 func (f *fault) amidReturn(sleeper *machine, forked *check.Record) error {
-	for _, n := range f.nodes() {
-		f.load(n, f.options.ratePerNode()/sideShare)
-	}
+	f.loadLightly(f.session)
 	f.setTransient(sleeper, false)
 	err := f.amid(func() {
 		f.awaitReport(sleeper, forked.Audit.Ledger[len(forked.Audit.Ledger)-1].Transfer)

@@ -137,7 +137,7 @@ func Recheck(path string) (Result, error) {
 
 // runFaults returns the busy strand's record, and then those of the others.
 func runFaults(ctx context.Context, o Options) (_ []*check.Record, counts map[string]int, err error) {
-	c, err := startCluster(ctx, o, o.Profile)
+	c, err := startCluster(ctx, o, o.Profile, netlab.TCPOnly)
 	if err != nil {
 		return nil, nil, err
 	}

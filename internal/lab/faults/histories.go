@@ -111,14 +111,19 @@ func (f *fault) recoverAlone(s *session, voter *node) bool {
 	return recovered
 }
 
-// useAndAudit loads each node for a moment, from its first fresh read on, and keeps the record.
+// useAndAudit loads each node for a moment, and keeps the record.
 func (f *fault) useAndAudit(s *session) *check.Record {
+	f.loadLightly(s)
+	f.wait(time.Second/2, 2*time.Second)
+	return f.auditHistory(s)
+}
+
+// loadLightly loads each node of a side strand, once it has made a fresh read.
+func (f *fault) loadLightly(s *session) {
 	_ = each(s.nodes(), func(n *node) error {
 		if s.await(f.ctx, check.Converges, n.name+" to read", func(context.Context) error { return failureOf(s.read(n, check.Fresh)) }) {
 			s.load(n, f.options.ratePerNode()/sideShare)
 		}
 		return nil
 	})
-	f.wait(time.Second/2, 2*time.Second)
-	return f.auditHistory(s)
 }

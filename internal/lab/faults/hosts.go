@@ -98,10 +98,7 @@ const hostQuota = 8 << 20
 // commit, and cure it.
 func (f *fault) fillHosts() error {
 	return f.aside(1, []string{"--host-bytes", fmt.Sprint(hostQuota)}, func(f *fault) error {
-		for _, n := range f.nodes() {
-			f.await(f.ctx, check.Converges, n.name+" to read", func(context.Context) error { return failureOf(f.read(n, check.Fresh)) })
-			f.load(n, f.options.ratePerNode()/sideShare)
-		}
+		f.loadLightly(f.session)
 		admin := f.admin()
 		for round := 0; round < 2 && !f.stopped(); round++ {
 			cured := f.suffer(f.name, admin.node, check.DiskFull)

@@ -11,6 +11,46 @@ import (
 	"github.com/strandline/strandline/internal/lab/check"
 )
 
+// recoverWithKey destroys the only admin's device and most voters, under load. A member recovers with the admin's key,
+// and a new device then takes the admin's place. A survivor holds every acknowledged commit, so none may be lost.
+func (f *fault) recoverWithKey() error {
+	return f.aside(2, nil, func(f *fault) error {
+		admin, member := f.admin(), f.lasting(devnet.Device)[1]
+		var key strandline.RecoveryKey
+		f.await(f.ctx, check.Converges, "a recovery key", func(ctx context.Context) (err error) {
+			key, err = admin.strand.NewRecoveryKey(ctx)
+			return err
+		})
+		f.loadLightly(f.session) // which also shows every device the key
+		f.wait(time.Second/2, 2*time.Second)
+		if err := errors.Join(f.destroy(admin), f.destroyMajority(member)); err != nil || f.stopped() {
+			return err
+		}
+		var address string
+		f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) (err error) {
+			_, err = member.strand.RecoverWithKey(ctx, key.Key)
+			return err
+		})
+		f.await(f.ctx, check.Converges, "an address", func(ctx context.Context) (err error) {
+			address, err = member.strand.Address(ctx)
+			return err
+		})
+		heir, err := f.add(f.ctx, devnet.Device, "")
+		if err != nil || f.stopped() {
+			return err
+		}
+		err = f.amid(func() {
+			if !f.joinWith(heir, strandline.Invitation{ID: key.ID, Link: address}, strandline.JoinOptions{RecoveryKey: key.Key}) {
+				f.breach(check.SingleUse, "a recovery used up the admin's key")
+			}
+			f.admit(heir.node)
+			f.awaitWork("it has been recovered", f.nodes()...)
+		})
+		f.auditHistory(f.session)
+		return err
+	})
+}
+
 // loseDevice has two new devices race to replace an admin's with its recovery key, while that one goes on working.
 // The key is judged as an invitation, and its use as a removal.
 func (f *fault) loseDevice() (err error) {

@@ -164,6 +164,23 @@ func (f *fault) outlast() (err error) {
 	return errors.Join(lost, err)
 }
 
+// calm does nothing, once every node works. Elsewhere some fault can always explain a refusal, which would hide a node
+// that works only now and then.
+func (f *fault) calm() error {
+	f.awaitVoters()
+	f.awaitWork("nothing is wrong", f.nodes()...)
+	sleep(f.ctx, check.ResumeLimit)
+	var ends []func()
+	for _, n := range f.nodes() {
+		ends = append(ends, f.suffer(f.name, n, check.Calm))
+	}
+	sleep(f.ctx, longestFault)
+	for _, end := range ends {
+		end()
+	}
+	return nil
+}
+
 // awaitWork waits until each node has committed, if it may, and made a fresh read.
 func (f *fault) awaitWork(while string, nodes ...*node) {
 	_ = each(nodes, func(n *node) error {

@@ -11,20 +11,10 @@ import (
 )
 
 // recoverStrand destroys a majority of the voters under load, has the admin recover, and adds storage again.
-// They die one after the other, with a commit before the last, so a survivor holds every acknowledged commit and none may be lost.
 func (f *fault) recoverStrand() error {
 	admin, doomed := f.admin(), len(f.lasting(devnet.Storage))/2+1
-	for i := range doomed {
-		if !f.awaitCommit(admin.node) {
-			return nil
-		}
-		victim := f.aim(devnet.Storage)
-		if i == doomed-1 {
-			victim = cmp.Or(f.leader(f.ctx), victim)
-		}
-		if err := f.destroy(victim); err != nil {
-			return err
-		}
+	if err := f.destroyMajority(admin); err != nil || f.stopped() {
+		return err
 	}
 	recovered := f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
 		recovery, err := admin.strand.Recover(ctx)
@@ -40,6 +30,21 @@ func (f *fault) recoverStrand() error {
 	}
 	for i := 0; i < doomed && !f.stopped(); i++ {
 		if err := f.addVoter(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// destroyMajority ends voters one after the other, with a commit by the payer before each, so a survivor holds every
+// acknowledged commit and none may be lost.
+func (f *fault) destroyMajority(payer *machine) error {
+	for left := len(f.lasting(devnet.Storage))/2 + 1; left > 0 && f.awaitCommit(payer.node); left-- {
+		victim := f.aim(devnet.Storage)
+		if left == 1 {
+			victim = cmp.Or(f.leader(f.ctx), victim)
+		}
+		if err := f.destroy(victim); err != nil {
 			return err
 		}
 	}

@@ -89,6 +89,7 @@ var kinds = []kind{
 	{"stampede", loadLane, false, (*fault).stampede},
 	{"surge", loadLane, false, (*fault).surge},
 	{"large-write", choreLane, false, (*fault).writeLarge},
+	{"large-results", choreLane, false, (*fault).returnLarge},
 	{"migration", choreLane, false, (*fault).migrate},
 	{"bloat", choreLane, false, (*fault).bloatLog},
 	{"slow-writes", choreLane, false, (*fault).paySlowly},
@@ -101,15 +102,19 @@ var kinds = []kind{
 	{"recover-again", sideLane, false, (*fault).recoverAgain},
 	{"restore", sideLane, false, (*fault).restoreExport},
 	{"ex-admin", sideLane, false, (*fault).recoverAsFormerAdmin},
+	{"recover-with-key", sideLane, false, (*fault).recoverWithKey},
 	{"full-hosts", sideLane, false, (*fault).fillHosts},
 	{"relay-successor", sideLane, false, (*fault).retireRelay},
 	{"outlast", outlastLane, false, (*fault).outlast},
+	{"calm", outlastLane, false, (*fault).calm},
 	{"no-majority", aloneLane, false, (*fault).loseMajority},
 	{"recover", aloneLane, false, (*fault).recoverStrand},
 	{"rollback", aloneLane, true, (*fault).rollBack},
 	{"unwitnessed-rollback", aloneLane, false, (*fault).rollBackUnwitnessed},
 	{"voters-lack-descriptors", aloneLane, false, (*fault).starveVotersOfDescriptors},
 	{"touched-files", aloneLane, false, (*fault).touchFiles},
+	{"voters-hung-disks", aloneLane, true, (*fault).hangVoterDisks},
+	{"voters-full-disks", aloneLane, true, (*fault).fillVoterDisks},
 	{"blackout", aloneLane, true, (*fault).blackout},
 }
 
@@ -223,6 +228,9 @@ func (c *cluster) inject(ctx context.Context, k kind, seed uint64) error {
 }
 
 func (f *fault) note(format string, args ...any) { f.logf(f.name+": "+format, args...) }
+
+// branch returns random numbers for another goroutine.
+func (f *fault) branch() *rand.Rand { return rand.New(rand.NewPCG(f.random.Uint64(), 0)) }
 
 // wait lets the fault act for a random time.
 func (f *fault) wait(least, most time.Duration) { sleep(f.ctx, between(f.random, least, most)) }

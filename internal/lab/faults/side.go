@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -83,7 +82,7 @@ func (f *fault) amid(do func()) error {
 	}
 	troubles = slices.DeleteFunc(troubles, func(k kind) bool { return k.needsRoot && f.options.Unprivileged })
 	running, stop := context.WithCancel(f.ctx)
-	random, over := rand.New(rand.NewPCG(f.random.Uint64(), 0)), make(chan error)
+	random, over := f.branch(), make(chan error)
 	go func() {
 		var err error
 		for ; err == nil && running.Err() == nil; sleep(running, between(random, 0, 2*time.Second)) {
