@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,6 +126,13 @@ func (c *cluster) place(name string, role devnet.Role) (at devnet.Placement, err
 	}
 	dir := filepath.Join(c.options.Dir, name)
 	at.Flags = append([]string{"--clock-offset-file", clockFile(dir)}, c.flags...)
+	if strings.HasSuffix(c.copyFrom, imageSuffix) {
+		v, err := mountCopy(dir, c.copyFrom)
+		if err == nil {
+			c.volumes.Store(dir, v)
+		}
+		return at, err
+	}
 	if !c.options.Unprivileged {
 		v, err := newVolume(dir)
 		if err != nil {
@@ -157,7 +165,7 @@ func (c *cluster) adopt(p *devnet.Process, transient bool) *machine {
 	return m
 }
 
-// add starts a node that is a member of nothing, or else a copy of the given folder.
+// add starts a node that is a member of nothing, or else a copy of the given folder or disk image.
 func (c *cluster) add(ctx context.Context, role devnet.Role, copyFrom string, flags ...string) (*machine, error) {
 	c.starting.Lock()
 	defer c.starting.Unlock()

@@ -142,7 +142,40 @@ func (f *fault) clone() error {
 	if err := f.backUp(original); err != nil {
 		return err
 	}
-	twin, err := f.add(f.ctx, devnet.Device, backupOf(original))
+	return f.runTwin(original, backupOf(original))
+}
+
+// imageSuffix ends the name of a copy of a whole disk.
+const imageSuffix = ".blocks"
+
+func (f *fault) cloneVoterDisk() error { return f.cloneBlocks(f.claim(devnet.Storage)) }
+
+// cloneBlocks is clone as a virtual machine's copy does it, so that nothing on the disk tells the two apart.
+func (f *fault) cloneBlocks(original *machine) error {
+	image := original.process.Data + imageSuffix
+	var err error
+	if paused := f.holdStill(original, func() { err = f.volume(original).copyBlocks(image) }); errors.Join(paused, err) != nil {
+		return errors.Join(paused, err)
+	}
+	f.wait(0, oneOf(f.random, time.Millisecond, longestFault))
+	return f.runTwin(original, image)
+}
+
+// cloneOnlyVoter gives a twin to a voter that has no other to outvote it. Each would be a majority by itself.
+func (f *fault) cloneOnlyVoter() error {
+	return f.aside(cast{devices: 2}, func(f *fault) (err error) {
+		f.loadLightly(f.session)
+		for round := 0; round < 2 && err == nil && !f.stopped(); round++ {
+			f.wait(time.Second, longestFault/2)
+			err = f.cloneBlocks(f.admin())
+		}
+		f.auditHistory(f.session)
+		return err
+	})
+}
+
+func (f *fault) runTwin(original *machine, copied string) error {
+	twin, err := f.add(f.ctx, devnet.Device, copied)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 // Once the voters are back, that device must return to them, report what it lost, and send its queued writes again, once.
 // The false history is judged by itself.
 func (f *fault) recoverAsFormerAdmin() error {
-	return f.aside(2, nil, func(f *fault) error {
+	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
 		devices := f.lasting(devnet.Device)
 		former, sleeper := devices[1], devices[2]
 		if !f.grant(former, "admin") {

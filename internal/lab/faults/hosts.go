@@ -97,7 +97,7 @@ const hostQuota = 8 << 20
 // fillHosts grows a strand under load until its hosts' quotas refuse it, while nodes fail. An admin's deletion must then
 // commit, and cure it.
 func (f *fault) fillHosts() error {
-	return f.aside(1, []string{"--host-bytes", fmt.Sprint(hostQuota)}, func(f *fault) error {
+	return f.aside(cast{voters: 3, devices: 1, hostFlags: []string{"--host-bytes", fmt.Sprint(hostQuota)}}, func(f *fault) error {
 		f.loadLightly(f.session)
 		admin := f.admin()
 		for round := 0; round < 2 && !f.stopped(); round++ {

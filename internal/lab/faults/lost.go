@@ -14,7 +14,7 @@ import (
 // recoverWithKey destroys the only admin's device and most voters, under load. A member recovers with the admin's key,
 // and a new device then takes the admin's place. A survivor holds every acknowledged commit, so none may be lost.
 func (f *fault) recoverWithKey() error {
-	return f.aside(2, nil, func(f *fault) error {
+	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
 		admin, member := f.admin(), f.lasting(devnet.Device)[1]
 		var key strandline.RecoveryKey
 		f.await(f.ctx, check.Converges, "a recovery key", func(ctx context.Context) (err error) {

@@ -17,7 +17,7 @@ import (
 // restoreExport takes a strand back to an export while users pay and nodes fail. Whatever is ordered before the restore
 // must be undone, and stay undone when it is sent again. Whatever is ordered after it must build on the export.
 func (f *fault) restoreExport() error {
-	return f.aside(2, nil, func(f *fault) error {
+	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
 		admin := f.admin()
 		exported, path := f.useAndAudit(f.session), admin.process.Data+".export"
 		defer os.Remove(path)

@@ -48,11 +48,17 @@ func (f *fault) rollBackUnwitnessed() error {
 	f.awaitCommit(f.admin().node)
 	sleep(f.ctx, check.MarkAge)
 	defer f.suffer(f.name, m.node, check.DiskLost)()
-	var bringWitnesses func() error
+	// Half the time the relays die too, and return only after the voter has looked for them.
+	relays := oneOf(f.random, nil, f.lasting(devnet.Relay))
+	var bringWitnesses, bringRelays func() error
 	err := f.takeDown(f.ctx, m, kill, func() error {
-		bringWitnesses = f.putAway(witnesses)
+		bringWitnesses, bringRelays = f.putAway(witnesses), f.putAway(relays)
 		return errors.Join(goBack(), bringLaggards())
 	})
+	if f.note("%d relays are down", len(relays)); relays != nil {
+		f.wait(0, longestFault)
+	}
+	err = errors.Join(err, bringRelays())
 	f.wait(longestFault, 2*longestFault)
 	err = errors.Join(err, bringWitnesses())
 	f.awaitVoters()

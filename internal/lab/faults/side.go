@@ -11,15 +11,18 @@ import (
 	"github.com/strandline/strandline/internal/lab/check"
 )
 
-const (
-	sideVoters = 3
-	// sideShare is how many times fewer requests a side strand's node gets than one of the busy strand.
-	sideShare = 4
-)
+// sideShare is how many times fewer requests a side strand's node gets than one of the busy strand.
+const sideShare = 4
 
-// aside plays a fault that would break the busy strand's one ledger, on a strand and nodes of its own. The strand has an
-// admin and the given number of other devices. Its voters are hosts if there are hostFlags.
-func (f *fault) aside(devices int, hostFlags []string, play func(side *fault) error) (err error) {
+// cast counts the nodes of a side strand, besides its admin, which is the only voter if there are no others.
+type cast struct {
+	voters, devices int
+	// hostFlags makes the voters hosts.
+	hostFlags []string
+}
+
+// aside plays a fault that would break the busy strand's one ledger, on a strand and nodes of its own.
+func (f *fault) aside(c cast, play func(side *fault) error) (err error) {
 	s := newSession(f.strand+"-"+f.name, f.random.Uint64())
 	s.began, s.log = f.began, f.log
 	side := &fault{cluster: &cluster{session: s, site: f.site}, ctx: f.ctx, name: f.name, random: f.random}
@@ -32,7 +35,7 @@ func (f *fault) aside(devices int, hostFlags []string, play func(side *fault) er
 		f.histories = append(f.histories, side.histories...)
 		err = errors.Join(err, each(slices.Clone(side.machines), side.retire))
 	}()
-	if err := side.found(devices, hostFlags); err != nil || side.stopped() {
+	if err := side.found(c); err != nil || side.stopped() {
 		return err
 	}
 	return play(side)
@@ -42,7 +45,7 @@ func (f *fault) aside(devices int, hostFlags []string, play func(side *fault) er
 func (f *fault) stopped() bool { return f.breached.Load() || f.ctx.Err() != nil }
 
 // found makes the strand of a cluster that has no machines yet.
-func (f *fault) found(devices int, hostFlags []string) error {
+func (f *fault) found(c cast) error {
 	admin, err := f.add(f.ctx, devnet.Device, "")
 	if err != nil {
 		return err
@@ -53,18 +56,18 @@ func (f *fault) found(devices int, hostFlags []string) error {
 	f.note("%s is the admin", admin.name)
 	f.keep(admin)
 	f.await(f.ctx, check.Converges, "the tables", func(ctx context.Context) error { return f.createTables(ctx, admin.node) })
-	for i := 0; i < sideVoters+devices && err == nil && !f.stopped(); i++ {
+	for i := 0; i < c.voters+c.devices && err == nil && !f.stopped(); i++ {
 		switch {
-		case i >= sideVoters:
+		case i >= c.voters:
 			_, err = f.recruit(devnet.Device, "write,schema")
-		case hostFlags == nil:
+		case c.hostFlags == nil:
 			_, err = f.recruit(devnet.Storage, "write,schema,storage")
 		default:
-			_, err = f.recruitHost(hostFlags...)
+			_, err = f.recruitHost(c.hostFlags...)
 		}
 	}
 	// A founder gives up its seat to hosts by itself.
-	if err == nil && !f.stopped() && (hostFlags != nil || f.grant(admin, "admin")) {
+	if err == nil && !f.stopped() && c.voters > 0 && (c.hostFlags != nil || f.grant(admin, "admin")) {
 		f.awaitVoters()
 	}
 	return err

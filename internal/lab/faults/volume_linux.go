@@ -38,6 +38,23 @@ func newVolume(dir string) (*volume, error) {
 	return v, errors.Join(os.Remove(filepath.Join(dir, "lost+found")), os.Chmod(dir, 0o700))
 }
 
+// mountCopy makes a volume of an image that copyBlocks wrote.
+func mountCopy(dir, image string) (*volume, error) {
+	v := &volume{image: dir + ".img", dir: dir}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.Rename(image, v.image)); err != nil {
+		return nil, err
+	}
+	return v, v.mount()
+}
+
+// copyBlocks copies the whole device while it is in use.
+func (v *volume) copyBlocks(to string) error {
+	if err := v.freeze(); err != nil {
+		return err
+	}
+	return errors.Join(command("cp", "--sparse=always", v.image, to), v.thaw())
+}
+
 func (v *volume) mount() error {
 	return command("mount", "-o", "loop,discard,noinit_itable", v.image, v.dir)
 }
