@@ -333,9 +333,18 @@ var stories = []struct {
 		if flawed {
 			first, second = second, first
 		}
-		first.Position, second.Position = s.commit(first.Transfer), s.commit(second.Transfer)
-		s.add(Op{Kind: Settle, Ticket: first.Ticket})
-		s.add(Op{Kind: Settle, Ticket: second.Ticket})
+		s.settle(first)
+		s.settle(second)
+	}},
+	{"verdict lacks its position", Stamp, func(s *story, flawed bool) {
+		verdict := s.settle(s.queue("1"))
+		verdict.Position = pick(flawed, 0, verdict.Position)
+	}},
+	{"results are lost with room to keep them", Answered, func(s *story, flawed bool) {
+		s.fault("b", pick(flawed, Down, DiskFull), time.Minute)
+		op := s.fail(failure.UnknownOutcome, 1)
+		op.Ticket, op.Message = "1", "the transaction committed, but its results are no longer kept"
+		s.settle(op)
 	}},
 	{"removed device commits", RemovedWrites, func(s *story, flawed bool) {
 		s.add(Op{Kind: Remove, Node: "b", Subject: pick(flawed, "device-a", "device-c")})

@@ -65,8 +65,13 @@ func (c *checker) checkDuringOutage(op *Op, outage Fault) {
 }
 
 // repeats reports whether op sends a keyed write again. Its answer may be the first attempt's, whatever the network does.
-func (c *checker) repeats(op *Op) bool {
-	return op.Kind == Pay && c.byID[op.Transfer.ID].first() != op
+func (c *checker) repeats(op *Op) bool { return c.firstAttempt(op) != op }
+
+func (c *checker) firstAttempt(op *Op) *Op {
+	if op.Kind != Pay {
+		return op
+	}
+	return c.byID[op.Transfer.ID].first()
 }
 
 // trespasses reports whether op is a trespass, or the verdict on one. If a trespass got no reply, its ticket isn't known.
@@ -115,6 +120,8 @@ func (c *checker) checkAnswers() {
 			fits = len(op.Saw) > 0 || op.Kind == Settle // checkSettled judges verdicts
 		case failure.SnapshotExpired:
 			fits = len(op.Saw) > 0 || op.HeldOpen
+		case failure.UnknownOutcome:
+			fits = !strings.Contains(op.Message, "results are no longer kept") || c.anyoneSuffered(c.firstAttempt(op).Start-ResumeLimit, op.End, DiskFull)
 		case failure.DiskFull:
 			// It may be the leader's disk.
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)

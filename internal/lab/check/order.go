@@ -143,8 +143,7 @@ func (c *checker) checkStamps() {
 	}
 	for _, w := range c.writes {
 		for _, ack := range w.acknowledgements() {
-			// A write sent again from a backup may be told only that it committed.
-			if forgotten := ack.Kind == Settle && ack.Position == 0; w.seq > 0 && !forgotten && !ack.Unstamped {
+			if w.seq > 0 && !ack.Unstamped {
 				stamps = append(stamps, stamp{op: ack, seq: w.seq, commit: true})
 			}
 		}

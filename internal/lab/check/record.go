@@ -110,7 +110,7 @@ type Op struct {
 	HeldOpen bool `json:"held_open,omitempty"`
 	// Ticket is the outbox's id for a queued write or an unknown outcome.
 	Ticket string `json:"ticket,omitempty"`
-	// MayLapse marks a queued write that has an expiry or will be cancelled, and so may be rejected for that.
+	// MayLapse marks a queued write that has an expiry or will be cancelled, or a key that will be withdrawn, and so may be rejected for that.
 	MayLapse bool `json:"may_lapse,omitempty"`
 	// Trespass marks a write that its device has no capability for.
 	Trespass bool `json:"trespass,omitempty"`

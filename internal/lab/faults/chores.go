@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -97,20 +98,30 @@ func (f *fault) writeLarge() error {
 	return nil
 }
 
-// returnLarge has payments return more than a verdict can carry. The rows of one that is acknowledged must all arrive.
+// returnLarge has payments return more than a verdict can carry, and sends each again under its key. Every reply must have the same rows.
 func (f *fault) returnLarge() error {
-	const selectLarge = `SELECT value, printf('%.*c', 1000, 'x') || hex(randomblob(500)) FROM generate_series(1, ?)`
-	for range 6 {
+	const selectLarge = `SELECT value, hex(randomblob(1000)) FROM generate_series(1, ?)`
+	for range 4 {
 		u, rows := f.newUser(oneOf(f.random, f.lasting(devnet.Device)...).node), 150+f.random.IntN(600)
 		t := u.transfer()
 		statements := append(forHrana(t.Relative()), client.SQL(selectLarge, rows))
-		u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
-			reply, err := u.db(client.Fresh).Batch(ctx, "", statements...)
-			if op.Position = reply.Position; err == nil && len(reply.Rows()) != rows {
-				f.breach(check.Serializable, "transfer %d committed, and returned %d of its %d rows", t.ID, len(reply.Rows()), rows)
-			}
-			return err
-		})
+		var first [][]any
+		for range 3 {
+			u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+				reply, err := u.db(client.Fresh).Batch(ctx, fmt.Sprint(t.ID), statements...)
+				if op.Position = reply.Position; err != nil {
+					return err
+				}
+				if first == nil {
+					first = reply.Rows()
+				}
+				if len(first) != rows || !reflect.DeepEqual(first, reply.Rows()) {
+					f.breach(check.Serializable, "transfer %d returned %d of its %d rows, or others than before", t.ID, len(reply.Rows()), rows)
+				}
+				return nil
+			})
+			f.wait(0, time.Second)
+		}
 	}
 	return nil
 }

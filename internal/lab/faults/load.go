@@ -43,6 +43,7 @@ var (
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
 		(*user).receipted, (*user).peek, (*user).peekCarelessly, (*user).counted, (*user).hopeful, (*user).scripted, (*user).keyedStepwise,
+		(*user).withdraw,
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
@@ -171,6 +172,27 @@ func (u *user) pay(t check.Transfer, key string, more ...client.Stmt) check.Op {
 
 // keyed repeats a payment under one key until it is answered, and often after that too.
 func (u *user) keyed() check.Op { return u.repeat() }
+
+// withdraw races a keyed payment with the withdrawal of its key. Each is an attempt at that payment, so both must agree with the ledger.
+func (u *user) withdraw() check.Op {
+	op, delay := check.Op{Kind: check.Pay, Transfer: u.transfer(), MayLapse: true}, u.briefly()/4
+	key := strconv.FormatInt(op.Transfer.ID, 10)
+	var withdrawing sync.WaitGroup
+	defer withdrawing.Wait()
+	withdrawing.Go(func() {
+		time.Sleep(delay)
+		u.request(u.node, op, func(ctx context.Context, op *check.Op) (err error) {
+			op.Position, err = u.node.strand.Withdraw(ctx, key)
+			return err
+		})
+	})
+	time.Sleep(u.briefly() / 8)
+	return u.request(u.node, op, func(ctx context.Context, op *check.Op) error {
+		reply, err := u.db(client.Fresh).Batch(ctx, key, forHrana(u.node.statements(op.Transfer))...)
+		op.Position = reply.Position
+		return err
+	})
+}
 
 // selectPosition writes, since in a query the function gives the position before the commit.
 const selectPosition = `UPDATE cards SET account = account WHERE account = 0 RETURNING strand_position()`
