@@ -36,6 +36,8 @@ type cluster struct {
 	histories []*check.Record
 	// turn is shared by faults that may overlap, and held by one that must be alone.
 	turn sync.RWMutex
+	// recovered says that the admin has recovered the strand. It is guarded by turn.
+	recovered bool
 
 	rosterMu sync.Mutex
 	machines []*machine

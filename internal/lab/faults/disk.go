@@ -91,8 +91,13 @@ func (f *fault) restoreDisk() error {
 	return f.harmDisk(m, restore)
 }
 
-// emptyDisk is for voters. Nobody would come looking for another device.
-func (f *fault) emptyDisk() error { return f.harmDisk(f.claim(devnet.Storage), empty) }
+// emptyDisk strikes only voters once the strand has been recovered. Another device would then need a new link.
+func (f *fault) emptyDisk() error {
+	if f.recovered {
+		return f.harmDisk(f.claim(devnet.Storage), empty)
+	}
+	return f.harmDisk(f.claimNode(), empty)
+}
 
 // damageDisk ends by restoring the disk, as damage that is still unnoticed would outlast the fault.
 func (f *fault) damageDisk() error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/strandline/strandline/internal/devnet"
@@ -60,24 +61,24 @@ func (f *fault) withoutDescriptors(machines []*machine, meanwhile func() error) 
 
 // touchFiles changes what the file system says of every voter's files, but not their contents, as containers and backup tools do.
 func (f *fault) touchFiles() error {
-	way := f.random.IntN(3)
-	voters := f.lasting(devnet.Storage)
-	for _, m := range voters {
-		// Until it has heard from the others, a voter can't tell this from a restore, after which its position might go back.
-		defer f.suffer(f.name, m.node, check.Copying)()
-	}
-	bringBack := f.putAway(voters)
-	err := each(voters, func(m *machine) error {
-		switch dir := m.process.Data; way {
-		case 0:
-			return command("chown", "-R", fmt.Sprint(os.Getuid()), dir)
-		case 1:
-			return command("chmod", "-R", "u+rX", dir)
-		default:
-			return linkAndUnlink(dir)
+	touch := oneOf(f.random,
+		func(dir string) error { return command("chown", "-R", fmt.Sprint(os.Getuid()), dir) },
+		func(dir string) error { return command("chmod", "-R", "u+rX", dir) },
+		linkAndUnlink,
+	)
+	// After a crash, or without birth times, a voter can't tell this from a restore until it has heard from the others.
+	voters, way := f.lasting(devnet.Storage), oneOf(f.random, "killed", "stopped")
+	f.note("the voters are %s", way)
+	f.awaitVoters()
+	if way == "killed" || runtime.GOOS != "linux" {
+		for _, m := range voters {
+			defer f.suffer(f.name, m.node, check.Copying)()
 		}
-	})
-	err = errors.Join(err, bringBack())
+	}
+	bringOne, bringOthers := f.putAwayAs(way, voters[:1]), f.putAwayAs(way, voters[1:])
+	err := errors.Join(each(voters, func(m *machine) error { return touch(m.process.Data) }), bringOne())
+	f.wait(time.Second, longestFault/2) // its stale reads have no majority to lean on
+	err = errors.Join(err, bringOthers())
 	f.awaitVoters()
 	return err
 }

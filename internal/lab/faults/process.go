@@ -139,6 +139,8 @@ func (f *fault) keepAway(m *machine, way string, meanwhile func()) error {
 	switch way {
 	case "killed":
 		return f.takeDown(f.ctx, m, kill, func() error { meanwhile(); return nil })
+	case "stopped":
+		return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { meanwhile(); return nil })
 	case "paused":
 		return f.holdStill(m, meanwhile)
 	default:

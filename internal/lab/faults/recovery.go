@@ -16,6 +16,7 @@ func (f *fault) recoverStrand() error {
 	if err := f.destroyMajority(admin); err != nil || f.stopped() {
 		return err
 	}
+	f.recovered = true
 	recovered := f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
 		recovery, err := admin.strand.Recover(ctx)
 		f.note("from position %d, or %v", recovery.Adopted, err)

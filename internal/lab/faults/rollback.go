@@ -67,12 +67,16 @@ func (f *fault) rollBackUnwitnessed() error {
 
 // putAway kills machines, and keeps them down until bringBack is called.
 func (f *fault) putAway(machines []*machine) (bringBack func() error) {
+	return f.putAwayAs("killed", machines)
+}
+
+func (f *fault) putAwayAs(way string, machines []*machine) (bringBack func() error) {
 	var gone sync.WaitGroup
 	gone.Add(len(machines))
 	wanted, back := make(chan struct{}), make(chan error)
 	go func() {
 		back <- each(machines, func(m *machine) error {
-			return f.keepAway(m, "killed", func() { gone.Done(); <-wanted })
+			return f.keepAway(m, way, func() { gone.Done(); <-wanted })
 		})
 	}()
 	gone.Wait()
