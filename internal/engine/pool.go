@@ -81,12 +81,7 @@ func (p *Pool) Trial(ctx context.Context, base Base, env Env, program []byte, re
 // Rehearse is a Trial that returns the pages written, so that other transactions can start from a provisional [Base]
 // without waiting for this one's verdict. The pages are never sent anywhere. A change of schema gives none.
 func (p *Pool) Rehearse(ctx context.Context, base Base, env Env, program []byte, budget Budget) (changes pages.Changes, err error) {
-	err = p.try(ctx, base, env, program, false, budget, func(c *conn) {
-		if !c.spoiled {
-			changes = pages.Changes{Count: base.Pages.Count(), Pages: make(map[uint32]*pages.Page, len(c.file.written))}
-			c.file.moveTo(&changes)
-		}
-	}).Err
+	err = p.try(ctx, base, env, program, false, budget, func(c *conn) { changes = c.takeWritten() }).Err
 	return changes, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -48,16 +49,19 @@ type place struct {
 	closed atomic.Bool
 	// fresh says that its transaction is Fresh.
 	fresh bool
-	// tx is what the transaction left for the chain, if anything.
-	tx *wire.Transaction
+	// lone says that no other place was open when it opened, so the chain is unlikely to grow before it is left.
+	lone bool
+	// tx is what the transaction left for the chain, if anything. written is what that does to the reading, if it is known.
+	tx      *wire.Transaction
+	written *pages.Changes
 }
 
 // leave gives up the place, with a finished transaction or nil. It reports false if the place was already closed.
-func (p *place) leave(tx *wire.Transaction) bool {
+func (p *place) leave(tx *wire.Transaction, written *pages.Changes) bool {
 	if !p.closed.CompareAndSwap(false, true) {
 		return false
 	}
-	p.tx = tx
+	p.tx, p.written = tx, written
 	p.chain.left <- p
 	return true
 }
@@ -180,7 +184,7 @@ func (m *Manager) openPlace(c *chain, topic uint64) *place {
 	r.Snapshot.Retain()
 	m.reader.freshen(&r.Env)
 	r.Base, r.LacksOwnWrites = c.after(c.links), m.strand.Own.MayLack(r.Snapshot.Index)
-	p := &place{chain: c, reading: &r, saw: len(c.links), topic: topic, deadline: time.Now().Add(contention.PlaceTime)}
+	p := &place{chain: c, reading: &r, saw: len(c.links), topic: topic, lone: len(c.open) == 0, deadline: time.Now().Add(contention.PlaceTime)}
 	c.open = append(c.open, p)
 	return p
 }

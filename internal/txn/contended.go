@@ -29,14 +29,17 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 	}
 	before := t.local.Record
 	result, differs, err := t.speculation.Run(ctx, s)
-	if t.local = t.speculation.Tx; !differs || ctx.Err() != nil {
+	if t.local = t.speculation.Tx; !differs {
+		return result, err
+	}
+	t.place.leave(nil, nil) // it is on the committed state now, and no longer on the chain's
+	if ctx.Err() != nil {
 		return result, err
 	}
 	m.gate.Note(true) // it would have conflicted
 	if t.speculation.Ahead() {
 		// Its row ids hold only in this chain, so it can't wait. It will conflict, and its like must not follow others.
 		m.openings.note(t.opening, 0, true)
-		t.place.leave(nil)
 		return result, err
 	}
 	if err := t.lineUp(ctx, before, contention.Claim{Alone: true}); err != nil {
@@ -76,7 +79,7 @@ func (t *Tx) lineUp(ctx context.Context, record engine.Record, claim contention.
 		}
 		p.reading.Release()
 		// On the present state it could overtake the chain, and spoil all of that.
-		if p.leave(nil); errors.Is(err, failure.Conflict) {
+		if p.leave(nil, nil); errors.Is(err, failure.Conflict) {
 			err = t.resumeInPlace(ctx, record)
 		}
 	case err == nil:

@@ -100,7 +100,7 @@ func (t *Tx) transaction(program []byte, write bool) *wire.Transaction {
 func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Receipt, error) {
 	m, r, fresh := t.manager, t.reading, t.options.fresh
 	p := t.place
-	chained := p != nil && ctx.Err() == nil && p.leave(tx)
+	chained := p != nil && ctx.Err() == nil && p.leave(tx, t.pagesForChain(write))
 	t.release()
 	switch unreached := t.asked.justFailed(); {
 	case chained:

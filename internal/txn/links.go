@@ -19,10 +19,30 @@ type chainLink struct {
 	changes pages.Changes
 }
 
+// pagesForChain spares the chain, for which every device waits, from running the transaction again. It returns nil if it can't.
+func (t *Tx) pagesForChain(write bool) *pages.Changes {
+	if !t.place.lone || t.place.closed.Load() {
+		return nil
+	}
+	if !write {
+		return new(pages.Changes)
+	}
+	if changes, ok := t.local.Conclude(); ok {
+		return &changes
+	}
+	return nil
+}
+
 // link adds a transaction to its chain. If those that joined while it ran have changed what it saw, it tries to go
 // before them. Failing that it is doomed: nothing builds on it, but only the leader can say that it conflicts.
 func (m *Manager) link(c *chain, p *place) {
 	l, overlapped := chainLink{place: p}, len(c.links) > p.saw
+	if p.written != nil && !overlapped {
+		l.changes = merge(changesAfter(c.links), *p.written)
+		c.links, c.bytes = append(c.links, l), c.bytes+len(p.tx.GetProgram())
+		m.gate.Linked(false, false)
+		return
+	}
 	links, fits := m.extend(c, c.links, l)
 	for at := len(c.links) - 1; !fits && at >= p.saw; at-- {
 		if links, fits = m.extend(c, slices.Clip(c.links[:at]), l); fits {

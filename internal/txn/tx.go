@@ -184,7 +184,7 @@ func (t *Tx) leaveSnapshot() {
 		t.local.Close()
 	}
 	if t.place != nil {
-		t.place.leave(nil)
+		t.place.leave(nil, nil)
 	}
 	t.speculation, t.place = nil, nil
 }
