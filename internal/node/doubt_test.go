@@ -27,6 +27,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -56,7 +57,7 @@ func (n relayed) Publish(secret [32]byte, at []string, record []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, address := range at {
-		if unplugged := n.Path(n.self).Offline; !unplugged && !n.down[address] {
+		if unplugged := n.Path(n.self).Offline; !unplugged && !n.down[address] && len(record) <= rendezvous.MaxRecord {
 			n.records[filing{address, secret, n.self}] = record
 		}
 	}

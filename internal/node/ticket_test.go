@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 	"time"
 
@@ -186,5 +187,30 @@ func TestAnEmptiedPhoneFindsItsStrandsAtItsOwnRelays(t *testing.T) {
 		if time.Sleep(time.Minute); len(phone.node.Strands()) > 0 {
 			c.Fatal("a strand that was forgotten came back")
 		}
+	})
+}
+
+func TestTicketsToManyStrandsTakeSeveralRecords(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		const strands = 30
+		server, phone := c.devices[0], c.newDevice()
+		phone.stop()
+		phone.adapt = server.adapt
+		phone.start()
+		for i := range strands {
+			s, err := server.node.Create(c.Context(), fmt.Sprint("s", i), node.CreateOptions{})
+			c.must(err)
+			public, key, err := ed25519.GenerateKey(nil)
+			c.must(err)
+			_, err = s.Submit(c.Context(), strand.Request{Op: roster.Invite(roster.Offer{Key: public, Kind: roster.NewMember, Lifetime: time.Hour})})
+			c.must(err)
+			_, err = phone.node.Join(c.Context(), invite.Link{Strand: s.ID(), Name: s.Name(), Key: key, View: s.View()}, "phone")
+			c.must(err)
+		}
+		time.Sleep(time.Minute)
+		server.stop()
+		phone.empty()
+		phone.start()
+		c.eventually("every strand", func() bool { return len(phone.node.Strands()) == strands })
 	})
 }

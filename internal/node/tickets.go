@@ -6,14 +6,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/rendezvous"
+	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -23,21 +25,21 @@ import (
 const (
 	// filedKey holds a digest of the tickets that the relays were last seen to have.
 	filedKey = 't'
-	// fileAfter lets changes settle, and is the first pause after a failure.
-	fileAfter, longestFilePause = 5 * time.Second, time.Hour
 	// refileEvery is well within the life of a lasting record.
 	refileEvery = rendezvous.LastingLifetime / 10
 	// Tickets are filed at ticketRelays of the node's relays, and each names ticketHints of its strand's.
 	ticketRelays, ticketHints = 2, 4
-	maxTicketBytes            = 1 << 20
+	// They take up to ticketRecords numbered records, which end at the first that is empty.
+	ticketRecords  = 16
+	maxTicketBytes = 1 << 20
 )
 
 var errNotFiled = errors.New("no relay shows the node's tickets yet")
 
-// keepTickets keeps the filed tickets up to date, for as long as the node runs.
+// keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle.
 func (n *Node) keepTickets() {
 	relays := relay.Hints(n.config.Relays, []ids.Device{n.device.Self}, ticketRelays)
-	for tries := 1; relays != nil && task.Sleep(n.ctx, task.Backoff(tries, fileAfter, longestFilePause)) && n.device.Awake(n.ctx) == nil; tries++ {
+	for tries := 1; relays != nil && task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.Rarely)) && n.device.Awake(n.ctx) == nil; tries++ {
 		if err := n.fileTickets(relays); err != nil {
 			n.device.Logger.Debug("the node's tickets are not filed yet", "cause", err)
 			continue
@@ -53,8 +55,8 @@ func (n *Node) keepTickets() {
 // fileTickets reads the relays before it writes to them, and takes back any strand that the disk has lost.
 func (n *Node) fileTickets(relays []string) error {
 	d := n.device
-	digest := func(record []byte) []byte {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %d", record, relays, d.Disk.DiskID(), d.Now().Truncate(refileEvery).Unix()))
+	digest := func(records [][]byte) []byte {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %d", records, relays, d.Disk.DiskID(), d.Now().Truncate(refileEvery).Unix()))
 		return sum[:]
 	}
 	if saved, err := d.Disk.Get([]byte{filedKey}); err != nil || bytes.Equal(saved, digest(n.tickets())) {
@@ -64,61 +66,82 @@ func (n *Node) fileTickets(relays []string) error {
 	if err != nil {
 		return err
 	}
-	if err := n.takeBack(filed); err != nil {
-		return err
+	records := n.tickets()
+	for i, record := range records {
+		d.Network.Publish(n.ticketSecret(i), relays, record)
 	}
-	record := n.tickets()
-	if len(record) > 0 || len(filed) > 0 {
-		d.Network.Publish(n.ticketSecret(), relays, record)
+	for i := len(records); i < len(filed); i++ {
+		d.Network.Publish(n.ticketSecret(i), relays, []byte{}) // nil would withdraw only what this run has filed
 	}
-	if !bytes.Equal(record, filed) {
+	if !slices.EqualFunc(records, filed, bytes.Equal) {
 		return errNotFiled
 	}
-	return n.record([]byte{filedKey}, digest(record))
+	return n.record([]byte{filedKey}, digest(records))
 }
 
-func (n *Node) ticketSecret() [32]byte {
-	return rendezvous.Lasting(sha256.Sum256(fmt.Appendf(nil, "strandline tickets %x", n.device.Key.Seed())))
+func (n *Node) ticketSecret(record int) [32]byte {
+	return rendezvous.Lasting(sha256.Sum256(fmt.Appendf(nil, "strandline tickets %x %d", n.device.Key.Seed(), record)))
 }
 
-func (n *Node) lookUpTickets(relays []string) (newest []byte, err error) {
-	ctx, cancel := context.WithTimeout(n.ctx, fileAfter)
-	defer cancel()
-	err = n.device.Network.Lookup(ctx, n.ticketSecret(), relays, func(publisher ids.Device, record []byte) {
-		if publisher == n.device.Self {
-			newest = record
+// lookUpTickets returns the filed records, having taken back their strands.
+func (n *Node) lookUpTickets(relays []string) (filed [][]byte, err error) {
+	for i := range ticketRecords {
+		var newest []byte
+		ctx, cancel := context.WithTimeout(n.ctx, timing.Answer)
+		err := n.device.Network.Lookup(ctx, n.ticketSecret(i), relays, func(publisher ids.Device, record []byte) {
+			if publisher == n.device.Self {
+				newest = record
+			}
+		})
+		if cancel(); err != nil || len(newest) == 0 {
+			return filed, err
 		}
-	})
-	return newest, err
+		if err := n.takeBack(newest); err != nil {
+			return nil, err
+		}
+		filed = append(filed, newest)
+	}
+	return filed, nil
 }
 
-// tickets returns the record to file, which is empty if there is nothing to say. It leaves out the strands that don't fit.
-func (n *Node) tickets() []byte {
-	all := new(wire.OwnTickets)
+// tickets returns the records to file. It leaves out the strands that don't fit.
+func (n *Node) tickets() (records [][]byte) {
+	pack := func(tickets ...*wire.OwnTicket) []byte {
+		return pages.Compress(nil, wire.Marshal(&wire.OwnTickets{Tickets: tickets}))
+	}
+	var last []*wire.OwnTicket // those of the last record
 	for _, s := range n.Strands() {
-		m := s.Membership()
-		voters := council.Devices(m.GetCouncil())
-		if m.GetJoinedAt() == 0 || m.GetRemoved() || council.Has(m.GetCouncil(), n.device.Self) {
+		t := n.ticketTo(s)
+		if t == nil {
 			continue
 		}
-		all.Tickets = append(all.Tickets, &wire.OwnTicket{Strand: new(s.ID())[:], Membership: &wire.Membership{
-			Name: m.GetName(), Relays: relay.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
-			Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...),
-		}})
-	}
-	for ; len(all.GetTickets()) > 0; all.Tickets = all.GetTickets()[:len(all.GetTickets())*9/10] {
-		if record := pages.Compress(nil, wire.Marshal(all)); len(record) <= rendezvous.MaxLastingRecord {
-			return record
+		if record := pack(append(last, t)...); last != nil && len(record) <= rendezvous.MaxRecord {
+			last, records[len(records)-1] = append(last, t), record
+		} else if record = pack(t); len(record) <= rendezvous.MaxRecord && len(records) < ticketRecords {
+			last, records = []*wire.OwnTicket{t}, append(records, record)
 		}
 	}
-	return []byte{} // nil would withdraw only what this run has filed
+	return records
+}
+
+// ticketTo returns nil for a strand of which the device is a voter, or no member.
+func (n *Node) ticketTo(s *strand.Strand) *wire.OwnTicket {
+	m := s.Membership()
+	voters := council.Devices(m.GetCouncil())
+	if m.GetJoinedAt() == 0 || m.GetRemoved() || slices.Contains(voters, n.device.Self) {
+		return nil
+	}
+	return &wire.OwnTicket{Strand: new(s.ID())[:], Membership: &wire.Membership{
+		Name: m.GetName(), Relays: relay.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
+		Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...),
+	}}
 }
 
 // takeBack adds the strands of a filed record that the node neither holds nor has left.
 func (n *Node) takeBack(record []byte) error {
 	all := new(wire.OwnTickets)
 	plain, err := pages.Decompress(nil, record, maxTicketBytes)
-	if err != nil || len(plain) == 0 {
+	if err != nil {
 		return err
 	}
 	if err := wire.Unmarshal(plain, all); err != nil {

@@ -55,15 +55,14 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 	}
 	b.filed++
 	fresh := entry{publisher, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
-	if len(f.Sealed) > MaxSealed || b.bytes+fresh.cost() > boardBytes || b.usage[publisher]+fresh.cost() > publisherBytes {
-		return false
-	}
 	if f.Tag.lasts() {
 		if !b.makeRoomToLast(fresh) {
 			return false
 		}
 		fresh.expires = now.Add(LastingLifetime).Unix()
-		b.lasting.add(place{publisher, f.Tag}, fresh.cost())
+		b.lasting.add(place{publisher, f.Tag}, fresh)
+	} else if len(f.Sealed) > MaxSealed || b.bytes+fresh.cost() > boardBytes || b.usage[publisher]+fresh.cost() > publisherBytes {
+		return false
 	}
 	if present := b.entries[f.Tag]; len(present) == MaxPerTag {
 		oldest := present[0].publisher
@@ -111,7 +110,7 @@ func (b *Board) remove(tag Tag, unwanted func(entry) bool) {
 		}
 		b.charge(e.publisher, -e.cost())
 		if tag.lasts() {
-			b.lasting.drop(place{e.publisher, tag}, e.cost())
+			b.lasting.drop(place{e.publisher, tag}, e)
 		}
 		return true
 	})

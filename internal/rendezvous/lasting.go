@@ -17,14 +17,14 @@ import (
 const (
 	// LastingLifetime is how long a relay keeps a lasting record that isn't renewed.
 	LastingLifetime = 400 * 24 * time.Hour
-	// MaxLastingRecord is the size of the largest lasting record in bytes.
-	MaxLastingRecord = 8 << 10
 
 	// lastingPrefix starts the secret and the tag of a lasting record.
 	lastingPrefix       = "lasts:"
-	maxLastingSealed    = MaxLastingRecord + MaxSealed - MaxRecord
-	lastingPerPublisher = 8
-	lastingBytes        = boardBytes / 4
+	lastingPerPublisher = 24
+	// The smallest, which are the marks of storage devices, have room of their own. So nothing else can crowd one out,
+	// and one can always be renewed.
+	markSealed, maxMarks = 256, 250_000
+	lastingBytes         = boardBytes / 8
 )
 
 // Lasting returns the secret under which a record is a lasting one.
@@ -39,8 +39,9 @@ func (t Tag) lasts() bool    { return bytes.HasPrefix(t[:], []byte(lastingPrefix
 // lasting is a board's account of its lasting records. The board's lock guards it.
 type lasting struct {
 	// tags holds each publisher's, oldest first.
-	tags  map[ids.Device][]Tag
-	bytes int
+	tags map[ids.Device][]Tag
+	// It holds so many marks, and so many bytes of larger records.
+	marks, bytes int
 	// unsaved are those that have been filed or removed since the last call of Changes.
 	unsaved map[place]struct{}
 }
@@ -50,27 +51,38 @@ type place struct {
 	tag       Tag
 }
 
-func (l *lasting) add(p place, cost int) {
+func (l *lasting) add(p place, e entry) {
 	l.tags[p.publisher], l.unsaved[p] = append(l.tags[p.publisher], p.tag), struct{}{}
-	l.bytes += cost
+	l.count(e, 1)
 }
 
-func (l *lasting) drop(p place, cost int) {
+func (l *lasting) drop(p place, e entry) {
 	l.tags[p.publisher] = slices.DeleteFunc(l.tags[p.publisher], func(t Tag) bool { return t == p.tag })
 	if len(l.tags[p.publisher]) == 0 {
 		delete(l.tags, p.publisher)
 	}
 	l.unsaved[p] = struct{}{}
-	l.bytes -= cost
+	l.count(e, -1)
+}
+
+func (l *lasting) count(e entry, sign int) {
+	if len(e.sealed) <= markSealed {
+		l.marks += sign
+	} else {
+		l.bytes += sign * e.cost()
+	}
 }
 
 // makeRoomToLast reports whether a lasting record may be filed. It displaces its publisher's oldest if need be.
 func (b *Board) makeRoomToLast(e entry) bool {
-	if len(e.sealed) > maxLastingSealed {
+	if len(e.sealed) > MaxSealed {
 		return false
 	}
 	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher {
 		b.remove(own[0], func(old entry) bool { return old.publisher == e.publisher })
+	}
+	if len(e.sealed) <= markSealed {
+		return b.lasting.marks < maxMarks
 	}
 	return b.lasting.bytes+e.cost() <= lastingBytes
 }

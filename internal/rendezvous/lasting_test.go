@@ -20,8 +20,8 @@ func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
 	}
 	board.File(device, Filing{Tag: tagOf(2, now)}, now)
 	log = append(log, board.Changes()...)
-	if board.File(ids.Device{3}, Filing{tagOf(0, now), make([]byte, maxLastingSealed+1)}, now) {
-		t.Error("a large record was taken as a lasting one")
+	if board.File(ids.Device{3}, Filing{tagOf(0, now), make([]byte, MaxSealed+1)}, now) {
+		t.Error("an oversized record was taken as a lasting one")
 	}
 	board.File(device, Filing{tagOf(3, now), []byte("torn")}, now)
 	torn := board.Changes()
@@ -36,5 +36,23 @@ func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
 	}
 	if restarted.Sweep(now.Add(LastingLifetime)); restarted.Bytes() != 0 || restarted.AllLasting() != nil {
 		t.Error("expired records were kept")
+	}
+}
+
+func TestNoOtherRecordCrowdsOutAMark(t *testing.T) {
+	now, filler := time.Unix(1e9, 0), make([]byte, MaxSealed)
+	var board Board
+	for _, secret := range []Secret{Lasting(Secret{}), {}} {
+		for n, taken := 0, true; taken; n++ {
+			// Tags that differ in their last bytes are all of the same kind.
+			device, tag := ids.Device{byte(n), byte(n >> 8), byte(n >> 16)}, secret.tag(ids.Device{}, now)
+			copy(tag[len(tag)-3:], device[:3])
+			taken = board.File(device, Filing{tag, filler}, now)
+		}
+	}
+	for n := range byte(100) {
+		if !board.File(ids.Device{31: n}, Filing{Lasting(Secret{31: n}).tag(ids.Device{}, now), filler[:markSealed]}, now) {
+			t.Fatal("a full board refused mark", n)
+		}
 	}
 }
