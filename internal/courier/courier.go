@@ -239,8 +239,10 @@ func (c *Courier) Standing(from ids.Device, s *wire.Standing) {
 	}
 }
 
-// Fed says that a commit has just come by the feed, so a member of a busy strand who pays only now and then needs no probe first.
-func (c *Courier) Fed() { c.step((*machine).fed) }
+// Fed says that the feed has brought news of a commit of that age, so a member of a busy strand who pays only now and then needs no probe first.
+func (c *Courier) Fed(age time.Duration) {
+	c.step(func(m *machine, now time.Time) { m.fed(now, age) })
+}
 
 // Warm says that a transaction is being worked on, so the next read index also readies the leader for it.
 // It reports whether a transaction that was sent now would need no probe first.

@@ -226,11 +226,11 @@ func (m *machine) deposed(from ids.Device) {
 	}
 }
 
-// fed takes the news that a commit has just come by the feed, which shows a quorum as well as a round does.
+// fed takes the news of a commit from the feed, which shows a quorum as well as a round does.
 // While probes go unanswered, it is likelier a message that was long on its way.
-func (m *machine) fed(now time.Time) {
+func (m *machine) fed(now time.Time, age time.Duration) {
 	if m.retries == 0 || now.Sub(m.retryAt) > freshFor {
-		m.provenAt = now
+		m.provenAt = task.Later(m.provenAt, now.Add(-age))
 	}
 }
 

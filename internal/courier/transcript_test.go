@@ -117,7 +117,7 @@ func (s *story) play() {
 		"find":    func() { s.ask(forLeader) },
 		"poll":    func() { s.ask(forMajority) },
 		"warm":    func() { s.say("ready: %v", s.m.expectWrite(s.now)) },
-		"fed":     func() { s.m.fed(s.now) },
+		"fed":     func() { s.m.fed(s.now, arg(s, "age", time.Duration(0))) },
 		"forget":  func() { s.m.forget() },
 		"crowded": func() { s.m.crowded = true },
 		"delay":   func() { s.delay = arg(s, "d", time.Duration(0)) },

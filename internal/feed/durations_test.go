@@ -10,10 +10,8 @@ import (
 func TestDurationsKeepTheirOrder(t *testing.T) {
 	timingtest.Order{
 		"a conflict quickens the feed beyond a read":                 {promptPace, readerPace},
-		"readers are fed sooner than writers":                        {readerPace, writerPace},
-		"writers are fed sooner than idle devices":                   {writerPace, idlePace},
-		"a source that keeps a writer's pace has not stalled":        {writerPace, stalledAfter},
-		"an idle feed is acknowledged before it is resent":           {idlePace, timing.UnhurriedAckDelay},
+		"readers are fed sooner than others":                         {readerPace, slowPace},
+		"an idle feed is acknowledged before it is resent":           {slowPace, timing.UnhurriedAckDelay},
 		"a lone read counts for less than a spell":                   {loneReadFor, readerFor},
 		"a waking device subscribes while it still counts as in use": {2 * dozeFor, timing.InUse},
 		"a session outlasts the idle check":                          {IdleCheck, timing.SessionIdle},

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -24,8 +25,8 @@ const (
 	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
 	// For timing.InUse after a use, a source that fails is soon replaced.
 	livelyCheck = 2 * time.Second
-	// A device wakes for one strand, and often only for a moment. The others subscribe between dozeFor and twice that later,
-	// unless they are read, written to twice, or due their idle check.
+	// A device often wakes only for a moment. Its strands subscribe between dozeFor and twice that later,
+	// unless they are read, or due their idle check. A write needs no copy, and a busy strand's backlog can be far larger than it.
 	dozeFor = 5 * time.Second
 	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
 	IdleCheck = 20 * time.Minute
@@ -39,6 +40,7 @@ const (
 
 // FollowerOptions configure a Follower.
 type FollowerOptions struct {
+	Self    ids.Device
 	Replica *replica.Replica
 	// Send comes from [Numbered].
 	Send wire.Sender
@@ -58,6 +60,7 @@ type Follower struct {
 	FollowerOptions
 	worker *task.Worker
 	timer  *time.Timer
+	born   time.Time
 
 	mu       sync.Mutex
 	inbox    []*wire.Feed
@@ -83,7 +86,7 @@ type Follower struct {
 
 // NewFollower starts following.
 func NewFollower(o FollowerOptions) *Follower {
-	f := &Follower{FollowerOptions: o, interest: interest{read: time.Now().Add(livelyCheck*4 - timing.InUse)}}
+	f := &Follower{FollowerOptions: o, born: time.Now(), interest: interest{read: time.Now().Add(livelyCheck*4 - timing.InUse)}}
 	f.worker = task.NewWorker(f.work)
 	f.timer = time.AfterFunc(IdleCheck, f.worker.Kick)
 	f.worker.Kick()
@@ -106,12 +109,7 @@ func (f *Follower) Need(index uint64) {
 
 // Wrote says that this device's transaction has its verdict at index.
 func (f *Follower) Wrote(index uint64) {
-	f.use(index, func(now time.Time) {
-		// A phone that woke for one payment may never look at the strand, and its backlog can be far larger than that.
-		if f.wrote, f.wroteEarlier = now, f.wrote; !f.wroteEarlier.IsZero() {
-			f.dozing = time.Time{}
-		}
-	})
+	f.use(index, func(now time.Time) { f.wrote = now })
 }
 
 func (f *Follower) use(index uint64, note func(now time.Time)) {
@@ -119,10 +117,10 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	defer f.mu.Unlock()
 	now, applied := time.Now(), f.Replica.State().Index
 	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || now.Before(f.dozing)
+	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
+	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wrote) >= timing.InUse
 	note(now)
 	f.wanted = max(f.wanted, index)
-	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
-	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wroteEarlier) >= timing.InUse
 	if fallsBehind {
 		f.wantedAt = now
 	}
@@ -367,7 +365,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		f.timer.Stop()
 		return wait
 	}
-	watched, due := f.Replica.Watched(), f.heard.Truncate(IdleCheck).Add(IdleCheck)
+	watched, due := f.Replica.Watched(), f.nextCheck()
 	if f.source.IsZero() && now.Before(f.dozing) && now.Before(due) && !watched {
 		f.timer.Reset(f.dozing.Sub(now))
 		return wait
@@ -378,7 +376,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + min(f.told, writerPace))
+		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + f.told)
 	case watched || f.readUnchecked():
 		due = f.heard.Add(livelyCheck)
 	}
@@ -405,6 +403,13 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	}
 	f.timer.Reset(due.Sub(now))
 	return next
+}
+
+// nextCheck is when an idle subscription is next checked. All of a device's strands share those moments, and its id
+// sets them apart from other devices', or the whole network would call its servers in the same instant.
+func (f *Follower) nextCheck() time.Time {
+	offset := time.Duration(binary.BigEndian.Uint64(f.Self[:]) % uint64(IdleCheck))
+	return task.Later(f.heard, f.born).Add(IdleCheck/2 - offset).Truncate(IdleCheck).Add(IdleCheck + offset)
 }
 
 // choose picks a source: the best, or after a failure the next in turn.

@@ -17,17 +17,14 @@ const (
 	// with its read index, so it waits no longer.
 	readerPace             = 10 * time.Millisecond
 	loneReadFor, readerFor = 300 * time.Millisecond, 2 * time.Second
-	// writerPace is for one that is read or written to again and again.
-	// It keeps the news that spares each write a probe.
-	writerPace = newsFor
-	idlePace   = 2 * time.Second
+	// slowPace is for all others. Each message is also news of a quorum, and they come often enough to spare a write its probe.
+	slowPace = 600 * time.Millisecond
 )
 
 // interest is what an application has lately done with a strand.
 type interest struct {
 	// read is the latest read, and readSince the first of those that followed one another within timing.InUse.
-	read, readSince, pressed time.Time
-	wrote, wroteEarlier      time.Time
+	read, readSince, pressed, wrote time.Time
 }
 
 func (i *interest) noteRead(now time.Time) {
@@ -52,10 +49,8 @@ func (i *interest) pace(now time.Time, watched bool) time.Duration {
 		return promptPace
 	case watched || sinceRead < min(loneReadFor+reading, readerFor):
 		return readerPace
-	case sinceRead < timing.InUse && reading > readerFor || now.Sub(i.wroteEarlier) < timing.InUse:
-		return writerPace
 	default:
-		return idlePace
+		return slowPace
 	}
 }
 
@@ -68,7 +63,7 @@ func nextSlot(born, now time.Time, pace time.Duration) time.Time {
 // sharedSlotBytes is the largest message that gains from sharing a packet.
 const sharedSlotBytes = 1200
 
-// slotGroups is how many slots a period has for large messages. Each has its own leap to encode.
+// slotGroups is how many slots a period has for large messages.
 const slotGroups = 8
 
 // offset moves a subscriber's slots away from the others' once its messages are large. A busy strand's would

@@ -5,7 +5,6 @@
 package feed
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -22,7 +21,7 @@ import (
 
 const (
 	// newsFor is how long a commit shows that there is a quorum. After that it is a backlog, though it may be the latest.
-	newsFor = 250 * time.Millisecond
+	newsFor = slowPace
 	// messageBytes bounds a message of several entries. A subscriber with that much still unsent gets no more for now.
 	messageBytes = 128 << 10
 	// A subscriber is sent to package catchup, which takes turns and yields to live traffic, if it needs an entry larger
@@ -74,8 +73,8 @@ type Source struct {
 	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
 	pushing     sync.Mutex
 	subscribers map[ids.Device]*subscriber
-	messages    map[origin]*message
-	trails      trails
+	messages    map[uint64]*message // by the index before them
+	editions    editions
 	phases      task.Spread
 }
 
@@ -107,7 +106,7 @@ func (h *horizon) observe(index uint64, now time.Time) {
 
 // NewSource returns a Source with no subscribers.
 func NewSource(o SourceOptions) *Source {
-	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[origin]*message{}, trails: trails{}}
+	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
 	s.horizon.last = o.Replica.State().Index
 	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
 	s.pump = task.NewWorker(s.push)
@@ -120,7 +119,7 @@ func NewSource(o SourceOptions) *Source {
 func (s *Source) Close() {
 	s.pump.Close()
 	s.slot.Stop()
-	s.trails.prune(nil, time.Now(), time.Time{})
+	s.editions.end()
 }
 
 // Follow starts, changes or ends a member's subscription.
@@ -207,6 +206,9 @@ func (s *Source) push() {
 	never := t.now.Add(IdleCheck)
 	due, unfinished := never, never
 	serving := t.Usable() && s.Current()
+	if !serving || rosterChanged {
+		s.editions.end()
+	}
 	for device, sub := range s.subscribers {
 		// A change of members waits for no slot. Whose recovery a device would believe depends on it.
 		if rosterChanged {
@@ -221,8 +223,10 @@ func (s *Source) push() {
 			}
 		}
 	}
-	s.forgetMessages()
-	unfinished = task.Earlier(unfinished, s.pruneTrails(t, never))
+	if s.forgetMessages(); len(s.subscribers) == 0 {
+		s.editions.end()
+	}
+	unfinished = task.Earlier(unfinished, s.editions.expire(t.now, never))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -273,20 +277,32 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 	}
 	// A storage device's log is for others too.
 	merges := sub.leaps && sub.pace > readerPace && !t.Roster.Devices[device].Storage
-	m := s.messageFor(sub, merges, t)
+	goal, period := t.Index, nextSlot(s.born, t.now, slowPace)
+	if merges && sub.sent >= sub.wanted {
+		goal = s.editions.latest(t, period)
+	}
+	if goal <= sub.sent && !sub.owed {
+		sub.notBefore = s.slotAfter(sub, 0, t.now)
+		return sub.dueAt()
+	}
+	m := s.messageFor(sub, goal, merges, t)
 	if m == nil || sub.sent < t.LogFrom(device) || !sub.suits(m, t.horizon.index) {
 		s.drop(device, &wire.Feed{TooFarBehind: true, Applied: t.Index})
 		return t.now
 	}
 	m.send(device, link.Message{Lane: link.Steady, Unhurried: sub.pace > readerPace && !sub.dueAt().IsZero()})
-	if _, held := s.trails[m.last]; merges && !held && m.last > sub.sent+1 { // the strand is busy enough
-		s.trails.keep(m.last, s.Replica.Trail(m.last), t.now)
+	if merges && m.last >= sub.sent+minLeap {
+		s.editions.begin(s.Replica, m.last, period)
 	}
 	sub.sent, sub.sentAt, sub.owed, sub.admitted = m.last, t.now, false, true
-	if sub.sent >= t.Index && m.bytes > 0 {
-		sub.notBefore = nextSlot(s.born.Add(-s.offset(sub, m.bytes)), t.now, max(sub.pace, promptPace))
+	if sub.sent >= goal && m.bytes > 0 {
+		sub.notBefore = s.slotAfter(sub, m.bytes, t.now)
 	}
 	return sub.dueAt()
+}
+
+func (s *Source) slotAfter(sub *subscriber, bytes int, now time.Time) time.Time {
+	return nextSlot(s.born.Add(-s.offset(sub, bytes)), now, max(sub.pace, promptPace))
 }
 
 // hasGone reports whether the network has given a subscriber up. Each further message would start a search of the relays.
@@ -318,60 +334,65 @@ type message struct {
 
 func (m *message) isLarge() bool { return m.bytes > messageBytes }
 
-// origin names a message by the index before it, and by whether it may be a leap.
-type origin struct {
-	after  uint64
-	merges bool
-}
-
-// messageFor returns nil if the feed can't carry the subscriber's next entries.
-func (s *Source) messageFor(sub *subscriber, merges bool, t turn) *message {
-	_, hasTrail := s.trails[sub.sent]
-	from := origin{sub.sent, merges && hasTrail}
-	if m := s.messages[from]; m != nil {
+// messageFor returns a subscriber's next message on its way to an index, or nil if the feed can't carry that.
+func (s *Source) messageFor(sub *subscriber, goal uint64, merges bool, t turn) *message {
+	feed := &wire.Feed{Applied: max(goal, sub.sent)}
+	if leap := s.editions.leapFrom(sub.sent); merges && leap != nil {
+		feed.Entries = []*wire.Entry{leap}
+		return s.seal(feed, t)
+	}
+	if sub.sent >= goal {
+		feed.Sent = sub.sent
+		return s.seal(feed, t)
+	}
+	if m := s.messages[sub.sent]; m != nil && (m.last == goal || m.isLarge()) {
 		return m
 	}
-	var leap *wire.Entry
-	if from.merges {
-		leap = s.trails.leap(sub.sent, t)
-	}
-	m, feed := &message{last: sub.sent}, &wire.Feed{Applied: t.Index}
-	if leap != nil {
-		feed.Entries, feed.Applied, m.last = []*wire.Entry{leap}, leap.GetIndex(), leap.GetIndex()
-	} else if sub.sent >= t.Index {
-		feed.Sent = sub.sent
-	} else if entries, ok := s.read(sub, t); ok {
-		feed.Entries, m.last = entries, entries[len(entries)-1].GetIndex()
-	} else {
+	if feed.Entries = s.read(sub, goal, t); len(feed.GetEntries()) == 0 {
 		return nil
 	}
+	m := s.seal(feed, t)
+	if m != nil {
+		s.messages[sub.sent] = m
+	}
+	return m
+}
+
+// seal encodes a message, unless it is too large for the feed.
+func (s *Source) seal(feed *wire.Feed, t turn) *message {
+	m := &message{last: feed.GetSent()}
 	for _, e := range feed.GetEntries() {
-		m.bytes += len(e.GetData()) + 1
+		m.last, m.bytes = e.GetIndex(), m.bytes+len(e.GetData())+1
 	}
 	if m.bytes > largeEntry {
 		return nil
 	}
-	feed.News = m.bytes > 0 && !m.isLarge() && m.last >= t.Index && t.now.Sub(t.horizon.advanced) < newsFor
+	if age := t.now.Sub(t.horizon.advanced); age < newsFor && m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
+		feed.NewsAgeMs = new(uint32(age.Milliseconds()))
+	}
 	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
-	s.messages[from] = m
 	return m
 }
 
-func (s *Source) read(sub *subscriber, t turn) (entries []*wire.Entry, ok bool) {
+// read returns a message's worth of entries, or none if the subscriber must get them from package catchup.
+func (s *Source) read(sub *subscriber, goal uint64, t turn) []*wire.Entry {
 	// This spares the pump from reading the log for each of a crowd that is plainly too far behind.
 	if !sub.admitted && sub.sent < t.horizon.index {
 		if size, held := (Backlog{Replica: s.Replica}).SizeAfter(sub.sent); !held || size > 2*largeEntry {
-			return nil, false
+			return nil
 		}
 	}
-	entries, err := readEntries(s.Replica, sub.sent, t.Index, messageBytes)
-	return entries, err == nil && len(entries) > 0
+	entries, err := readEntries(s.Replica, sub.sent, goal, messageBytes)
+	if err != nil {
+		return nil
+	}
+	return entries
 }
 
 // forgetMessages keeps only a few large ones that subscribers have yet to be sent. Otherwise each subscriber's queue
 // would hold a copy of its own.
 func (s *Source) forgetMessages() {
-	maps.DeleteFunc(s.messages, func(from origin, m *message) bool { return !m.isLarge() || from.merges })
+	maps.DeleteFunc(s.messages, func(_ uint64, m *message) bool { return !m.isLarge() })
 	if len(s.messages) == 0 {
 		return
 	}
@@ -379,21 +400,9 @@ func (s *Source) forgetMessages() {
 	for _, sub := range s.subscribers {
 		hindmost = min(hindmost, sub.sent)
 	}
-	for i, from := range slices.SortedFunc(maps.Keys(s.messages), func(a, b origin) int { return cmp.Compare(a.after, b.after) }) {
-		if from.after < hindmost || i >= maxShared {
-			delete(s.messages, from)
+	for i, after := range slices.Sorted(maps.Keys(s.messages)) {
+		if after < hindmost || i >= maxShared {
+			delete(s.messages, after)
 		}
 	}
-}
-
-// pruneTrails returns when the pump must run to let go of those that remain, or never.
-func (s *Source) pruneTrails(t turn, never time.Time) time.Time {
-	if len(s.trails) == 0 {
-		return never
-	}
-	needed := map[uint64]bool{}
-	for _, sub := range s.subscribers {
-		needed[sub.sent] = needed[sub.sent] || sub.pace > readerPace
-	}
-	return s.trails.prune(needed, t.now, never)
 }

@@ -33,7 +33,7 @@ func (sub *subscriber) follow(m *wire.Follow) {
 	if m.GetRestart() {
 		sub.sent, sub.wanted = 0, 0
 	}
-	pace := min(time.Duration(m.GetPaceMs())*time.Millisecond, idlePace)
+	pace := min(time.Duration(m.GetPaceMs())*time.Millisecond, slowPace)
 	if pace < sub.pace {
 		sub.notBefore = time.Time{}
 	}

@@ -47,7 +47,7 @@ func TestOnlySmallMessagesShareASlot(t *testing.T) {
 	const small, large = 100, 2 * sharedSlotBytes
 	var offsets []time.Duration
 	for range 13 {
-		sub := &subscriber{pace: writerPace}
+		sub := &subscriber{pace: slowPace}
 		if source.offset(sub, small) != 0 {
 			t.Error("a small message has a slot of its own")
 		}
@@ -61,7 +61,7 @@ func TestOnlySmallMessagesShareASlot(t *testing.T) {
 	}
 	slots := slices.Compact(offsets)
 	for i := range slots[1:] {
-		if gap := slots[i+1] - slots[i]; gap < writerPace/13/2 {
+		if gap := slots[i+1] - slots[i]; gap < slowPace/13/2 {
 			t.Errorf("two slots are %v apart", gap)
 		}
 	}

@@ -4,6 +4,7 @@ package follow
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
@@ -30,7 +31,7 @@ func NewFeed(s *local.Strand, applied func()) *Feed {
 func (f *Feed) Start() {
 	s := f.strand
 	f.follower.Store(feed.NewFollower(feed.FollowerOptions{
-		Replica: s.Replica, Send: f.send, Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind,
+		Self: s.Device.Self, Replica: s.Replica, Send: f.send, Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind,
 	}))
 	f.Pause(s.Device.Suspended.Load())
 }
@@ -46,8 +47,8 @@ func (f *Feed) Stop() {
 func (f *Feed) Receive(from ids.Device, m *wire.Feed) {
 	if follower := f.follower.Load(); follower == nil {
 		f.Refuse(from, m)
-	} else if follower.Feed(from, m) && m.GetNews() {
-		f.strand.Courier.Fed()
+	} else if follower.Feed(from, m) && m.NewsAgeMs != nil {
+		f.strand.Courier.Fed(time.Duration(m.GetNewsAgeMs()) * time.Millisecond)
 	}
 }
 

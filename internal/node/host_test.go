@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -189,6 +190,7 @@ func TestAStrandThatFillsItsHostsCanDigItselfOut(t *testing.T) {
 		member.fill(500 << 10)
 		member.fill(20 << 10)
 		member.mustExec(increment)
+		member.wantCount(strand.Fresh, 1) // the warning goes by its own copy
 		c.must(member.strand().Poll(c.Context()))
 		if warnings := strings.Join(member.strand().Status().Warnings, " "); !strings.Contains(warnings, "nearly full") {
 			c.Fatal("a member is warned only that", warnings)

@@ -141,7 +141,7 @@ func TestADeviceThatIsNotLookingGetsLeapsAndCanStillBecomeAVoter(t *testing.T) {
 		for _, e := range c.overhear(nil, pay) {
 			entries += len(e.GetFeed().GetEntries())
 		}
-		if entries > 11 {
+		if entries > 36 {
 			c.Fatal("400 commits in 20 s came as", entries, "entries")
 		}
 		phone.wantCount(strand.Fresh, commits)

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
@@ -167,10 +168,10 @@ func TestTheFeedGoesAtThePaceOfItsUse(t *testing.T) {
 		idle := fed(func() {})
 		writing := fed(func() { phone.mustExec(increment) })
 		reading := fed(func() { _, _ = phone.count(strand.Stale) })
-		if idle > 7 || writing < 30 || writing > 55 || reading < 190 {
+		if idle > 20 || writing < 15 || writing > 22 || reading < 185 {
 			c.Fatalf("idle it got %d messages, writing %d, and reading %d", idle, writing, reading)
 		}
-		if afterwards := fed(func() {}); afterwards > 55 {
+		if afterwards := fed(func() {}); afterwards > 40 {
 			c.Fatalf("a few seconds after its last read it got %d messages", afterwards)
 		}
 		for range 2 { // the slower pace costs a fresh read nothing
@@ -227,12 +228,46 @@ func TestAPhoneThatWakesOnlyToPayIsFedWhenItReads(t *testing.T) {
 			c.devices[0].mustExec(increment)
 			time.Sleep(time.Minute)
 			phone.node.Resume()
-			sent := c.overhear(nil, func() { phone.mustExec(increment); time.Sleep(3 * time.Second) })
+			sent := c.overhear(nil, func() { phone.mustExec(increment); phone.mustExec(increment); time.Sleep(3 * time.Second) })
 			if slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetFeed() != nil || e.GetFollow() != nil }) {
 				c.Fatal("the phone subscribed")
 			}
 			then()
-			phone.wantCount(strand.Stale, int64(2*i+2))
+			phone.wantCount(strand.Stale, int64(3*i+3))
+		}
+	})
+}
+
+func TestIdleDevicesCheckTheirFeedsAtDifferentMoments(t *testing.T) {
+	const phones = 5
+	run(t, 1, phones, func(c *cluster) {
+		time.Sleep(2 * feed.IdleCheck)
+		checks, moments := 0, 0
+		for range feed.IdleCheck / time.Second {
+			sent := c.overhear(nil, func() { time.Sleep(time.Second) })
+			if n := len(slices.DeleteFunc(sent, func(e *wire.Envelope) bool { return e.GetFollow() == nil })); n > 0 {
+				checks, moments = checks+n, moments+1
+			}
+		}
+		if checks != phones || moments < 3 {
+			c.Fatalf("%d devices made %d checks, in %d different seconds", phones, checks, moments)
+		}
+	})
+}
+
+func TestAnOnlineMemberOfABusyStrandPaysWithoutAProbe(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, leader := c.devices[3], c.leader()
+		time.Sleep(time.Minute)
+		phone.mustExec(increment)
+		for spell := range 8 {
+			for range 60 + 3*spell {
+				leader.mustExec(increment)
+			}
+			began := time.Now()
+			if phone.mustExec(increment); time.Since(began) > 5*oneWay {
+				c.Fatal("the payment took", time.Since(began))
+			}
 		}
 	})
 }

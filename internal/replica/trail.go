@@ -15,7 +15,7 @@ import (
 // stored and decoded once. It has the last one's index and term, and never spans a change of members or voters.
 
 // maxLeapPages bounds the work of making a leap. A run that changes more gains little from merging.
-const maxLeapPages = 2048
+const maxLeapPages = 4096
 
 // Trail collects what changes after one state, for a leap from there. Close it.
 type Trail struct {

@@ -1615,8 +1615,8 @@ type Feed struct {
 	TooFarBehind bool `protobuf:"varint,4,opt,name=too_far_behind,json=tooFarBehind,proto3" json:"too_far_behind,omitempty"`
 	// The sender can't feed this subscriber.
 	Declined bool `protobuf:"varint,5,opt,name=declined,proto3" json:"declined,omitempty"`
-	// The last entry was committed a moment ago, so there was a quorum then.
-	News bool `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
+	// The sender's latest entry was committed this long ago, so there was a quorum then. Unset if that is long, or the subscriber lags.
+	NewsAgeMs *uint32 `protobuf:"varint,10,opt,name=news_age_ms,json=newsAgeMs,proto3,oneof" json:"news_age_ms,omitempty"`
 	// With no entries: the index up to which they have been sent before this message.
 	Sent uint64 `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
 	// Entries are still on their way, and this message has overtaken them.
@@ -1683,11 +1683,11 @@ func (x *Feed) GetDeclined() bool {
 	return false
 }
 
-func (x *Feed) GetNews() bool {
-	if x != nil {
-		return x.News
+func (x *Feed) GetNewsAgeMs() uint32 {
+	if x != nil && x.NewsAgeMs != nil {
+		return *x.NewsAgeMs
 	}
-	return false
+	return 0
 }
 
 func (x *Feed) GetSent() uint64 {
@@ -3044,15 +3044,17 @@ const file_messages_proto_rawDesc = "" +
 	"\x03ask\x18\b \x01(\bR\x03ask\x12\x16\n" +
 	"\x06number\x18\t \x01(\x06R\x06number\x12\x14\n" +
 	"\x05leaps\x18\n" +
-	" \x01(\bR\x05leaps\"\xd6\x01\n" +
+	" \x01(\bR\x05leaps\"\xf7\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12$\n" +
 	"\x0etoo_far_behind\x18\x04 \x01(\bR\ftooFarBehind\x12\x1a\n" +
-	"\bdeclined\x18\x05 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04news\x18\x06 \x01(\bR\x04news\x12\x12\n" +
+	"\bdeclined\x18\x05 \x01(\bR\bdeclined\x12#\n" +
+	"\vnews_age_ms\x18\n" +
+	" \x01(\rH\x00R\tnewsAgeMs\x88\x01\x01\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x18\n" +
-	"\asending\x18\t \x01(\bR\asending\"s\n" +
+	"\asending\x18\t \x01(\bR\asendingB\x0e\n" +
+	"\f_news_age_ms\"s\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3259,6 +3261,7 @@ func file_messages_proto_init() {
 		(*Envelope_Summons)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[14].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[19].OneofWrappers = []any{
 		(*Call_Pages)(nil),
