@@ -60,6 +60,8 @@ type Options struct {
 	AtLeast uint64
 	// Replica, which may be nil, lets Fetch use the log: after the pages, and instead of them where that is less.
 	Replica Replica
+	// Await, which may be nil, is called before each attempt, and may hold it back.
+	Await func(context.Context)
 	// Reserve, which may be nil, can refuse a state for its size in bytes.
 	Reserve func(bytes int64) error
 	// Progress, which may be nil, is called a few times a second from Fetch's goroutine.
@@ -93,6 +95,9 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 	f.staging.turns = make(chan struct{}, maxUnpacking)
 	problem := errNoDonor
 	for {
+		if f.Await != nil {
+			f.Await(ctx)
+		}
 		err := f.attempt(ctx)
 		switch {
 		case err == nil:

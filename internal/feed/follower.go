@@ -2,7 +2,6 @@ package feed
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +24,6 @@ const (
 	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
 	// For timing.InUse after a use, a source that fails is soon replaced.
 	livelyCheck = 2 * time.Second
-	// A device often wakes only for a moment. Its strands subscribe between dozeFor and twice that later,
-	// unless they are read, or due their idle check. A write needs no copy, and a busy strand's backlog can be far larger than it.
-	dozeFor = 5 * time.Second
 	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
 	IdleCheck = 20 * time.Minute
 	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
@@ -42,6 +38,8 @@ const (
 type FollowerOptions struct {
 	Self    ids.Device
 	Replica *replica.Replica
+	// Doze puts a subscription off, unless it is due its idle check.
+	Doze *Doze
 	// Send comes from [Numbered].
 	Send wire.Sender
 	// Sources returns the voters that can be trusted to feed this device now, best first. If there are none,
@@ -79,7 +77,6 @@ type Follower struct {
 	told     time.Duration // the pace that the source has
 	hurry    bool          // the source is yet to be told of an index that can't wait for that
 	favour   favour
-	dozing   time.Time // until when an unused strand stays unsubscribed
 	failures int
 	paused   bool
 }
@@ -103,7 +100,7 @@ func (f *Follower) Close() {
 func (f *Follower) Need(index uint64) {
 	f.use(index, func(now time.Time) {
 		f.noteRead(now)
-		f.dozing = time.Time{}
+		f.Doze.End()
 	})
 }
 
@@ -116,7 +113,7 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, applied := time.Now(), f.Replica.State().Index
-	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || now.Before(f.dozing)
+	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || f.Doze.left(now) > 0
 	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
 	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wrote) >= timing.InUse
 	note(now)
@@ -217,7 +214,7 @@ func (f *Follower) Pause(paused bool) {
 	f.mu.Lock()
 	source := f.source
 	if f.paused && !paused {
-		f.dozing, f.interest = time.Now().Add(dozeFor+rand.N(dozeFor)), interest{read: f.read}
+		f.interest = interest{read: f.read}
 	}
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
 	f.mu.Unlock()
@@ -366,8 +363,8 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		return wait
 	}
 	watched, due := f.Replica.Watched(), f.nextCheck()
-	if f.source.IsZero() && now.Before(f.dozing) && now.Before(due) && !watched {
-		f.timer.Reset(f.dozing.Sub(now))
+	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && now.Before(due) && !watched {
+		f.timer.Reset(doze)
 		return wait
 	}
 	slack := max(lagFactor*(lag-stalledAfter/2), 0)

@@ -30,11 +30,12 @@ const (
 // Copier replaces a replica's pages with another device's. One copy runs at a time, while nothing else changes the replica.
 type Copier struct {
 	*local.Strand
+	doze     *feed.Doze
 	progress atomic.Pointer[catchup.Progress]
 }
 
-// NewCopier returns an idle Copier.
-func NewCopier(c *local.Strand) *Copier { return &Copier{Strand: c} }
+// NewCopier returns an idle Copier, which dozes when the strand's Feed would.
+func NewCopier(f *Feed) *Copier { return &Copier{Strand: f.strand, doze: &f.doze} }
 
 // Progress describes the copy that is running, or is nil.
 func (c *Copier) Progress() *catchup.Progress { return c.progress.Load() }
@@ -46,12 +47,20 @@ func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	defer c.progress.Store(nil)
 	err := c.fetch(ctx, catchup.Options{
 		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
-		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand},
+		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed,
 	})
 	if err == nil {
 		c.Copied()
 	}
 	return err
+}
+
+// awaitNeed holds a copy back while only this device's readers could want it, and it dozes. In moments of a few seconds
+// it might never overtake a busy strand, and would fetch the same pages each time.
+func (c *Copier) awaitNeed(ctx context.Context) {
+	if facts := c.Facts(); facts.Continuable() && !facts.Replica.Roster.Devices[facts.Self].Storage && !c.Replica.Watched() {
+		c.doze.Await(ctx)
+	}
 }
 
 // From takes the pages of a device that needn't be a voter, as of a log index or later.

@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Feed is the device's subscription, which outlasts its spells as a follower. Between those, hints to it do nothing.
+// Feed is the device's subscription, which outlasts its spells as a follower. Between those, hints to it only end a doze.
 // It is safe for concurrent use, but Start and Stop must not overlap.
 type Feed struct {
 	strand  *local.Strand
@@ -20,6 +20,7 @@ type Feed struct {
 	// send numbers the requests of one follower after another.
 	send     wire.Sender
 	follower atomic.Pointer[feed.Follower]
+	doze     feed.Doze
 }
 
 // NewFeed returns a stopped Feed, which calls applied whenever it has advanced the replica.
@@ -31,7 +32,8 @@ func NewFeed(s *local.Strand, applied func()) *Feed {
 func (f *Feed) Start() {
 	s := f.strand
 	f.follower.Store(feed.NewFollower(feed.FollowerOptions{
-		Self: s.Device.Self, Replica: s.Replica, Send: f.send, Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind,
+		Self: s.Device.Self, Replica: s.Replica, Doze: &f.doze, Send: f.send,
+		Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind,
 	}))
 	f.Pause(s.Device.Suspended.Load())
 }
@@ -65,6 +67,8 @@ func (f *Feed) ComesFrom(d ids.Device) bool {
 func (f *Feed) Need(index uint64) {
 	if follower := f.follower.Load(); follower != nil {
 		follower.Need(index)
+	} else {
+		f.doze.End()
 	}
 }
 
@@ -92,6 +96,7 @@ func (f *Feed) Poke() {
 
 // Pause holds the subscription back while the device is suspended, or lets it go on.
 func (f *Feed) Pause(paused bool) {
+	f.doze.Sleep(paused)
 	if follower := f.follower.Load(); follower != nil {
 		follower.Pause(paused)
 	}

@@ -271,3 +271,30 @@ func TestAnOnlineMemberOfABusyStrandPaysWithoutAProbe(t *testing.T) {
 		}
 	})
 }
+
+func TestAPhoneThatWakesOnlyToPayLeavesItsCopyUnfinishedUntilItReads(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.node.Suspend()
+		for range 20 {
+			c.devices[0].mustExec("INSERT INTO t VALUES (0, randomblob(500000))")
+		}
+		time.Sleep(time.Minute)
+		phone.node.Resume()
+		_, _ = phone.count(strand.Stale)
+		if time.Sleep(6 * oneWay); phone.strand().Status().CatchUp == nil {
+			c.Fatal("no copy is under way")
+		}
+		phone.node.Suspend()
+		time.Sleep(time.Minute)
+		phone.node.Resume()
+		sent := c.overhear(nil, func() { phone.mustExec(increment); time.Sleep(3 * time.Second) })
+		if slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetCall().GetPages() != nil }) {
+			c.Fatal("the phone went on with its copy")
+		}
+		began := time.Now()
+		if phone.wantCount(strand.Fresh, 1); time.Since(began) > 1500*time.Millisecond {
+			c.Fatal("the read waited", time.Since(began))
+		}
+	})
+}

@@ -98,7 +98,8 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.source = feed.NewSource(feed.SourceOptions{
 		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Occupied() },
 	})
-	s.feed, s.copier = follow.NewFeed(l, s.source.Applied), follow.NewCopier(l)
+	s.feed = follow.NewFeed(l, s.source.Applied)
+	s.copier = follow.NewCopier(s.feed)
 	s.seat = voting.NewSeat(l, voting.Options{Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }})
 	s.roles = &roles{Strand: l, feed: s.feed, seat: s.seat, lock: roleLock}
 
