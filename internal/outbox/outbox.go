@@ -122,6 +122,7 @@ const (
 	byOrdinal = 'w'
 	byID      = 'i'
 	byKey     = 'k'
+	byPart    = 'p'
 )
 
 // KeyPrefix starts every key that an outbox stores.
@@ -259,7 +260,10 @@ func (o *Outbox) enqueue(tx *wire.Transaction) (_ ID, err error) {
 		}
 	}()
 	if tx.GetKey() != "" {
-		_, earlier, err := o.lookUp(o.keyIndex(tx.GetKey()))
+		ordinal, earlier, err := o.lookUp(o.keyIndex(tx.GetKey()))
+		if err == nil {
+			err = o.loadParts(ordinal, earlier)
+		}
 		if earlier != nil && !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()) {
 			err = failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
 		}
@@ -299,6 +303,9 @@ func (o *Outbox) Settle(id ID) error {
 func (o *Outbox) insert(w *wire.QueuedWrite) error {
 	w.QueuedMs = o.Now().UnixMilli()
 	ordinal, batch := o.ordinal+1, o.Disk.NewBatch()
+	if err := o.storeParts(ordinal, w); err != nil {
+		return err
+	}
 	batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 	for _, key := range o.indexKeys(w) {
 		batch.Set(key, binary.BigEndian.AppendUint64(nil, ordinal))
@@ -320,13 +327,16 @@ func (o *Outbox) announce() error {
 
 // List returns every write that has not been dismissed, oldest first.
 func (o *Outbox) List() (writes []Write, err error) {
-	err = o.each(func(_ uint64, w *wire.QueuedWrite) { writes = append(writes, describe(w)) })
+	err = o.eachWhole(func(w *wire.QueuedWrite) { writes = append(writes, describe(w)) })
 	return writes, err
 }
 
 // Get returns one write.
 func (o *Outbox) Get(id string) (Write, error) {
-	_, w, err := o.find(id)
+	ordinal, w, err := o.find(id)
+	if err == nil {
+		err = o.loadParts(ordinal, w)
+	}
 	return describe(w), err
 }
 
@@ -398,6 +408,9 @@ func (o *Outbox) Dismiss(id string) error {
 		}
 		for _, key := range append(o.indexKeys(w), storeKey(o.Strand, byOrdinal, ordinal)) {
 			batch.Delete(key)
+		}
+		if w.GetProgramBytes() > 0 {
+			o.deleteParts(ordinal, batch)
 		}
 		if i, found := slices.BinarySearch(o.committed, ordinal); found {
 			o.committed = slices.Delete(o.committed, i, i+1)

@@ -7,7 +7,7 @@ import "github.com/strandline/strandline/internal/wire"
 // Some of the second kind may have committed already, without the device having heard.
 func (o *Outbox) Prospects() (writes []*wire.QueuedWrite, err error) {
 	now := o.Now().UnixMilli()
-	err = o.each(func(_ uint64, w *wire.QueuedWrite) {
+	err = o.eachWhole(func(w *wire.QueuedWrite) {
 		tx, verdict := w.GetTransaction(), w.GetVerdict()
 		waits := verdict == nil && !tx.GetCancel() && (tx.GetExpiresMs() == 0 || now <= tx.GetExpiresMs())
 		if w.GetOrdered() && (waits || verdict != nil && verdict.GetFailure() == nil) {

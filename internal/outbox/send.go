@@ -121,6 +121,12 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 		if err != nil {
 			return nil, nil, err
 		}
+		if m != nil && bytes+int(w.GetProgramBytes()) > bytesPerMessage {
+			break
+		}
+		if err := o.loadParts(ordinal, w); err != nil {
+			return nil, nil, err
+		}
 		tx := w.GetTransaction()
 		if tx.GetCancel() {
 			tx.Program = nil

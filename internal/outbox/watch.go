@@ -58,7 +58,10 @@ func (o *Outbox) follow(id string) (Write, <-chan struct{}, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	ordinal, w, err := o.find(id)
-	if err != nil || w.GetVerdict() != nil {
+	if err != nil {
+		return Write{}, nil, err
+	} else if w.GetVerdict() != nil {
+		err = o.loadParts(ordinal, w)
 		return describe(w), nil, err
 	}
 	if o.awaited[ordinal] == nil {

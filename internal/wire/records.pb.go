@@ -1074,7 +1074,10 @@ type QueuedWrite struct {
 	QueuedMs    int64                  `protobuf:"varint,4,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	Verdict     *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// The verdict may be of a history that the strand has left, so the write is being sent again.
-	Recheck       bool `protobuf:"varint,30,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	Recheck bool `protobuf:"varint,30,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// If set, the transaction's program is stored in parts, and this is its size and its XXH3.
+	ProgramBytes  uint32 `protobuf:"varint,31,opt,name=program_bytes,json=programBytes,proto3" json:"program_bytes,omitempty"`
+	ProgramHash   uint64 `protobuf:"fixed64,32,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1152,20 @@ func (x *QueuedWrite) GetRecheck() bool {
 		return x.Recheck
 	}
 	return false
+}
+
+func (x *QueuedWrite) GetProgramBytes() uint32 {
+	if x != nil {
+		return x.ProgramBytes
+	}
+	return 0
+}
+
+func (x *QueuedWrite) GetProgramHash() uint64 {
+	if x != nil {
+		return x.ProgramHash
+	}
+	return 0
 }
 
 var File_records_proto protoreflect.FileDescriptor
@@ -1258,14 +1275,16 @@ const file_records_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
-	"hasResults\"\xf4\x01\n" +
+	"hasResults\"\xbc\x02\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
 	"\vtransaction\x18\x03 \x01(\v2\x1c.strandline.wire.TransactionR\vtransaction\x12\x1b\n" +
 	"\tqueued_ms\x18\x04 \x01(\x03R\bqueuedMs\x122\n" +
 	"\averdict\x18\x05 \x01(\v2\x18.strandline.wire.VerdictR\averdict\x12\x18\n" +
-	"\arecheck\x18\x1e \x01(\bR\arecheckB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\arecheck\x18\x1e \x01(\bR\arecheck\x12#\n" +
+	"\rprogram_bytes\x18\x1f \x01(\rR\fprogramBytes\x12!\n" +
+	"\fprogram_hash\x18  \x01(\x06R\vprogramHashB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
