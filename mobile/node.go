@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -67,6 +68,7 @@ func Open(c *Config) (*Node, error) {
 	if err != nil {
 		return nil, coded(err)
 	}
+	collector.TuneForPhone()
 	n := &Node{node: node, timeout: cmp.Or(millis(c.TimeoutMillis), timing.Call)}
 	n.open, n.stop = context.WithCancel(context.Background())
 	return n, nil

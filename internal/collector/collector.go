@@ -1,4 +1,4 @@
-// Package collector sets Go's garbage collector for a process that is one node or one relay. Setting GOGC or GOMEMLIMIT
+// Package collector sets Go's garbage collector for a process that is one node or one relay, or for a phone's library. Setting GOGC or GOMEMLIMIT
 // switches it off. The Go package never calls it, since an application's collector is its own.
 package collector
 
@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
@@ -17,19 +18,22 @@ const (
 	ballastBytes = 32 << 20
 	// A heap above largeHeap gathers half as much garbage between collections, since most of it is idle strands.
 	largeHeap = 128 << 20
+	// For bulkLasts after most of what was allocated came in large buffers, only bulkGarbage gathers in the ballast's place.
+	bulkLasts, bulkGarbage = 2 * time.Second, 4 << 20
 	// A node with more than largeScan to scan delays payments whenever it collects. While it is busy it aims to collect
 	// only every collectEvery, with at most garbagePerScanned bytes of garbage for each that it scans.
 	largeScan         = 64 << 20
 	collectEvery      = 30 * time.Second
 	garbagePerScanned = 5
-	// A node that allocates less than quietBytesPerS for quietAfter gives its spare memory back, if that is at least worthReturning.
-	quietAfter     = 10 * time.Second
-	quietBytesPerS = 3 << 20
-	worthReturning = 64 << 20
+	// A node that allocates less than quietBytesPerS for quietAfter gives its spare memory back, if that is
+	// half of what is alive, within these bounds.
+	quietAfter                    = 10 * time.Second
+	quietBytesPerS                = 3 << 20
+	leastReturned, worthReturning = 1 << 20, 64 << 20
 )
 
 // ballast is never touched, so it takes no real memory, but the collector counts it as live.
-var ballast []byte //nolint:unused // being reachable is its use
+var ballast []byte
 
 // TuneForRelay lets 32 MB more garbage gather between collections. The live heap is small and its turnover high,
 // so by default there would be several a second. Raising GOGC would do that too, but multiply a big heap.
@@ -38,9 +42,14 @@ func TuneForRelay() { tune(func(now heap, _ int64) int64 { return now.modestGarb
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
 	if tune(heap.garbageForNode) {
-		returnMemoryWhenQuiet()
+		returning.Do(returnMemoryWhenQuiet)
 	}
 }
+
+// TuneForPhone only gives memory back when the node is quiet. It may be called again.
+func TuneForPhone() { returning.Do(returnMemoryWhenQuiet) }
+
+var returning sync.Once
 
 // tune has garbage decide, after each collection, how much may gather before the next.
 func tune(garbage func(now heap, bytesPerS int64) int64) (tuned bool) {
@@ -52,6 +61,9 @@ func tune(garbage func(now heap, bytesPerS int64) int64) (tuned bool) {
 	afterEachCollection(func() {
 		now := readHeap()
 		bytesPerS := float64(now.allocated-last.allocated) / max(now.at.Sub(last.at), time.Millisecond).Seconds()
+		if now.bulkUntil = last.bulkUntil; 2*(now.inBuffers-last.inBuffers) > now.allocated-last.allocated {
+			now.bulkUntil = now.at.Add(bulkLasts)
+		}
 		debug.SetGCPercent(int(100 * garbage(now, int64(bytesPerS)) / max(now.live, 1)))
 		last = now
 	})
@@ -65,23 +77,31 @@ type heap struct {
 	live, scanned int64
 	// spare is what a new collection could return to the system.
 	spare int64
-	// allocated counts from the start of the process.
-	allocated int64
+	// allocated counts from the start of the process, and inBuffers is the part of it in objects of over 32 KiB.
+	allocated, inBuffers int64
+	bulkUntil            time.Time
 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/allocs-by-size:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	return heap{at: time.Now(), live: value(0), scanned: value(1), allocated: value(2), spare: value(3) + value(4) - value(0)}
+	inBuffers, sizes := value(2), samples[5].Value.Float64Histogram()
+	for i, count := range sizes.Counts[:len(sizes.Counts)-1] { // each is a size class, and ends just past that size
+		inBuffers -= int64(count) * int64(sizes.Buckets[i+1]-1)
+	}
+	return heap{at: time.Now(), live: value(0), scanned: value(1), allocated: value(2), inBuffers: inBuffers, spare: value(3) + value(4) - value(0)}
 }
 
 // modestGarbage goes by what a collection has to scan, which is its cost. So the pages and blobs of a large write,
 // which hold no pointers, earn next to no room for garbage.
 func (h heap) modestGarbage() int64 {
+	if h.at.Before(h.bulkUntil) {
+		return bulkGarbage + h.scanned + h.live/20
+	}
 	garbage := h.live
 	if h.live > largeHeap+ballastBytes {
 		garbage = h.live / 2
@@ -126,7 +146,7 @@ func afterEachCollection(fn func()) {
 
 // returnSpareMemory undoes a burst of work. By itself the runtime keeps room for the garbage of a next one.
 func returnSpareMemory() (returned bool) {
-	if readHeap().spare < worthReturning {
+	if h := readHeap(); h.spare < min(max((h.live-int64(len(ballast)))/2, leastReturned), worthReturning) {
 		return false
 	}
 	debug.FreeOSMemory()

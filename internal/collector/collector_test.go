@@ -51,3 +51,19 @@ func TestOnlyABusyHostGathersMuchGarbage(t *testing.T) {
 		}
 	}
 }
+
+var sink []byte //nolint:unused // it keeps allocations on the heap
+
+func TestLargeBuffersAreToldFromSmallObjects(t *testing.T) {
+	for size, want := range map[int]bool{4 << 10: false, 512 << 10: true} {
+		runtime.GC()
+		before := readHeap()
+		for range 64 << 20 / size {
+			sink = make([]byte, size)
+		}
+		runtime.GC()
+		if after := readHeap(); 2*(after.inBuffers-before.inBuffers) > after.allocated-before.allocated != want {
+			t.Errorf("objects of %d bytes put %d in buffers", size, after.inBuffers-before.inBuffers)
+		}
+	}
+}

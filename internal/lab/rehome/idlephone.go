@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
@@ -58,6 +59,7 @@ func (i *IdlePhone) conduct(ctx context.Context, c *crowd.Conductor) (PhoneResul
 }
 
 func (i *IdlePhone) play(ctx context.Context, p *crowd.Part) error {
+	collector.TuneForPhone() // as package mobile does
 	release, _ := p.Nodes[0].Hold()
 	defer release()
 	r, random := PhoneResult{Strands: i.Strands, WatchedS: i.Watch.Seconds()}, p.Env.Random(1)
