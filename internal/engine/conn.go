@@ -24,7 +24,7 @@ const commonSettings = `PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous=OFF; PR
 
 // maxKeptMemory is the most that a connection may hold between transactions. A module never gives memory back,
 // so one that has grown past this is replaced.
-const maxKeptMemory = 24 << 20
+const maxKeptMemory = 10 << 20
 
 // conn is a SQLite connection over a file of pages. It runs one transaction at a time.
 //

@@ -24,6 +24,7 @@ type file struct {
 	first pages.Page
 	// buffer keeps the source's code away from SQLite's memory, which the watchdog may freeze.
 	buffer pages.Page
+	ahead  readAhead
 
 	// observer, if set, is shown each page that SQLite reads.
 	observer *schemaPages
@@ -49,7 +50,7 @@ func newFile(spareDir string) *file {
 
 // attach puts the file on base, with nothing written.
 func (f *file) attach(base pages.Source) error {
-	f.base, f.count, f.first = base, base.Count(), pages.Page{}
+	f.base, f.count, f.first, f.ahead = base, base.Count(), pages.Page{}, readAhead{}
 	f.forgetWritten()
 	if f.count > 0 {
 		if err := base.Read(0, &f.first); err != nil {
@@ -83,11 +84,11 @@ func (f *file) moveTo(changes *pages.Changes) {
 	// SQLite skips some new pages, such as the one that holds its lock bytes.
 	for n := changes.Count; n < f.count; n++ {
 		if f.written[n] == nil {
-			f.written[n] = new(pages.Page)
+			f.written[n] = pages.Blank
 		}
 	}
 	for n, page := range f.written {
-		if old := changes.Pages[n]; old != nil && len(f.spare) < maxSpare {
+		if old := changes.Pages[n]; old != nil && old != pages.Blank && len(f.spare) < maxSpare {
 			f.spare = append(f.spare, old)
 		}
 		if changes.Pages[n] = page; n == 0 {
@@ -115,6 +116,9 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 		if page = pages.Borrow(f.base, n); page != nil {
 			break
 		}
+		if page = f.ahead.page(f.base, n); page != nil {
+			break
+		}
 		page = &f.buffer
 		if err := f.base.Read(n, page); err != nil {
 			f.err = fmt.Errorf("read page %d: %w", n, err)
@@ -138,14 +142,20 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 			f.outOfPages = true
 			return 0, f.refuse(err)
 		}
-		if last := len(f.spare) - 1; last >= 0 {
+	}
+	f.count = max(f.count, n+1)
+	if page == nil || page == pages.Blank {
+		switch last := len(f.spare) - 1; {
+		case *(*pages.Page)(p) == *pages.Blank:
+			f.written[n] = pages.Blank
+			return len(p), nil
+		case last >= 0:
 			page, f.spare = f.spare[last], f.spare[:last]
-		} else {
+		default:
 			page = new(pages.Page)
 		}
 		f.written[n] = page
 	}
-	f.count = max(f.count, n+1)
 	return copy(page[:], p), nil
 }
 

@@ -265,14 +265,17 @@ func OneShot(statements []Statement, o OneShotOptions) ([]byte, error) {
 		h.flags |= flagForeignKeysOff
 	}
 	size := maxHeader
-	for _, s := range statements[:min(len(statements), 8)] {
-		size += len(s.SQL) + 16*len(s.Args)
+	for i, s := range statements {
+		if size += sizeOfArgs(s) + 4; i == 0 || s.SQL != statements[i-1].SQL {
+			size += len(s.SQL)
+		}
 	}
+	size = min(size, MaxProgram)
 	w := stepWriter{steps: h.append(make([]byte, 0, size)), texts: make([]string, 0, 8)}
 	args := make([]byte, 0, 256)
 	for i, s := range statements {
 		var err error
-		if args, err = appendArgs(args[:0], s.Args, s.Named); err == nil {
+		if args, err = appendArgs(slices.Grow(args[:0], min(sizeOfArgs(s), MaxProgram)), s.Args, s.Named); err == nil {
 			err = w.checkRoom(s.SQL, args, 0)
 		}
 		if err != nil {
@@ -281,6 +284,23 @@ func OneShot(statements []Statement, o OneShotOptions) ([]byte, error) {
 		w.add(s.SQL, args)
 	}
 	return w.steps, nil
+}
+
+// sizeOfArgs is about what a statement's arguments take once encoded. Growing to that by steps would take twice as much.
+func sizeOfArgs(s Statement) (size int) {
+	add := func(arg any) {
+		text, _ := arg.(string)
+		blob, _ := arg.([]byte)
+		size += len(text) + len(blob) + 9
+	}
+	for _, arg := range s.Args {
+		add(arg)
+	}
+	for name, arg := range s.Named {
+		add(name)
+		add(arg)
+	}
+	return size
 }
 
 // DecodeOneShot returns a program's statements, so that people can see what was queued.

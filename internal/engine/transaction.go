@@ -26,13 +26,34 @@ type transaction struct {
 	foreignKeysOff   bool
 	keysStayOff      bool // once they are off, as in a SQLite transaction; a script without BEGIN can switch them on again
 	checkForeignKeys bool // at the commit, because they weren't enforced throughout
+	unbegun          bool // SQLite has not been told of it, and needn't be for a lone query
 	ended            bool // by a failed statement; nothing more may run or commit
 }
 
 func (c *conn) begin(env Env, readOnly bool, budget Budget) error {
+	c.enter(env, readOnly, budget)
+	return c.exec("BEGIN")
+}
+
+func (c *conn) enter(env Env, readOnly bool, budget Budget) {
 	c.transaction = transaction{readOnly: readOnly, budget: budget, written: c.written[:0]}
 	c.file.maxCount, c.file.maxWritten = budget.MaxPages, budget.MaxDirtyPages
 	c.world.enter(c.db, env)
+}
+
+// beginReading spares a read-only transaction of one query its BEGIN and ROLLBACK, which take as long as the query.
+// The file never changes beneath a connection, so only what later statements may leave behind needs them.
+func (c *conn) beginReading(env Env, budget Budget) {
+	c.enter(env, true, budget)
+	c.unbegun = true
+}
+
+// beginBefore tells SQLite of the transaction, unless this statement is its first and a plain query.
+func (c *conn) beginBefore(s *shape) error {
+	if !c.unbegun || c.world.statement == 1 && s.class == classQuery && s.kind == Other && s.pragma == "" {
+		return nil
+	}
+	c.unbegun = false
 	return c.exec("BEGIN")
 }
 
@@ -131,7 +152,7 @@ func (c *conn) interpret(p *prepared) error {
 
 // admit is how a statement that is about to run is allowed.
 func (c *conn) admit(s *shape) error {
-	err := c.permit(s)
+	err := cmp.Or(c.permit(s), c.beginBefore(s))
 	switch {
 	case err != nil || s.class == classQuery:
 	case s.temporary:
@@ -159,7 +180,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 		p.release()
 		c.forgetSchemaAfter(p)
 	}
-	if err != nil && (c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
+	if err != nil && (!c.unbegun && c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
 		c.ended = true
 	}
 	return p, e, err

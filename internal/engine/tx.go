@@ -35,7 +35,12 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 		env.Now = time.Now()
 	}
 	err = c.guard(context.Background(), func() error {
-		return c.begin(env, !writable, Budget{MaxDirtyPages: maxOverlayPages})
+		budget := Budget{MaxDirtyPages: maxOverlayPages}
+		if writable {
+			return c.begin(env, false, budget)
+		}
+		c.beginReading(env, budget)
+		return nil
 	})
 	if err != nil {
 		c.spoiled = true

@@ -34,6 +34,10 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 		if r.err != nil {
 			return Changes{}, 0, r.err
 		}
+		if *page == zero {
+			recycle(page)
+			page = Blank
+		}
 		c.Pages[n] = page
 		sum = sum.replace(n, old[i], page)
 	}

@@ -40,6 +40,12 @@ var (
 
 var pagePool = sync.Pool{New: func() any { return new(Page) }}
 
+func recycle(page *Page) {
+	if page != Blank {
+		pagePool.Put(page)
+	}
+}
+
 // oldPages is a delta's address space: page i of its list starts at address i*Size.
 type oldPages []*Page
 

@@ -201,3 +201,20 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// A large write's bytes are staged in some pages, and may end up in others that were free.
+func TestBytesThatLeaveTheirPagesEmptyAreCopied(t *testing.T) {
+	const count, shift = 100, 7
+	rng, moved := rand.New(rand.NewPCG(1, 0)), make([]byte, count*Size+shift)
+	fill(rng, moved)
+	base := Overlay{Base: Empty{}, Changes: Changes{Count: 2 * count, Pages: map[uint32]*Page{}}}
+	c := Changes{Count: 2 * count, Pages: map[uint32]*Page{}}
+	for n := range uint32(count) {
+		base.Changes.Pages[n], c.Pages[n], c.Pages[count+n] = (*Page)(moved[n*Size:]), Blank, (*Page)(moved[n*Size+shift:])
+	}
+	delta := encode(base, c)
+	decoded, _, err := Decode(base, 0, delta)
+	if err != nil || len(delta) > 30*count || decoded.Pages[0] != Blank || *decoded.Pages[count+1] != *c.Pages[count+1] {
+		t.Errorf("the delta has %d bytes, and gave %v", len(delta), err)
+	}
+}

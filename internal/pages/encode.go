@@ -31,13 +31,15 @@ type encoding struct {
 
 // body is a delta's body in the making. It is compressed as it grows, so a large one is never whole in memory.
 type body struct {
-	blocks [][]byte // compressed
-	bytes  int      // in blocks
-	open   []byte   // what follows them
+	blocks  [][]byte // compressed
+	bytes   int      // in blocks
+	open    []byte   // what follows them
+	scratch []byte
 }
 
 func (b *body) closeBlock() error {
-	block := slices.Clone(Compress(make([]byte, 0, len(b.open)+len(b.open)/64), b.open))
+	b.scratch = Compress(b.scratch[:0], b.open)
+	block := slices.Clone(b.scratch)
 	b.blocks, b.bytes, b.open = append(b.blocks, block), b.bytes+len(block), b.open[:0]
 	if b.bytes >= MaxDelta {
 		return ErrTooLarge
@@ -51,10 +53,13 @@ func (*Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, afte
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
 
-	if after, err = e.build(base, sum, c); err != nil {
+	if after, err = e.list(base, sum, c); err != nil {
 		return nil, 0, err
 	}
 	b := &e.body
+	if err := e.matcher.spell(b, e.fresh); err != nil {
+		return nil, 0, err
+	}
 	if len(b.blocks) == 0 && len(b.open) < compressFrom {
 		return slices.Concat([]byte{formatPlain}, b.open), after, nil
 	}
@@ -69,11 +74,15 @@ func (*Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, afte
 }
 
 // Blocks returns the body of the delta that [Encoder.Encode] would make, in parts that [Decompress] takes one by one.
-// The body holds every byte of the changes that base lacks, in order.
+// The body holds every byte of the changes that base lacks, in order. It empties c, so that each page can be freed once it is spelled.
 func Blocks(base Source, c Changes) ([][]byte, error) {
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
-	if _, err := e.build(base, 0, c); err != nil {
+	if _, err := e.list(base, 0, c); err != nil {
+		return nil, err
+	}
+	clear(c.Pages)
+	if err := e.matcher.spell(&e.body, e.fresh); err != nil {
 		return nil, err
 	}
 	if err := e.body.closeBlock(); err != nil {
@@ -82,8 +91,8 @@ func Blocks(base Source, c Changes) ([][]byte, error) {
 	return e.body.blocks, nil
 }
 
-// build fills e.body, and returns sum updated to match the changes.
-func (e *encoding) build(base Source, sum Checksum, c Changes) (Checksum, error) {
+// list starts e.body with the list of pages, and returns sum updated to match the changes.
+func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) {
 	removed, err := sumFrom(base, c.Count)
 	if err != nil {
 		return 0, err
@@ -98,7 +107,7 @@ func (e *encoding) build(base Source, sum Checksum, c Changes) (Checksum, error)
 		next = n + 1
 	}
 	e.body.open = list
-	return sum, e.matcher.spell(&e.body, e.fresh)
+	return sum, nil
 }
 
 // collect lists the pages that really changed, with both their versions.
@@ -155,7 +164,7 @@ func (e *encoding) recycle() {
 	clear(e.matcher.old)
 	clear(e.fresh)
 	e.numbers, e.matcher.old, e.fresh = e.numbers[:0], e.matcher.old[:0], e.fresh[:0]
-	e.body = body{open: e.body.open[:0]}
+	e.body = body{open: e.body.open[:0], scratch: e.body.scratch}
 	if !large {
 		encodings.Put(e)
 	}

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -15,6 +16,8 @@ const (
 	window, minStride, maxStride = 8, 4, 32
 	denseWindows                 = 1 << 18
 	maxIndexBits                 = 22
+	// followsWithin is more than the headers and lengths that come between two runs of moved bytes.
+	followsWithin = 16
 	// A page counts as rewritten once copies from within itself leave more than this many bytes to send.
 	rewrittenAbove = 192
 	// pointersEnd bounds the array of two-byte cell pointers at the front of a b-tree page.
@@ -32,22 +35,26 @@ type matcher struct {
 	shift uint     // turns a 64-bit hash into a position in index
 	edits []byte   // the spellings of edited pages, end to end
 	ends  []int    // where each page's spelling ends in edits; rewritten pages have none
+	// follows is the address after the last long copy. Bytes that have moved in bulk go on from about there.
+	follows int
 }
 
 // spell adds the spelling of each page to a body, until that is over its limit. fresh[i] replaces m.old[i].
 func (m *matcher) spell(b *body, fresh []*Page) error {
-	m.edits, m.ends = m.edits[:0], m.ends[:0]
-	var rewritten []int
+	m.edits, m.ends, m.follows = m.edits[:0], m.ends[:0], 0
+	var rewritten, emptied []int
 	for i, page := range fresh {
 		if edits, ok := m.spellPage(m.edits, i, page, false); ok {
-			m.edits = edits
+			if m.edits = edits; *page == zero {
+				emptied = append(emptied, i) // what it held may have moved to another
+			}
 		} else {
 			rewritten = append(rewritten, i)
 		}
 		m.ends = append(m.ends, len(m.edits))
 	}
 	if len(rewritten) > 0 {
-		m.buildIndex(rewritten)
+		m.buildIndex(append(rewritten, emptied...))
 	}
 	start := 0
 	for i, end := range m.ends {
@@ -56,6 +63,7 @@ func (m *matcher) spell(b *body, fresh []*Page) error {
 		} else {
 			b.open, _ = m.spellPage(b.open, i, fresh[i], true)
 		}
+		fresh[i] = nil // which may free it
 		if start = end; len(b.open) >= blockSize {
 			if err := b.closeBlock(); err != nil {
 				return err
@@ -100,7 +108,13 @@ func (m *matcher) spellPage(dst []byte, i int, page *Page, indexed bool) (_ []by
 		if !indexed && len(dst)+at-done > limit {
 			return nil, false
 		}
-		best := m.bestMatch(i, page, at, indexed)
+		var best match
+		if indexed && at-done < followsWithin {
+			best = m.follow(page[at:])
+		}
+		if best.length < longCopy {
+			best = m.bestMatch(i, page, at, indexed)
+		}
 		if best.length < minCopy {
 			// Hurry through data that matches nothing. Odd steps still meet every offset of the index.
 			at += (at-done)>>6 | 1
@@ -118,7 +132,9 @@ func (m *matcher) spellPage(dst []byte, i int, page *Page, indexed bool) (_ []by
 		default:
 			dst = binary.AppendUvarint(dst, uint64(best.length<<copyBits|copyMoved))
 			dst = binary.AppendVarint(dst, int64(best.address-here-displacement))
-			displacement = best.address - here
+			if displacement = best.address - here; best.length >= longCopy {
+				m.follows = best.address + best.length
+			}
 		}
 		at += best.length
 		done = at
@@ -159,6 +175,19 @@ func (m *matcher) bestMatch(i int, page *Page, at int, indexed bool) (best match
 		}
 	}
 	return best
+}
+
+// follow looks just past the last long copy, which unlike the index is in the processor's cache.
+func (m *matcher) follow(want []byte) match {
+	if m.follows == 0 || m.follows/Size >= len(m.old) || len(want) < window {
+		return match{}
+	}
+	source := m.old.from(m.follows)
+	skipped := bytes.Index(source[:min(len(source), followsWithin+window)], want[:window])
+	if skipped < 0 {
+		return match{}
+	}
+	return match{commonPrefix(want, source[skipped:]), m.follows + skipped}
 }
 
 // prefer takes another source if it is longer by more than its address costs.

@@ -8,6 +8,9 @@ const Size = 4096
 // Page is the contents of one page. Once shared, a page is never changed.
 type Page = [Size]byte
 
+// Blank is a page of zeros that anyone may share. Deleting rows leaves many.
+var Blank = new(Page)
+
 // Source is a database at one moment. Pages are numbered from 0.
 type Source interface {
 	// Count is the number of pages.
@@ -20,6 +23,12 @@ type Source interface {
 type Lender interface {
 	// Lend returns page n, which must be below Count, or nil if it has to be read.
 	Lend(n uint32) *Page
+}
+
+// RunReader is a Source that never changes, and can read several pages for about the price of one.
+type RunReader interface {
+	// ReadRun fills some of dst with the pages from first on, and returns how many. It leaves any trouble for Read to report.
+	ReadRun(first uint32, dst []Page) int
 }
 
 // Borrow returns page n if src will lend it, and otherwise nil.
@@ -44,13 +53,13 @@ func (c *Changes) Absorb(later Changes) {
 		for n, page := range c.Pages {
 			if n >= later.Count {
 				delete(c.Pages, n)
-				pagePool.Put(page)
+				recycle(page)
 			}
 		}
 	}
 	for n, page := range later.Pages {
 		if old := c.Pages[n]; old != nil {
-			pagePool.Put(old)
+			recycle(old)
 		}
 		c.Pages[n] = page
 	}

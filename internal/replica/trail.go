@@ -17,9 +17,14 @@ import (
 // maxLeapPages bounds the work of making a leap. A run that changes more gains little from merging.
 const maxLeapPages = 4096
 
+// minBulkBytes is more than the entries that change a few pages again and again add up to.
+const minBulkBytes = 1 << 20
+
 // Trail collects what changes after one state, for a leap from there. Close it.
 type Trail struct {
 	from Snapshot
+	// logBytes is the size of the log at the start.
+	logBytes uint64
 	// These are guarded by the replica's lock.
 	pages  map[uint32]struct{}
 	tables map[string]struct{}
@@ -42,7 +47,7 @@ func (r *Replica) Trail(index uint64) *Trail {
 
 // startTrail takes over a snapshot of the head. The caller holds r.mu.
 func (r *Replica) startTrail(head Snapshot) *Trail {
-	t := &Trail{from: head, pages: map[uint32]struct{}{}, tables: map[string]struct{}{}}
+	t := &Trail{from: head, logBytes: r.log.State().GetBytes(), pages: map[uint32]struct{}{}, tables: map[string]struct{}{}}
 	r.trails = append(r.trails, t)
 	return t
 }
@@ -81,7 +86,9 @@ func (t *Trail) Leap(encoder *pages.Encoder, known *State) (*raftpb.Entry, *Trai
 	numbers, tables, next := slices.Collect(maps.Keys(t.pages)), slices.Sorted(maps.Keys(t.tables)), r.startTrail(head)
 	r.mu.Unlock()
 	sameShape := head.lineage == from.lineage && head.Roster == from.Roster && head.Config == from.Config && head.Roster == known.Roster
-	if sameShape && len(numbers) <= maxLeapPages {
+	// Entries that are mostly new bytes, as a large write's are, would only be merged into one that is as large as all.
+	isBulk := next.logBytes > t.logBytes+max(uint64(len(numbers))*pages.Size/2, minBulkBytes)
+	if sameShape && len(numbers) <= maxLeapPages && !isBulk {
 		if delta, ok := difference(encoder, from, head, numbers); ok {
 			batch := &wire.Batch{
 				Before: uint64(from.Checksum), After: uint64(head.Checksum), Commits: head.Position - from.Position,

@@ -27,6 +27,7 @@ const (
 // habits is when a replica last woke, was last seen to be in use, and last rested. All but woke belong to tidy.
 type habits struct {
 	woke             atomic.Int64 // in Unix nanoseconds
+	heavy            atomic.Bool
 	lastUsed, rested time.Time
 }
 
@@ -39,8 +40,16 @@ func (r *Replica) touch() {
 	}
 }
 
+// Lighten has the replica save its pages if it holds many, since a large write is about to need the memory.
+func (r *Replica) Lighten() {
+	if r.pages.Dirty() > checkpointBytes/3 {
+		r.heavy.Store(true)
+		r.upkeep.Kick()
+	}
+}
+
 func (r *Replica) checkpointDue() bool {
-	return r.pages.Dirty() > checkpointBytes || r.State().Index > r.checkpointed.Load()+checkpointEntries
+	return r.heavy.Load() || r.pages.Dirty() > checkpointBytes || r.State().Index > r.checkpointed.Load()+checkpointEntries
 }
 
 func (r *Replica) tidy() {
@@ -90,6 +99,7 @@ func (r *Replica) rest() {
 }
 
 func (r *Replica) checkpoint() error {
+	defer r.heavy.Store(false)
 	if state := r.State(); state.Damaged || state.Diverged {
 		return nil
 	} else if state.Index == r.checkpointed.Load() {

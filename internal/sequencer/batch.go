@@ -48,7 +48,8 @@ type batch struct {
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
-	lastRun     *wire.Transaction
+	// lastTried is the digest of its last program that had a trial. No other can be large.
+	lastTried   uint64
 	verdicts    map[ids.Device]*wire.Verdicts
 	count       int
 	answerBytes int
@@ -182,7 +183,7 @@ func (h *head) propose(b *batch) {
 		entry.Tables, h.named = tables, tables
 	}
 	if errors.Is(err, pages.ErrTooLarge) {
-		h.Oversized.last.Store(digest(b.lastRun))
+		h.Oversized.last.Store(b.lastTried)
 	}
 	var index uint64
 	if err == nil && h.ctx.Err() == nil {

@@ -256,7 +256,6 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if err := errors.Join(h.sweepStages(j), h.sweepResults()); err != nil {
 		return nil, err
 	}
-	h.open.lastRun = j.tx
 	if j.tried != nil {
 		return h.runTried(j, env)
 	}

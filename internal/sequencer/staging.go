@@ -18,7 +18,7 @@ const (
 	// chunkDelay longer. That is then about the most that it adds to the wait of the commits behind it.
 	chunkDelay = 40 * time.Millisecond
 	// The first is small, to time the empty path. No delay keeps a later one below what any write may put in its entry.
-	firstChunk, minChunk, maxChunk = 16 << 10, inlineShared, 1 << 20
+	firstChunk, minChunk, maxChunk = 16 << 10, inlineShared, 512 << 10
 
 	// Chunks have the rows with negative ids in the table of sessions, so that no strand's schema has to change.
 	insertChunk  = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
@@ -102,6 +102,7 @@ func (h *head) stageChunk(st *stage) (bool, error) {
 		select {
 		case <-landed:
 			st.committed(time.Since(began))
+			h.Replica.Lighten()
 		case <-h.ctx.Done():
 		}
 	})

@@ -168,7 +168,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 			return nil, err
 		}
 	}
-	env.Seed = j.tried.seed
+	env.Seed, h.open.lastTried = j.tried.seed, digest(j.tx)
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
 	if outcome.OutOfPages && cramped {
 		return h.refuseForRoom(j)

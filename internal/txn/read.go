@@ -103,11 +103,14 @@ func (r *Reader) reading(ctx context.Context, reader ids.Device, level Level) (*
 // Show returns the replica's present state once it is safe on disk. Only a fresh read insists on that very state.
 func (r *Reader) Show(ctx context.Context, level Level) (replica.Snapshot, error) {
 	index, wait := r.Replica.State().Index, courier.GiveUpAfter
-	if level != Fresh {
-		wait = max(OwnWritesWait-r.Device.Disk.Stalled(), 0)
+	if r.Replica.SafeIndex() < index { // most reads need no timer
+		if level != Fresh {
+			wait = max(OwnWritesWait-r.Device.Disk.Stalled(), 0)
+		}
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, wait)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
 	snapshot, err := r.Replica.Show(ctx, index)
 	if err == nil && level == Fresh && snapshot.Index < index {
 		snapshot.Release()
