@@ -102,6 +102,8 @@ type Outbox struct {
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
 	failures int      // in a row
+	// strayParts says that the next ordinal may have the parts of a program whose entry never followed.
+	strayParts bool
 	// committed holds the ordinals of the queued writes that have committed, in order, but for those being rechecked.
 	committed []uint64
 	// unconfirmed says that the leader is to be asked whether the strand still has the last of those.
@@ -157,13 +159,19 @@ func Open(options Options) (*Outbox, error) {
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
-	return o, o.each(func(ordinal uint64, w *wire.QueuedWrite) {
+	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		if o.ordinal = ordinal; awaitsVerdict(w) {
 			o.waiting = append(o.waiting, ordinal)
 		} else if isCommittedInOrder(w) {
 			o.committed, o.unconfirmed = append(o.committed, ordinal), w.GetVerdict().GetPosition() > o.Applied
 		}
 	})
+	if err != nil {
+		return o, err
+	}
+	stray, err := o.Disk.Get(storeKey(o.Strand, byPart, o.ordinal+1, 0))
+	o.strayParts = stray != nil
+	return o, err
 }
 
 // Close stops sending. Only Settle may change the outbox afterwards, and only until another opens the same records.
@@ -289,15 +297,30 @@ func (o *Outbox) enqueue(tx *wire.Transaction) (_ ID, err error) {
 // it never does.
 func (o *Outbox) Settle(id ID) error {
 	o.mu.Lock()
+	err := o.insertDoubt(id) // which reads nothing, so that only a disk that takes no writes can fail it
+	o.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return o.announce()
+}
+
+// settleUnrecorded is Settle for a transaction that the outbox may have after all.
+func (o *Outbox) settleUnrecorded(id ID) error {
+	o.mu.Lock()
 	_, known, err := o.lookUp(storeKey(o.Strand, byID, id.Incarnation, id.Sequence))
-	if known == nil && err == nil {
-		err = o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
+	if known == nil && err == nil && o.ctx.Err() == nil {
+		err = o.insertDoubt(id)
 	}
 	o.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	return o.announce()
+}
+
+func (o *Outbox) insertDoubt(id ID) error {
+	return o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
 }
 
 func (o *Outbox) insert(w *wire.QueuedWrite) error {
@@ -313,7 +336,7 @@ func (o *Outbox) insert(w *wire.QueuedWrite) error {
 	if err := batch.Commit(false); err != nil {
 		return err
 	}
-	o.ordinal, o.waiting = ordinal, append(o.waiting, ordinal)
+	o.ordinal, o.waiting, o.strayParts = ordinal, append(o.waiting, ordinal), false
 	return nil
 }
 

@@ -16,9 +16,7 @@ const partBytes = 128 << 10
 
 // storeParts moves a large program out of a new entry. Until the entry follows, nothing refers to the parts.
 func (o *Outbox) storeParts(ordinal uint64, w *wire.QueuedWrite) error {
-	if stray, err := o.Disk.Get(storeKey(o.Strand, byPart, ordinal, 0)); err != nil {
-		return err
-	} else if stray != nil { // a crash came before their entry
+	if o.strayParts {
 		batch := o.Disk.NewBatch()
 		o.deleteParts(ordinal, batch)
 		if err := batch.Commit(false); err != nil {
@@ -31,6 +29,7 @@ func (o *Outbox) storeParts(ordinal uint64, w *wire.QueuedWrite) error {
 	}
 	w.Transaction.Program, w.ProgramBytes, w.ProgramHash = nil, uint32(len(program)), xxh3.Hash(program)
 	number := uint64(0)
+	o.strayParts = true
 	for part := range slices.Chunk(program, partBytes) {
 		batch := o.Disk.NewBatch()
 		batch.Set(storeKey(o.Strand, byPart, ordinal, number), part)

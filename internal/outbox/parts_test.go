@@ -26,7 +26,10 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 	for number := range uint64(9) { // as a crash would leave them
 		change(storeKey(o.Strand, byPart, 1, number), []byte("stray"))
 	}
+	o.Close()
 	o.Courier = courier.New(courier.Options{})
+	o, _ = Open(o.Options)
+	defer o.Close()
 	id, err := o.Add(program, "k", time.Time{})
 	if again, _ := o.Add(program, "k", time.Time{}); err != nil || again != id || o.countParts() != 4 {
 		t.Fatalf("it was queued as %s and %s, in %d parts: %v", id, again, o.countParts(), err)

@@ -37,8 +37,8 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 
 // Await returns a write once it has its verdict. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
-	if doubt, ok := parseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) && o.ctx.Err() == nil {
-		if err := o.Settle(doubt); err != nil {
+	if doubt, ok := parseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) {
+		if err := o.settleUnrecorded(doubt); err != nil {
 			return Write{}, err
 		}
 	}
