@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -44,6 +46,25 @@ func TestANewMemberIsGivenNoLogFromBeforeItJoined(t *testing.T) {
 		}
 		if reply := fetch(voter.mustExec(increment).Index - 1); len(reply.GetPiece().GetData()) == 0 {
 			c.Fatal("for a later entry, catch-up gave", reply)
+		}
+	})
+}
+
+func TestANewMemberFindsNoDeletedRowAmongStoredResults(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		const secret = "a secret that was deleted"
+		voter := c.devices[0]
+		voter.mustExec("INSERT INTO t VALUES(1, 'a secret' || ' that was deleted' || hex(zeroblob(200000)))")
+		voter.mustExec("DELETE FROM t WHERE n = 1 RETURNING pad")
+		time.Sleep(2 * time.Hour)
+		reading, err := c.join("read").strand().Read(c.Context(), strand.Fresh)
+		c.must(err)
+		defer reading.Release()
+		var page pages.Page
+		for n := range reading.Snapshot.Count() {
+			if c.must(reading.Snapshot.Read(n, &page)); bytes.Contains(page[:], []byte(secret)) {
+				c.Fatalf("page %d holds it", n)
+			}
 		}
 	})
 }

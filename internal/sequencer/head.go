@@ -148,6 +148,9 @@ func (h *head) judge(j *job) error {
 	if j.tx.GetOp() != nil && !j.tx.GetCancel() && roster.IsRedeem(j.tx.GetOp()) {
 		// A stranger may leave no trace, and redeeming twice from one device does no harm.
 		verdict, err := h.runOp(j)
+		if err == nil && verdict.GetFailure() == nil {
+			err = h.sweepForJoiner(j)
+		}
 		return h.answer(j, verdict, err)
 	}
 	session, err := h.memory.load(sessionName{device: j.from, incarnation: j.submit.GetIncarnation()})
@@ -253,7 +256,10 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if h.Oversized.holds(j.tx) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
-	if err := errors.Join(h.sweepStages(j), h.sweepResults()); err != nil {
+	if _, err := h.sweepResults(largeResultLife); err != nil {
+		return nil, err
+	}
+	if err := h.sweepStages(j); err != nil {
 		return nil, err
 	}
 	if j.tried != nil {

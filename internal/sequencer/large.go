@@ -2,12 +2,14 @@ package sequencer
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Results that are too large for a log entry commit with their write, as rows of a private table, so that any leader can
@@ -17,6 +19,8 @@ const (
 	// They are kept for largeResultLife, or until newer ones bring them all over maxLargeResultBytes.
 	largeResultLife     = time.Hour
 	maxLargeResultBytes = 128 << 20
+	// awaitedFor is longer than a call goes on asking for them, and than the command line goes on repeating it.
+	awaitedFor = 2 * timing.Call
 
 	// A result's rows are in the table of sessions, below the staged chunks, in the order of positions.
 	// Each one's name is its id and the time of its commit.
@@ -74,22 +78,32 @@ func (m *memory) storedResults(position uint64) (results []byte, err error) {
 	return results, nil
 }
 
-// sweepResults deletes the oldest row if its time has come. One for each program keeps batches small.
-func (h *head) sweepResults() error {
+// sweepForJoiner keeps a new device from copying the results of calls that have ended, which may hold deleted rows,
+// and the bytes of writes that will never run.
+func (h *head) sweepForJoiner(j *job) error {
+	for {
+		if deleted, err := h.sweepResults(awaitedFor); err != nil || !deleted {
+			return errors.Join(err, h.sweepStages(j))
+		}
+	}
+}
+
+// sweepResults deletes the oldest row if it has outlived life. One for each program keeps batches small.
+func (h *head) sweepResults(life time.Duration) (deleted bool, _ error) {
 	l := &h.large
 	if !l.counted {
 		row, err := h.memory.row(`SELECT min(id), name, sum(length(state)) FROM strand_private_sessions WHERE id < ?`, int64(lastResultRow))
 		if err != nil {
-			return err
+			return false, err
 		}
 		*l = largeResults{counted: true, oldest: column[int64](row, 0), bytes: column[int64](row, 2)}
 		if name := column[[]byte](row, 1); len(name) == 16 {
 			l.oldestAt = time.Unix(int64(binary.BigEndian.Uint64(name[8:])), 0)
 		}
 	}
-	if l.bytes == 0 || l.bytes <= maxLargeResultBytes && h.open.now.Sub(l.oldestAt) < largeResultLife {
-		return nil
+	if l.bytes == 0 || l.bytes <= maxLargeResultBytes && h.open.now.Sub(l.oldestAt) < life {
+		return false, nil
 	}
 	l.counted = false
-	return h.deleteRows(l.oldest, l.oldest)
+	return true, h.deleteRows(l.oldest, l.oldest)
 }
