@@ -52,7 +52,7 @@ func TestOnlyABusyHostGathersMuchGarbage(t *testing.T) {
 	}
 }
 
-var sink []byte //nolint:unused // it keeps allocations on the heap
+var sink []byte // it keeps allocations on the heap
 
 func TestLargeBuffersAreToldFromSmallObjects(t *testing.T) {
 	for size, want := range map[int]bool{4 << 10: false, 512 << 10: true} {

@@ -1,11 +1,9 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -18,7 +16,7 @@ const maxScratchMemory = 16 << 20
 type scratchFile struct {
 	private
 	owner  *file
-	memory []byte
+	memory blocks
 	disk   *os.File // nil while memory holds the contents
 	dir    string   // where that is
 	size   int64
@@ -32,10 +30,7 @@ func (s *scratchFile) ReadAt(p []byte, off int64) (int, error) {
 		}
 		return n, err
 	}
-	if n := copy(p, s.memory[min(off, s.size):]); n < len(p) {
-		return n, io.EOF
-	}
-	return len(p), nil
+	return io.NewSectionReader(s.memory, 0, s.size).ReadAt(p, off)
 }
 
 func (s *scratchFile) WriteAt(p []byte, off int64) (int, error) {
@@ -43,7 +38,8 @@ func (s *scratchFile) WriteAt(p []byte, off int64) (int, error) {
 		return 0, s.owner.refuse(err)
 	}
 	if s.disk == nil {
-		return copy(s.memory[off:], p), nil
+		s.memory.write(p, off)
+		return len(p), nil
 	}
 	n, err := s.disk.WriteAt(p, off)
 	if err != nil && s.moveTo(s.owner.spareDir, s.disk) == nil {
@@ -68,19 +64,17 @@ func (s *scratchFile) grow(size int64) error {
 		return nil
 	case size > maxScratchMemory || s.owner.scratchBytes > 4*maxScratchMemory:
 		return s.moveToDisk()
-	case int(size) > cap(s.memory):
-		s.memory = slices.Grow(s.memory, int(size))
 	}
-	s.memory = s.memory[:size]
+	s.memory.grow(size)
 	return nil
 }
 
 func (s *scratchFile) moveToDisk() error {
-	err := s.moveTo(os.TempDir(), bytes.NewReader(s.memory))
-	if err != nil && s.moveTo(s.owner.spareDir, bytes.NewReader(s.memory)) != nil {
+	err := s.moveTo(os.TempDir(), s.memory)
+	if err != nil && s.moveTo(s.owner.spareDir, s.memory) != nil {
 		return errScratch(err)
 	}
-	s.memory = nil
+	s.memory.empty()
 	return nil
 }
 
@@ -131,6 +125,7 @@ func (s *scratchFile) Size() (int64, error) { return s.size, nil }
 func (s *scratchFile) Close() error {
 	discard(s.disk)
 	s.owner.scratchBytes -= s.size
-	s.memory, s.disk, s.dir, s.size = reuse(s.memory), nil, "", 0
+	s.memory.empty()
+	s.disk, s.dir, s.size = nil, "", 0
 	return nil
 }

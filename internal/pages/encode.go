@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ const (
 	compressFrom = 1024
 	// keepPages bounds the scratch space that outlives one large delta.
 	keepPages = 1024
+	maxShares = 4
 )
 
 // Encoder makes deltas. The zero value is ready to use. Scratch space is pooled across the process,
@@ -24,7 +26,7 @@ var encodings = sync.Pool{New: func() any { return new(encoding) }}
 type encoding struct {
 	numbers []uint32
 	fresh   []*Page
-	read    copies
+	shares  []share
 	matcher matcher
 	body    body
 }
@@ -116,26 +118,56 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 	if err != nil {
 		return 0, err
 	}
-	e.numbers = written[:0]
-	for _, n := range written {
-		page := c.Pages[n]
-		if page == nil {
-			page = &zero
+	old := slices.Grow(e.matcher.old, len(written))[:len(written)]
+	shares := e.share(len(written))
+	compare := func(s *share) {
+		for i := s.from; i < s.to && s.err == nil; i++ {
+			n := written[i]
+			page := cmp.Or(c.Pages[n], &zero)
+			if old[i], s.err = s.read.load(base, n); s.err != nil || old[i] != &zero && *old[i] == *page {
+				old[i] = nil
+			} else {
+				s.sum = s.sum.replace(n, old[i], page)
+			}
 		}
-		old, err := e.read.load(base, n)
-		if err != nil {
-			return 0, err
-		}
-		if old != &zero && *old == *page {
-			continue
-		}
-		if len(e.numbers) == MaxChanged {
-			return 0, ErrTooLarge
-		}
-		e.numbers, e.matcher.old, e.fresh = append(e.numbers, n), append(e.matcher.old, old), append(e.fresh, page)
-		sum = sum.replace(n, old, page)
 	}
-	return sum, nil
+	var others sync.WaitGroup
+	for i := range shares[1:] {
+		others.Go(func() { compare(&shares[i+1]) })
+	}
+	compare(&shares[0])
+	others.Wait()
+	for _, s := range shares {
+		sum, err = sum+s.sum, cmp.Or(err, s.err)
+	}
+	e.numbers, e.matcher.old = written[:0], old[:0]
+	for i, n := range written {
+		if old[i] != nil {
+			e.numbers, e.matcher.old, e.fresh = append(e.numbers, n), append(e.matcher.old, old[i]), append(e.fresh, cmp.Or(c.Pages[n], &zero))
+		}
+	}
+	if clear(old[len(e.numbers):]); err == nil && len(e.numbers) > MaxChanged {
+		err = ErrTooLarge
+	}
+	return sum, err
+}
+
+// share is the part of the written pages that one goroutine compares with their old versions.
+type share struct {
+	from, to int
+	read     copies
+	sum      Checksum
+	err      error
+}
+
+// share divides the work on a large delta. Every later commit waits for it, so there are cores to spare.
+func (e *encoding) share(count int) []share {
+	e.shares = e.shares[:0]
+	parts := min(1+count/keepPages, maxShares)
+	for i := range parts {
+		e.shares = append(e.shares, share{from: count * i / parts, to: count * (i + 1) / parts})
+	}
+	return e.shares
 }
 
 // writtenPages appends, in order, the pages that c writes or adds to a database of count pages.
@@ -160,7 +192,9 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 
 func (e *encoding) recycle() {
 	large := len(e.numbers) > keepPages
-	e.read.recycle()
+	for i := range e.shares {
+		e.shares[i].read.recycle()
+	}
 	clear(e.matcher.old)
 	clear(e.fresh)
 	e.numbers, e.matcher.old, e.fresh = e.numbers[:0], e.matcher.old[:0], e.fresh[:0]

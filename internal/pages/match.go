@@ -13,7 +13,7 @@ const (
 	longCopy = 48
 	// The index holds the window bytes at every stride-th offset of a rewritten page. The stride widens for a delta
 	// with more than denseWindows of them, whose copies are long, and whose encoding holds up the batches behind it.
-	window, minStride, maxStride = 8, 4, 32
+	window, minStride, maxStride = 8, 4, 64
 	denseWindows                 = 1 << 18
 	maxIndexBits                 = 22
 	// followsWithin is more than the headers and lengths that come between two runs of moved bytes.
@@ -44,7 +44,9 @@ func (m *matcher) spell(b *body, fresh []*Page) error {
 	m.edits, m.ends, m.follows = m.edits[:0], m.ends[:0], 0
 	var rewritten, emptied []int
 	for i, page := range fresh {
-		if edits, ok := m.spellPage(m.edits, i, page, false); ok {
+		if len(fresh) > keepPages && isUnlike(page, m.old[i]) {
+			rewritten = append(rewritten, i)
+		} else if edits, ok := m.spellPage(m.edits, i, page, false); ok {
 			if m.edits = edits; *page == zero {
 				emptied = append(emptied, i) // what it held may have moved to another
 			}
@@ -71,6 +73,16 @@ func (m *matcher) spell(b *body, fresh []*Page) error {
 		}
 	}
 	return nil
+}
+
+// isUnlike reports whether a few samples of a page all differ from its old version, and from zeros.
+func isUnlike(page, old *Page) bool {
+	for at := Size / 16; at < Size; at += Size / 8 {
+		if sample := binary.LittleEndian.Uint64(page[at:]); sample == 0 || sample == binary.LittleEndian.Uint64(old[at:]) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *matcher) buildIndex(rewritten []int) {

@@ -11,7 +11,7 @@ type Page = [Size]byte
 // Blank is a page of zeros that anyone may share. Deleting rows leaves many.
 var Blank = new(Page)
 
-// Source is a database at one moment. Pages are numbered from 0.
+// Source is a database at one moment. Pages are numbered from 0. [Encoder.Encode] may read it from several goroutines.
 type Source interface {
 	// Count is the number of pages.
 	Count() uint32
