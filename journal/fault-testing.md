@@ -246,3 +246,34 @@ fails the old rule both ways, as a false alarm and as a missed leak. A second re
 
 One change to the product followed e61fd30, to a tie between bulk transfers, and no long run has it.
 Seeds 500,001 to 504,000 of the simulation passed at 4f04356.
+
+## Side strands
+
+A restore, a false recovery and a full quota each break the one ledger that is the checker's witness, or need other nodes than the busy strand has. So each gets a small strand of its own,
+on new processes in the same network. It is a second `cluster` over the same site, so the ordinary kills, pauses, power cuts and cuts work on it unchanged, and it shares the relays and their faults.
+
+| How to judge a restore among payments | Why not, or why |
+|---|---|
+| Stop the load around it | It would never race a commit, which is where it can go wrong |
+| Keep a second ledger that the restore leaves alone | It leaves nothing alone |
+| Read the ledger just before it | "Just before" is a position that no client can choose |
+| **Race it only with requests whose replies have positions, and drop those that are below its own** | A payment that survived wrongly is then a row that nobody asked for, and one that was lost wrongly is a lost commit. Keyed payments are repeated until answered, so each has a position |
+
+These faults take 20 to 60 s. At first they shared the lock that lets one fault be alone, as `recover-again` did. A waiting writer blocks new readers, so every lane then stood still behind them:
+one run of 18 minutes had 323 faults. They now take no lock.
+
+Every other check accepts `no_quorum` or `catching_up` at any time, since some fault may explain it. `calm` stops all faults, waits until every node works, and then accepts neither. It found a wrong error in its first run.
+
+## Earlier changes to tests, read again
+
+| Change | Verdict |
+|---|---|
+| `TestOnlySmallMessagesShareASlot` counted slots against the product's own constant | Too loose: one slot, or eight side by side, would have passed. It again demands gaps, and at most two messages a slot |
+| The metered copy grew from 8 to 24 and then 16 MB | The allowance is 8 MiB, so 8 MB was wrong. But 16 would pass twice the allowance. It is now 9 MB |
+| `touched-files` and `drop-copy` excused any failure of a stale read | They now excuse only `catching_up`, or `invalid` with no copy, and nothing after a stop in good order |
+| A restart excused a read's `conflict`, and a conflict with no cause | Neither is excused |
+| `TestBulkYieldsOnUnknownLinks` divides by 0.92, for headers | Sound, since the best case comes to 0.99. But it did move the bound: two cases carry 77 to 78% of the link as payload |
+| `TestQueuedAnswerIsNotTakenForADeadPath` allows a stall | As strict: a stall is now only a probe, and the test forbids a new route, dial or handshake |
+| `TestOnALossyLinkEverythingArrivesOnce` waits 5 s more | Stricter than before: all 600 messages must arrive, where half did |
+| The tests of a relay that forwards nothing accept any reason | They keep their deadlines. No code tells that case from silence any more |
+| `TestNewRelayTakesItsShare` no longer demands a slow move | That spreading went with the old transport. A relay now paces newcomers itself, which `TestStampedeOfHellosAllGetsInAndSparesThoseInside` holds it to |

@@ -25,8 +25,29 @@ and that the record is judged afterwards. Names in the last column are checks, o
 | A replica on an abandoned history stops answering, copies afresh, and lists what was lost* | `recover-again` |
 | Overload ends when its cause does | `sim --pulses`, `overload` |
 
-**Only tests of their own cover these,** with no random faults beside them: going back from a former admin's recovery; `recover` with a recovery key; `restore`; hosts' quotas and eviction;
-relay hints and successors; imports; the stated limits; and a device that lies. Each either breaks the one ledger that the checker relies on, or needs a cast that the rig doesn't have.
+A later reading, of the brief and the whole manual, added these. [Fault testing](fault-testing.md#side-strands) says how they are judged.
+
+| Promise | Under faults |
+|---|---|
+| A restore is one commit: it undoes all before it, keys stay used, and all after it builds on the export | `restore` |
+| A sleeper leaves a former admin's history, reports its rows, and sends its queued writes again, once; the former admin gets nothing new | `ex-admin` |
+| A member can recover with an admin's key, which stays unused | `recover-with-key` |
+| Full hosts refuse growth finally and at once, and an admin's deletion cures it | `full-hosts` |
+| An evicted strand is gone from its host, and can come back | `evict` |
+| A device that one relay bans, or whose relay is over its cap, uses another | `relay-ban`, `relay-cap` |
+| Every strand lists a relay's successor with no admin, and outlives the old one | `relay-successor` |
+| All voters' disks may fill or hang at once | `voters-full-disks`, `voters-hung-disks` |
+| Of two running copies of a whole disk one gives way, even for an only voter | `disk-clone`, `only-voter-clone` |
+| A relay's marks outlast its restart | `unwitnessed-rollback` |
+| A `chown` of a stopped node costs no stale read; an emptied device finds its strands | `touched-files`, `emptied-disk` |
+| Large results are whole, and the same for a repeat | `large-results` |
+| A withdrawn key has committed or never will | `durable`, `refusal_final` |
+| No read conflicts, and a verdict from a backup has its position | `answered`, `stamp` |
+| A node that can use only TCP keeps every promise | One node in five |
+| With nothing wrong, nothing is refused for want of a majority | `calm` |
+
+**Only tests of their own cover these,** with no random faults beside them: relay hints; imports; the stated limits; a restore by differences; queued writes across a rollback that nobody saw;
+an only voter's clock; a flood of idle TCP connections; and a device that lies. Each either breaks the one ledger that the checker relies on, or needs a cast that the rig doesn't have.
 
 ## What it found
 
