@@ -1,8 +1,12 @@
 package catchup
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/ids"
 )
 
 // keepAsking has some receivers, numbered from first, ask for so many pages for as long as they are let.
@@ -48,6 +52,25 @@ func TestACrowdOfMiddlingCopiesIsSoonOver(t *testing.T) {
 		took := w.fetchAll(phones, w.add().commit(smallTransfer+100, 0), time.Minute, func(*device) {})
 		if t.Log(took[len(took)-1]); len(took) < phones || took[phones-1] > 15*time.Second {
 			t.Errorf("%d phones finished, the last after %v", len(took), took[len(took)-1])
+		}
+	})
+}
+
+func TestTransfersThatRunTogetherAreSentToDifferentRelays(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		donor, ways := w.add().commit(smallTransfer+100, 0), make([]atomic.Int32, leastSeats)
+		var fetches sync.WaitGroup
+		for i, phone := range []*device{w.add(), w.add(), w.add()} {
+			fetches.Go(func() {
+				spread := func(_ ids.Device, way int) { ways[i].Store(1 << way) }
+				if _, err := phone.fetch(time.Minute, Options{Trusted: list(donor), Spread: spread}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		fetches.Wait()
+		if all := ways[0].Load() | ways[1].Load() | ways[2].Load(); all != 0b111 {
+			t.Errorf("the transfers took the ways %b", all)
 		}
 	})
 }

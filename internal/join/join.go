@@ -142,7 +142,7 @@ func (j *Joiner) Resume(ctx context.Context) error {
 	if err == nil {
 		err = j.redeem(ctx, l, tried.GetMemberName())
 	}
-	if errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteExpired) || errors.Is(err, failure.InviteInvalid) {
+	if errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteExpired) || errors.Is(err, failure.InviteInvalid) || errors.Is(err, failure.Removed) {
 		j.Logger.Error("the strand could not be joined", "error", err)
 		return j.Remember(func(m *wire.Membership) {
 			if m.GetJoinedAt() == 0 && m.GetLink() == tried.GetLink() { // a caller may have brought a better link meanwhile

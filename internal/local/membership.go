@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -66,6 +67,14 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 	s.Changed()
 	s.Replica.Advanced().Broadcast()
 	return nil
+}
+
+// HeedRemoval records the device's removal if err is the voters' word of it, in answer to a request that was made with
+// the given membership. One that was made before the device had joined may have been told of an earlier removal.
+func (s *Strand) HeedRemoval(asked *wire.Membership, err error) {
+	if asked.GetJoinedAt() != 0 && errors.Is(err, failure.Removed) {
+		s.NoteRemoval()
+	}
 }
 
 // NoteRemoval records that the device's removal has committed.

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -93,7 +92,7 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 	if c.Removed() {
 		return nil, answered, local.ErrRemoved
 	}
-	began := time.Now()
+	began, membership := time.Now(), c.Membership()
 	if err := c.Courier.Find(ctx); err != nil {
 		return nil, answered, err
 	}
@@ -110,9 +109,7 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 	leader := c.Courier.Leader()
 	others := slices.DeleteFunc(c.Sources(false), func(d ids.Device) bool { return d == leader })
 	reply, answered, err := c.ask(ctx, call, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
-	if errors.Is(err, failure.Removed) { // the voter has said so of a fresh state
-		c.NoteRemoval()
-	}
+	c.HeedRemoval(membership, err) // the voter speaks of a fresh state
 	return reply, answered, err
 }
 

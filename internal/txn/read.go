@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -150,7 +149,7 @@ func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
 		return 0, local.ErrRemoved
 	}
 	r.feed.Need(0)
-	before, own := r.Replica.State(), r.Own.Acknowledged()
+	before, own, membership := r.Replica.State(), r.Own.Acknowledged(), r.Membership()
 	claim, err := r.Courier.ReadIndex(ctx)
 	index := claim.GetIndex()
 	if err == nil {
@@ -160,9 +159,7 @@ func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
 			r.outbox.Confirm()
 		}
 	}
-	if errors.Is(err, failure.Removed) {
-		r.NoteRemoval()
-	}
+	r.HeedRemoval(membership, err)
 	return index, err
 }
 

@@ -178,7 +178,7 @@ func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
 	s.direct.release(id)
 	switch why := answer.Verdict.GetFailure(); {
 	case why.Is(failure.Removed):
-		s.NoteRemoval()
+		s.HeedRemoval(s.Membership(), why.Err()) // until it has joined, a device sends only its redemption
 	case answer.Verdict != nil:
 		s.feed.Wrote(answer.Index)
 		if why == nil {
