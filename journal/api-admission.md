@@ -33,6 +33,46 @@ gave only 33% and 27% there, and it was never measured on a quiet machine, so it
 Its payers hang up after 2 s, and a request that waited in the kernel's backlog is still run after its caller has gone.
 The next thing to try is a refusal written by the listener, before package http has seen the request.
 
+## A gate before package http
+
+**Two wrong answers** came of the design above. It took one connection a round, so the rest waited in the kernel's backlog. A client whose dial timed out there said that no node was running, which the lab counted as `internal`.
+And a request that did get out of the backlog was committed though its client had closed the connection seconds before: package http notices that only in the background. Every connection is now taken at once,
+and a peek at the socket precedes every start.
+
+The gate reads a request's head itself, and refuses with a reply made in advance. Strands have a line each. A key that comes back before its time gets no place in one, or two thirds of those served would be repeats that are already late.
+
+These are single runs of `strandlab overload --bottlenecks device --capacity 1800`, with pulses of 6 to 10 s. Each row adds to the last.
+
+| Version | Goodput at 2 and 10 times | The quiet strand | Memory | Recovery |
+|---|---|--:|--:|---|
+| Before, with its own capacity | 44%, 16% | | 1.5 | Over 15 s |
+| The gate, with 4 refusals for each start (b779301) | 24%, 12% | 40% | 1.4 | Over 15 s |
+| New connections displace starts, dead ones are closed unread, no keepalive, 8 refusals for each start | 29%, 17% | 99% | 2.4 | 4 to 5 s |
+| No goroutine for a request that waits, and refusals when they are due: with 6 more for each start | 38%, 33% | 96% | 2.1 | 5 s |
+| The same, with 2 more | 36%, 36% | 99% | 2.0 | Over 6 s |
+| The same, with a third of one | 16%, 8% | 55% | 1.6 | Over 8 s |
+
+The second row collapsed through its backlog. It took 2,000 connections a second from a queue of 4,096, so each was 2 s old, and four starts in five went to clients that had left.
+The last shows that leaving refusals to the last moment doesn't pay: some then come too late, and each of those costs a connection.
+
+**The targets can't be met against this client.** A program that does nothing else measured, on 4,000 loopback connections of the same machine:
+
+| | Processor time |
+|---|--:|
+| Reading a request | 4 to 5 µs |
+| Writing a reply | 16 to 22 µs |
+| Taking a connection with Go's default keepalive, and closing it | 54 and 19 µs |
+| A whole payment, in the node | 140 to 160 µs |
+
+We had expected a write to take 5. So the three refusals of one impatient payer cost half as much as serving it. At twice the capacity, refusing everyone would take the whole core, and at ten times five cores.
+The lab's 8,000 payments in flight must each be answered within 2 s, or they come back as new connections, and that alone is 40% of the core.
+
+| Other option | Why not |
+|---|---|
+| Leave the excess in the kernel, and serve the open connections | It costs nothing, but nearly half of those served are repeats, so goodput is about 55% by arithmetic. Nobody is told anything, and a quiet strand or `status` is locked out alike |
+| Stop listening, so that the kernel refuses | Free and prompt. But to every client it says that no node is running |
+| Have our own HTTP client hold back when it is refused | It would meet every target, and help only the lab: applications use libSQL's clients, or embed the node, where the window does just this |
+
 ## Idle connections
 
 Closing the longest idle from 8,192 open was wrong: under overload a connection that has a request waiting still looks idle, and up to 40,000 requests in 4 s were cut off. They are now closed only within 64 of the limit.

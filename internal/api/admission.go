@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/heap"
 	"errors"
 	"os"
 	"runtime"
@@ -14,13 +15,19 @@ const (
 	startsPerCore = 48
 	// maxWait is how long a request may wait to start before it is refused.
 	maxWait = 200 * time.Millisecond
-	// Even a refusal costs two system calls, so a flood could take all the time just by being refused.
-	// A round therefore answers only so many, and a client that keeps on sending waits ever longer to be told.
-	refusalsPerCore = 4 * startsPerCore
+	// Even a refusal costs a sixth of a payment, so a flood could take all the time just by being refused. A round gives
+	// refusalsPerCore, and refusalsPerStart more for each start that it can spare. Beyond those it gives only the ones that
+	// are due, so a client that keeps on sending waits ever longer to be told.
+	refusalsPerCore, refusalsPerStart = 4 * startsPerCore, 4
+	// usualPatience is how long a client that names no timeout, or a longer one, is taken to wait.
+	usualPatience = 5 * time.Second
+	// Taking connectionsPerStart connections displaces one start, down to leastStarts on each core. A connection that
+	// waits in the kernel until its client gives up is as dear, comes back as another, and might be a quiet strand's.
+	connectionsPerStart, leastStarts = 2, startsPerCore / 8
 	// longLine is how many requests may wait on each core before the gate takes connections back.
 	longLine = 8 * startsPerCore
 	// rememberedKeys is the size of the table of refused keys, in which a newer one may replace an older.
-	rememberedKeys = 1 << 12
+	rememberedKeys = 1 << 14
 )
 
 // admission starts requests no faster than the processor finishes them, and refuses those that wait too long.
@@ -37,25 +44,49 @@ type admission struct {
 	// cores is as of the last round's end, and started counts the requests since. The byte leaves when half have started.
 	cores, started int
 	inPipe         bool
-	rounds         int
+	// connected counts the connections taken since then.
+	connected int
+	rounds    int
 	// Each strand with requests that have yet to start has a line, and the lines take turns. waiting counts those requests.
 	lines   []*line
 	waiting int
-	// refused are the requests that have yet to be told that they will never start, oldest first.
+	// refused are the requests that have yet to be told that they will never start.
 	// With the lines, it holds at most one request of each connection.
-	refused     []*waiter
+	refused     byDue
 	lastRefusal time.Time
 	// toldAway holds the keys of refused requests, and until when their callers were told to stay away.
 	toldAway *[rememberedKeys]absence
 }
 
-// claim is hashes of the strand that a request names, and of its idempotency key. That is 0 if it has none.
-type claim struct{ strand, key uint64 }
+// claim is what admission goes by.
+type claim struct {
+	// These are hashes of the strand that a request names, and of its idempotency key. That is 0 if it has none.
+	strand, key uint64
+	// patience is how long its client will wait.
+	patience time.Duration
+}
 
 type waiter struct {
-	key      uint64
-	since    time.Time
-	admitted chan bool
+	key uint64
+	// A refusal is due shortly before the client would give up, which would cost a new connection.
+	since, due time.Time
+	// answer is called once, under the lock.
+	answer func(admitted bool)
+}
+
+// byDue is a [heap.Interface].
+type byDue []*waiter
+
+func (h byDue) Len() int           { return len(h) }
+func (h byDue) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
+func (h byDue) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *byDue) Push(w any)        { *h = append(*h, w.(*waiter)) } //nolint:forcetypeassert // it holds nothing else
+
+func (h *byDue) Pop() any {
+	last := len(*h) - 1
+	w := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return w
 }
 
 // line is one strand's waiting requests, oldest first.
@@ -92,39 +123,48 @@ func (a *admission) close() (err error) {
 
 // admit waits until a request may start, and reports false if it is refused.
 func (a *admission) admit(c claim) bool {
-	w := a.arrive(time.Now(), c)
-	return w == nil || <-w.admitted
+	answer := make(chan bool, 1)
+	return a.arrive(time.Now(), c, func(admitted bool) { answer <- admitted }) || <-answer
+}
+
+func (a *admission) noteConnection() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.inPipe {
+		a.connected++
+	}
 }
 
 // isSwamped reports whether a new request is likely to be refused.
 func (a *admission) isSwamped() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.waiting > longLine*a.cores || a.isRefusing(time.Now())
+	return a.waiting > longLine*a.cores || len(a.refused) > 0 || a.isRefusing(time.Now())
 }
 
 func (a *admission) isRefusing(now time.Time) bool { return now.Sub(a.lastRefusal) < maxWait }
 
-// arrive returns nil if a request may start at once.
-func (a *admission) arrive(now time.Time, c claim) *waiter {
+// arrive reports whether a request may start at once. If not, answer is called later, and must not block.
+func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.inPipe || a.started < startsPerCore*a.cores {
+	early := a.isEarly(now, c.key)
+	if !a.inPipe || a.started < startsPerCore*a.cores && (!early || len(a.refused) == 0) {
 		a.started++
 		a.sendByte()
-		return nil
+		return true
 	}
-	w := &waiter{c.key, now, make(chan bool, 1)}
-	if a.isEarly(now, c.key) {
-		a.refused = append(a.refused, w)
-		return w
+	w := &waiter{key: c.key, since: now, due: now.Add(min(c.patience, usualPatience) * 4 / 5), answer: answer}
+	if early {
+		heap.Push(&a.refused, w)
+		return false
 	}
 	i := slices.IndexFunc(a.lines, func(l *line) bool { return l.strand == c.strand })
 	if i < 0 {
 		i, a.lines = len(a.lines), append(a.lines, &line{strand: c.strand})
 	}
 	a.lines[i].waiters, a.waiting = append(a.lines[i].waiters, w), a.waiting+1
-	return w
+	return false
 }
 
 // isEarly reports whether a refused request has come back sooner than it was told to. It gets no place in a line:
@@ -154,7 +194,9 @@ func (a *admission) awaitBytes(pipe *os.File) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, l := range a.lines {
-		a.refused = append(a.refused, l.waiters...)
+		for _, w := range l.waiters {
+			heap.Push(&a.refused, w)
+		}
 	}
 	a.tellRefused(time.Now(), len(a.refused))
 	a.lines, a.waiting, a.inPipe = nil, 0, false
@@ -164,17 +206,18 @@ func (a *admission) endRound(now time.Time, cores int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.cores, a.inPipe, a.rounds = cores, false, a.rounds+1
-	for a.started = 0; a.started < startsPerCore*cores && a.waiting > 0; a.started++ {
-		a.takeTurn(now).admitted <- true
+	a.started, a.connected = min(a.connected/connectionsPerStart, (startsPerCore-leastStarts)*cores), 0
+	for ; a.started < startsPerCore*cores && a.waiting > 0; a.started++ {
+		a.takeTurn(now).answer(true)
 	}
 	a.lines = slices.DeleteFunc(a.lines, func(l *line) bool {
 		for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > maxWait {
-			a.refused, l.waiters = append(a.refused, l.waiters[0]), l.waiters[1:]
-			a.waiting, a.lastRefusal = a.waiting-1, now
+			heap.Push(&a.refused, l.waiters[0])
+			l.waiters, a.waiting, a.lastRefusal = l.waiters[1:], a.waiting-1, now
 		}
 		return len(l.waiters) == 0
 	})
-	a.tellRefused(now, min(len(a.refused), refusalsPerCore*cores))
+	a.tellRefused(now, refusalsPerCore*cores+refusalsPerStart*(startsPerCore*cores-a.started))
 	a.sendByte()
 }
 
@@ -193,14 +236,15 @@ func (a *admission) takeTurn(now time.Time) (w *waiter) {
 	return w
 }
 
-// tellRefused answers the n that have waited longest.
+// tellRefused gives the n refusals that are due first, and any more that are due now.
 func (a *admission) tellRefused(now time.Time, n int) {
-	if n > 0 && a.toldAway == nil {
-		a.toldAway = new([rememberedKeys]absence)
-	}
-	for _, w := range a.refused[:n] {
+	for ; len(a.refused) > 0 && (n > 0 || !now.Before(a.refused[0].due)); n-- {
+		if a.toldAway == nil {
+			a.toldAway = new([rememberedKeys]absence)
+		}
+		w := a.refused[0]
+		heap.Pop(&a.refused)
 		a.toldAway[w.key%rememberedKeys] = absence{w.key, now.Add(comeBackAfter)}
-		w.admitted <- false
+		w.answer(false)
 	}
-	a.refused = a.refused[n:]
 }

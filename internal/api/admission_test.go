@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"os"
@@ -23,10 +24,19 @@ func stalledAdmission(t *testing.T) *admission {
 	return a
 }
 
+// ask makes a request. It returns where the answer will come, or nil if the request may start at once.
+func (a *admission) ask(at time.Time, c claim) chan bool {
+	answer := make(chan bool, 1)
+	if c.patience = cmp.Or(c.patience, usualPatience); a.arrive(at, c, func(admitted bool) { answer <- admitted }) {
+		return nil
+	}
+	return answer
+}
+
 // offer makes n requests at a time, and returns those that have to wait.
-func (a *admission) offer(n int, at time.Time) (waiting []*waiter) {
+func (a *admission) offer(n int, at time.Time) (waiting []chan bool) {
 	for range n {
-		if w := a.arrive(at, claim{}); w != nil {
+		if w := a.ask(at, claim{}); w != nil {
 			waiting = append(waiting, w)
 		}
 	}
@@ -34,11 +44,11 @@ func (a *admission) offer(n int, at time.Time) (waiting []*waiter) {
 }
 
 // told counts the answers that have come since it was last called.
-func told(waiting []*waiter) (admitted, refused int) {
+func told(waiting []chan bool) (admitted, refused int) {
 	for _, w := range waiting {
 		switch {
-		case len(w.admitted) == 0:
-		case <-w.admitted:
+		case len(w) == 0:
+		case <-w:
 			admitted++
 		default:
 			refused++
@@ -74,23 +84,25 @@ func TestAStandingQueueServesTheNewestAndRefusesAtAPace(t *testing.T) {
 	if admitted, _ := told(newest); admitted != startsPerCore {
 		t.Error("only", admitted, "of the newest were admitted")
 	}
+	_, refused := told(old)
 	for _, p := range a.pipes {
 		go a.awaitBytes(p.out)
 	}
-	for _, w := range old[startsPerCore+refusalsPerCore:] {
-		if <-w.admitted {
+	for refused += refusalsPerCore; refused < len(old)-startsPerCore; time.Sleep(time.Millisecond) {
+		admitted, more := told(old)
+		if refused += more; admitted > 0 {
 			t.Fatal("a request was admitted after its time")
 		}
 	}
 	for _, w := range earlier {
-		<-w.admitted
+		<-w
 	}
 }
 
 func TestAQuietStrandIsServedBesideAFlood(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	a.offer(1000, now)
-	quiet := []*waiter{a.arrive(now, claim{strand: 1}), a.arrive(now, claim{strand: 1})}
+	quiet := []chan bool{a.ask(now, claim{strand: 1}), a.ask(now, claim{strand: 1})}
 	a.offer(1000, now)
 	a.endRound(now.Add(2*maxWait), 1)
 	if admitted, _ := told(quiet); admitted != len(quiet) {
@@ -101,17 +113,30 @@ func TestAQuietStrandIsServedBesideAFlood(t *testing.T) {
 func TestACallerThatComesBackEarlyGetsNoPlaceInLine(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	a.offer(2*startsPerCore, now)
-	first := a.arrive(now, claim{key: 7})
+	first := a.ask(now, claim{key: 7})
 	now = now.Add(2 * maxWait)
 	a.endRound(now, 1)
-	early, other := a.arrive(now, claim{key: 7}), a.arrive(now, claim{key: 8})
+	early, other := a.ask(now, claim{key: 7}), a.ask(now, claim{key: 8})
 	a.endRound(now, 1)
 	a.offer(startsPerCore-1, now)
 	now = now.Add(comeBackAfter)
-	punctual := a.arrive(now, claim{key: 7})
+	punctual := a.ask(now, claim{key: 7})
 	a.endRound(now, 1)
-	if <-first.admitted || <-early.admitted || !<-other.admitted || !<-punctual.admitted {
+	if <-first || <-early || !<-other || !<-punctual {
 		t.Error("the first and the early try should be refused, and no other")
+	}
+}
+
+func TestARefusalIsGivenBeforeItsClientWouldGiveUp(t *testing.T) {
+	a, now := stalledAdmission(t), time.Now()
+	a.offer(2000, now)
+	var hurried []chan bool
+	for range 10 * refusalsPerCore {
+		hurried = append(hurried, a.ask(now, claim{patience: time.Second}))
+	}
+	a.endRound(now.Add(900*time.Millisecond), 1)
+	if _, refused := told(hurried); refused != len(hurried) {
+		t.Error("only", refused, "were told")
 	}
 }
 

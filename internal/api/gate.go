@@ -24,7 +24,7 @@ const (
 // gate is the listener that package http serves. It holds each connection until that has a request worth serving.
 //
 // Through package http a refusal costs half as much as a payment, and a connection that waits holds 30 kB. The gate
-// refuses with one read and one write, from a goroutine with a small stack. While admission is turning requests away,
+// refuses with one read and one write, and holds 2 kB. While admission is turning requests away,
 // it also takes connections back from package http between requests.
 type gate struct {
 	net.Listener
@@ -66,9 +66,10 @@ func (g *gate) acceptAll() {
 			}
 			continue
 		}
+		g.admission.noteConnection()
 		s := &socket{Conn: conn, gate: g}
 		g.connections.track(s, http.StateNew)
-		go g.hold(s)
+		go g.hold(s, nil)
 	}
 }
 
@@ -88,46 +89,65 @@ func (g *gate) Close() error {
 	return g.Listener.Close()
 }
 
-// hold answers the requests on a socket that are refused, and hands it to package http at the first that is not.
-func (g *gate) hold(s *socket) {
+// hold takes a socket's next request to admission, after sending the refusal of its last one, if that isn't nil.
+// While a request waits there, its socket has no goroutine.
+func (g *gate) hold(s *socket, refusal []byte) {
 	stop := context.AfterFunc(g.open, s.close)
-	p := g.awaitPassage(s)
-	if !stop() || p == nil {
+	request, gated, err := g.nextRequest(s, refusal)
+	if !stop() || err != nil {
 		s.close()
 		return
 	}
-	_ = s.SetDeadline(time.Time{}) // if it is closed, package http finds that out
-	select {
-	case g.passed <- p:
-	case <-g.open.Done():
-		s.close()
+	arrived, isHrana, size := time.Now(), request.isHrana, request.size
+	answer := func(admitted bool) {
+		if admitted {
+			go g.pass(&passage{socket: s, arrived: arrived, admitted: true})
+		} else {
+			s.unread = slices.Delete(s.unread, 0, size)
+			go g.hold(s, g.refusals.pick(isHrana))
+		}
+	}
+	if !gated || g.admission.arrive(arrived, request.claim, answer) {
+		g.pass(&passage{socket: s, arrived: arrived, admitted: gated})
 	}
 }
 
-// awaitPassage returns nil if the socket fails first.
-func (g *gate) awaitPassage(s *socket) *passage {
-	for {
-		_ = s.SetDeadline(time.Now().Add(idleTimeout)) // if it is closed, the read fails
-		if s.fill(1) != nil {
-			return nil
+// nextRequest reads the start of a request, and all of it if it is one for the gate.
+func (g *gate) nextRequest(s *socket, refusal []byte) (request glance, gated bool, err error) {
+	_ = s.SetDeadline(time.Now().Add(idleTimeout)) // if it is closed, what follows fails
+	if refusal != nil {
+		if _, err := s.Write(refusal); err != nil {
+			return request, false, err
 		}
-		arrived := time.Now()
-		g.connections.track(s, http.StateActive)
-		request, ok := g.recognize(s.unread)
-		if ok && s.fill(request.size) != nil {
-			return nil
-		}
-		if !ok || request.isHrana && mayContinueAStream(s.unread[request.head:request.size]) {
-			return &passage{socket: s, arrived: arrived}
-		}
-		if g.admission.admit(request.claim) {
-			return &passage{socket: s, arrived: arrived, admitted: true}
-		}
-		if _, err := s.Write(g.refusals.pick(request.isHrana)); err != nil {
-			return nil
-		}
-		s.unread = slices.Delete(s.unread, 0, request.size)
 		g.connections.track(s, http.StateIdle)
+	}
+	if err := s.fill(1); err != nil {
+		return request, false, err
+	}
+	g.connections.track(s, http.StateActive)
+	if request, gated = g.recognize(s.unread); !gated {
+		return request, false, nil
+	}
+	if err := s.fill(request.size); err != nil {
+		return request, false, err
+	}
+	// A connection's first request may have waited in the kernel for any time.
+	if !s.used && g.admission.isSwamped() {
+		if request.patience /= 4; hungUp(s.Conn) {
+			return request, false, io.EOF
+		}
+	}
+	s.used = true
+	return request, !request.isHrana || !mayContinueAStream(s.unread[request.head:request.size]), nil
+}
+
+// pass hands a socket to package http.
+func (g *gate) pass(p *passage) {
+	_ = p.SetDeadline(time.Time{}) // if it is closed, package http finds that out
+	select {
+	case g.passed <- p:
+	case <-g.open.Done():
+		p.close()
 	}
 }
 
@@ -153,6 +173,7 @@ type socket struct {
 	gate *gate
 	// unread is what has been taken from the connection, and neither refused nor given to package http.
 	unread []byte
+	used   bool
 	closed sync.Once
 }
 
@@ -215,7 +236,7 @@ func (p *passage) Read(b []byte) (n int, err error) {
 func (p *passage) Close() (err error) {
 	p.ended.Do(func() {
 		if p.returning.Load() {
-			go p.gate.hold(p.socket)
+			go p.gate.hold(p.socket, nil)
 		} else {
 			err = p.socket.Close()
 		}

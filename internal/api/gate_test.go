@@ -224,7 +224,7 @@ func TestASwampedNodeStillTakesConnectionsAndTellsThemWhy(t *testing.T) {
 	c := newCounter(t, stalledAdmission(t))
 	c.start()
 	refuse := c.swamp()
-	c.server.admission.refused = append(c.server.admission.refused, &waiter{admitted: make(chan bool, 1)})
+	c.server.admission.refused = append(c.server.admission.refused, &waiter{answer: func(bool) {}})
 	db, errs := client.New(c.listener.Addr().String(), "t").DB("s", client.Fresh), make(chan error, callers)
 	for range callers {
 		go func() {

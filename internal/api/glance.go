@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/api/jsonapi"
 )
 
 // glance is what the gate needs to know of a request that would start SQL. It is read with no allocation, and
@@ -28,6 +29,7 @@ func glanceAt(request []byte) (g glance, ok bool) {
 		return g, false
 	}
 	length := -1
+	g.patience = usualPatience
 	for {
 		var line []byte
 		if line, rest, ok = bytes.Cut(rest, []byte("\r\n")); !ok || len(line) == 0 {
@@ -49,6 +51,8 @@ func glanceAt(request []byte) (g glance, ok bool) {
 			g.authorization = value
 		case is(name, hrana.KeyHeader):
 			g.key = maphash.Bytes(hashSeed, value)
+		case is(name, jsonapi.TimeoutHeader):
+			g.patience, _ = parseTimeout(string(value)) // a bad one is reported if the request is admitted
 		case is(name, "Transfer-Encoding"), is(name, "Expect"), is(name, "Connection") && !is(value, "keep-alive"):
 			return g, false
 		}

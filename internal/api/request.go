@@ -65,22 +65,33 @@ func withTimeout(r *http.Request) (_ *http.Request, cancel func(), _ error) {
 	if text == "" {
 		return r, func() {}, nil
 	}
-	milliseconds, err := strconv.ParseUint(text, 10, 32)
-	if err != nil || milliseconds == 0 {
+	timeout, ok := parseTimeout(text)
+	if !ok {
 		return r, func() {}, failure.New(failure.Invalid, "the header %s is a whole number of milliseconds above 0, not %.40q", jsonapi.TimeoutHeader, text)
 	}
 	arrived := cmp.Or(passageOf(r).arrived, time.Now())
-	ctx, cancel := context.WithDeadlineCause(r.Context(), arrived.Add(time.Duration(milliseconds)*time.Millisecond), errTimeout)
+	ctx, cancel := context.WithDeadlineCause(r.Context(), arrived.Add(timeout), errTimeout)
 	return r.WithContext(ctx), cancel, nil
+}
+
+func parseTimeout(text string) (timeout time.Duration, ok bool) {
+	milliseconds, err := strconv.ParseUint(text, 10, 32)
+	return time.Duration(milliseconds) * time.Millisecond, err == nil && milliseconds > 0
 }
 
 // admit returns nil once a request may start SQL in a strand, or else an overloaded error.
 func (s *Server) admit(r *http.Request, strand string) error {
-	c := claim{strand: maphash.String(hashSeed, strand)}
+	if passageOf(r).admitted {
+		return nil
+	}
+	c := claim{strand: maphash.String(hashSeed, strand), patience: usualPatience}
+	if deadline, ok := r.Context().Deadline(); ok {
+		c.patience = time.Until(deadline)
+	}
 	if key := r.Header.Get(hrana.KeyHeader); key != "" {
 		c.key = maphash.String(hashSeed, key)
 	}
-	if passageOf(r).admitted || s.admission.admit(c) {
+	if s.admission.admit(c) {
 		return nil
 	}
 	return errSwamped()

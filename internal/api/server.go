@@ -97,6 +97,11 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 // portFile remembers the port that was picked last time, so that applications' URLs outlast a restart.
 const portFile = "api.port"
 
+// listenTCP sets no keepalive, which takes five system calls for each connection. Idle ones are closed anyway.
+func listenTCP(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+}
+
 func listen(c Config) (net.Listener, error) {
 	const loopback = "127.0.0.1"
 	if c.Listen != "" {
@@ -104,11 +109,11 @@ func listen(c Config) (net.Listener, error) {
 		if err != nil {
 			return nil, fmt.Errorf("its address must be HOST:PORT: %w", err)
 		}
-		return net.Listen("tcp", net.JoinHostPort(cmp.Or(host, loopback), port))
+		return listenTCP(net.JoinHostPort(cmp.Or(host, loopback), port))
 	}
 	path := filepath.Join(c.Dir, portFile)
 	if port, err := os.ReadFile(path); err == nil {
-		if listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strings.TrimSpace(string(port)))); err == nil {
+		if listener, err := listenTCP(net.JoinHostPort(loopback, strings.TrimSpace(string(port)))); err == nil {
 			return listener, nil
 		}
 		// Whoever has the port may have been sent the token. Applications need a new URL anyway.
@@ -116,7 +121,7 @@ func listen(c Config) (net.Listener, error) {
 			return nil, err
 		}
 	}
-	listener, err := net.Listen("tcp", loopback+":0")
+	listener, err := listenTCP(loopback + ":0")
 	if err == nil {
 		_ = secretfile.Write(path, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)) // only a convenience
 	}
