@@ -27,6 +27,9 @@ func (t *turn) admit(up hop.Up, p *datagram.Packet) {
 	switch {
 	case up.Kind == hop.KindUp:
 		t.refuse(p, up.Conn, hop.Unknown)
+	case t.shedder != nil && t.shedder.isStale(p.Waited):
+		// What it sent next would go unread. This way it waits, and those that are in can finish.
+		t.refuse(p, up.Conn, hop.Busy)
 	case up.Kind == hop.KindTicket:
 		if identity, ok := t.checker.OpenTicket(up, t.now); ok {
 			t.enter(identity, up, p)

@@ -142,3 +142,28 @@ func TestOnlyTheReceiversWordPutsASenderFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestAFeedThatComesInBurstsIsShedThoughTheSocketEmptiesBetweenThem(t *testing.T) {
+	const burst = 8 * timing.ShedStep
+	s, now := new(shedder), time.Now()
+	for at := time.Duration(0); at <= 2*timing.ShedAfter; at += time.Millisecond {
+		s.observe(now.Add(at), at%burst)
+	}
+	if !s.sheds(hop.Feed, 0, burst) || s.sheds(hop.Live, 0, burst) || s.isStale(burst) {
+		t.Error("the feed should be shed, and nothing else")
+	}
+}
+
+func TestARelayThatIsFarBehindLetsNoDeviceIn(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		v := r.visitor("phone")
+		behind, p := r.startTurn(r.sockets[0]), packetFrom(v.socket.Local(), v.seal(hop.KindHello, v.hello.Credential(v.pass)))
+		behind.shedder, p.Waited = standingQueue(time.Second), time.Second
+		behind.take(p)
+		behind.finish()
+		settle()
+		if !v.wasRefused(hop.Busy) {
+			t.Error("it was not told to wait")
+		}
+	})
+}

@@ -27,16 +27,20 @@ func pairOf(from, to *guest) int {
 type shedder struct {
 	// standing is the shortest wait of the last interval, and least that of this one so far.
 	standing, least time.Duration
-	intervalEnd     time.Time
-	frames          int
-	byPair          [flows]int32
+	// usual is the mean wait of the last interval. This one's waits so far come to total.
+	usual, total time.Duration
+	packets      int
+	intervalEnd  time.Time
+	frames       int
+	byPair       [flows]int32
 }
 
 func (s *shedder) observe(now time.Time, waited time.Duration) {
 	if now.Before(s.intervalEnd) {
-		s.least = min(s.least, waited)
+		s.least, s.total, s.packets = min(s.least, waited), s.total+waited, s.packets+1
 		return
 	}
+	s.usual, s.total, s.packets = s.total/time.Duration(max(s.packets, 1)), waited, 1
 	s.standing, s.least, s.intervalEnd = min(s.least, waited), waited, now.Add(timing.ShedAfter)
 	if s.frames > 0 {
 		s.frames, s.byPair = 0, [flows]int32{}
@@ -50,11 +54,13 @@ func (s *shedder) isStale(waited time.Duration) bool {
 }
 
 func (s *shedder) sheds(class hop.Class, pair int, waited time.Duration) bool {
-	if min(s.standing, waited) <= time.Duration(hop.Classes-class)*timing.ShedStep {
-		return false
-	}
+	allowed := time.Duration(hop.Classes-class) * timing.ShedStep
 	if class > hop.Live {
-		return true
+		// Feeds and bulk come a window at a time, so even a socket that they flood is empty now and then.
+		return min(s.usual, waited) > allowed
+	}
+	if min(s.standing, waited) <= allowed {
+		return false
 	}
 	s.frames++
 	s.byPair[pair]++
