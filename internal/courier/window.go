@@ -136,7 +136,7 @@ func (w *window) goal() time.Duration {
 	leeway := 1 / math.Sqrt(max(min(w.size, float64(w.mostUsed)), 1))
 	times := min(1+8*leeway, 5)
 	if w.strict {
-		times = 1 + 2*leeway
+		times = 2 + leeway
 	}
 	return w.base + max(time.Duration(times*float64(queueTarget)), w.base/2)
 }
