@@ -22,7 +22,7 @@ type Cores struct {
 	mu      sync.Mutex
 	running int
 	waiting []*turn
-	// clock is what the strand last served had had. Nobody saves up credit by staying idle.
+	// clock is what a strand that always wanted a core would have had. Nobody saves up credit by staying idle.
 	clock time.Duration
 }
 
@@ -98,9 +98,11 @@ func (t *turn) release() {
 }
 
 func (t *turn) count() {
-	now := time.Now()
-	t.cores.clock = max(t.cores.clock, t.spent)
-	t.spent, t.since = t.spent+now.Sub(t.since), now
+	c, now := t.cores, time.Now()
+	took := now.Sub(t.since)
+	// The clock also moves by an equal share. If it didn't, a stream of newcomers would all go before a strand that had had any time.
+	c.clock = max(c.clock+took/time.Duration(c.running+len(c.waiting)), t.spent)
+	t.spent, t.since = t.spent+took, now
 }
 
 func (c *Cores) grant() {

@@ -44,3 +44,30 @@ func TestStrandsGetEqualTimeWhateverTheirTransactionsCost(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamOfNewcomersDoesNotStarveAStrandThatHasRun(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const callers, job = 10, 5 * time.Millisecond
+		cores, end := &Cores{Count: 1}, time.Now().Add(2*time.Second)
+		run := func(one *turn) {
+			one.take(t.Context())
+			time.Sleep(job)
+			one.release()
+		}
+		var crowd sync.WaitGroup
+		for range callers {
+			crowd.Go(func() {
+				for time.Now().Before(end) {
+					run(cores.newTurn())
+				}
+			})
+		}
+		for busy := cores.newTurn(); time.Now().Before(end); {
+			began := time.Now()
+			if run(busy); time.Since(began) > 3*callers*job {
+				t.Errorf("it waited %v", time.Since(began))
+			}
+		}
+		crowd.Wait()
+	})
+}
