@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -184,7 +185,9 @@ func (n *network) meter(ctx context.Context, from time.Time, windows ...load.Win
 	return func() (_ []map[string]float64, ratio float64) {
 		metering.Wait()
 		for p, before := range peaks {
-			ratio = max(ratio, load.Ratio(rig.PeakMemory(p.PID()), before))
+			after := rig.PeakMemory(p.PID())
+			log.Printf("%s grew from %d to %d MB", n.nameOf(p), before/1e6, after/1e6)
+			ratio = max(ratio, load.Ratio(after, before))
 		}
 		return cores, ratio
 	}
