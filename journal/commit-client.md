@@ -90,9 +90,9 @@ The last is a miss. Its requests timed out or lost their connections before they
 Members are served in turn by cost, and refused by the wait of their own line, so a flood from one refuses no other. Between strands Go's scheduler would also give equal time, but in slices of 10 ms, with Raft and the network queued behind every busy strand.
 `sequencer.Cores` lets no more strands run SQL than there are processors, and serves the one that has had least. Only its shares are tested: its gain on real processes has not been measured.
 
-## Not built
+## A crowd
 
-A window at the leader, on the wait for its own quorum. It would hold back a crowd of phones that each pay once, which no device's window can.
+No device's window can hold back phones that each pay once. [The leader's server does](overload-recovery.md#a-crowd-that-pays-once).
 
 ## A device that was held back had not rested
 

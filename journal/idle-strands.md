@@ -35,8 +35,19 @@ needs a leader is also what notices that there is none. Nothing can stampede, be
 A group has no loop. Messages are stepped under a mutex on the goroutine that received them, which also saves a hop on
 the commit path. The disk and the apply step each have a `task.Worker`, whose goroutine ends after a second or two without work.
 
-## Open: restarted servers refuse a burst of cold commits
+## Restarted servers refused a burst of cold commits
 
-At 3b5563d, `strandlab idle --profile broadband` with 10,000 strands failed its audit on three seeds, with 61 or 62 violations. The audit commits to 200 idle strands in about 13 s.
-In the run that we read, the first 37 or so passed. After that, commits through the two servers that had restarted got `no_quorum`, "0 of 3 storage members answered", with all three running.
-Our guess is the node's budget for repeated probes, 50 and then 10 a second: a strand that lost its leader in the restart needs a second, insistent round. That is untested. `--data` keeps the strands between tries.
+At 3b5563d, `strandlab idle --profile broadband` with 10,000 strands failed its audit on three seeds. Of its 200 commits about 60 got `no_quorum`, "0 of 3 storage members answered", with all three running.
+A temporary build printed the last 40 events of each search that failed. That showed four things, of which we had guessed one.
+
+| Cause | Cure |
+|---|---|
+| The node's one budget for repeated probes stood at 49 of 50 spent throughout, so no search asked twice | The budget is gone. A voter is never asked again within 1.5 s, nor while the last probe is on its way, which bounds a search at about four rounds. The transport keeps its own budget for resends |
+| What spent it was not the 200 commits. After a crash a stale read asks for a read index in the background, so the audit's reads began an election in all 10,000 strands, and a commit's own waited 1.3 s behind them | A node asks for 16 of those at a time |
+| The winner of an election tells whoever asked, by answering their probe again. Meanwhile the strand, being leaderless, had sent a round of its own, so that answer looked old and was ignored | A claim to lead is taken whatever round it answers. It counts only for that round |
+| Answers older than 1.5 s were not counted, which is why it said 0 and not 3 | A voter that has answered its latest probe counts |
+
+Our first test on the virtual clock passed on the old code: with 20 ms links, 300 elections are over before any search needs a second round. It fails once Raft is held up for 1.5 s.
+The audit passed with all but the second cure.
+
+Reading for more of the kind found one. The network says whether a lane to a peer is empty, and between two busy servers it never is, so a lost probe was never repeated. It now is, if the lane is flowing.

@@ -147,6 +147,9 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 		// The outbox and chains send one message at a time anyway, and an admin must be able to act on an overload.
 		// A large transaction has a lane of its own, where it yields to the small ones.
 		d.moveTo(&m.parked)
+	case now.Before(m.turnedAwayUntil) && !d.isPatient():
+		m.end(now, d, m.errCrowded(now))
+		return
 	default:
 		d.moveTo(&m.line)
 	}
@@ -294,7 +297,9 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 		}
 		if wait := time.Duration(v.GetFailure().GetRetryAfterMs()) * time.Millisecond; wait > 0 && current {
 			m.heldUntil = task.Later(m.heldUntil, now.Add(min(wait, freshFor)))
-			m.window.overloaded(now, d.sentAt)
+			if m.window.overloaded(now, d.sentAt); wait >= crowdPause {
+				m.turnAway(now)
+			}
 		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal() {
 			m.window.answered(now, d.sentAt) // it expired in a queue
 		}

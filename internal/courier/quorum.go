@@ -109,6 +109,9 @@ func (m *machine) standing(now time.Time, from ids.Device, s *wire.Standing) boo
 		m.probed[from] = probed{r, m.probed[from].need}
 	}
 	m.answers[from] = answer{s, r, now}
+	if s.GetCrowded() && s.GetLeading() && s.GetTerm() >= m.route.term {
+		m.turnAway(now)
+	}
 	if m.timeOf(m.answeredByMajority(anyTerm)).Compare(m.unansweredSince) >= 0 {
 		m.unansweredSince = time.Time{}
 	}

@@ -16,6 +16,8 @@ const (
 	burstWait, standingWait = 400 * time.Millisecond, 50 * time.Millisecond
 	// patientLine is how many patient callers may wait, however their line grows.
 	patientLine = 128
+	// A device that a crowded leader has turned away stays away for between crowdPause and twice that.
+	crowdPause = 500 * time.Millisecond
 	// After a line has stood for strictAfter, or at once behind a very long queue, the window aims at a shorter queue.
 	strictAfter = 1500 * time.Millisecond
 )
@@ -29,6 +31,8 @@ type shedding struct {
 	most       int
 	measuredAt time.Time
 	growing    bool
+	// turnedAwayUntil is when the device may try a crowded leader again.
+	turnedAwayUntil time.Time
 }
 
 func (s *shedding) stands(now time.Time) bool { return now.Before(s.standingUntil) }
@@ -83,6 +87,25 @@ func (m *machine) longestWait(d *delivery) time.Duration {
 		return wire.PatientFor
 	}
 	return max(d.deadline.Sub(d.began)/2, burstWait)
+}
+
+// turnAway takes the leader's word that its node is crowded. Callers who try again at once are refused here,
+// which costs the network nothing. Patient ones wait.
+func (m *machine) turnAway(now time.Time) {
+	m.turnedAwayUntil = now.Add(crowdPause + m.jitter(crowdPause))
+	m.heldUntil = task.Later(m.heldUntil, m.turnedAwayUntil)
+	each(&m.line, func(d *delivery) {
+		if !d.isPatient() {
+			m.end(now, d, m.errCrowded(now))
+		}
+	})
+}
+
+func (m *machine) errCrowded(now time.Time) error {
+	return &failure.Error{
+		Code: failure.Overloaded, RetryAfter: max(m.turnedAwayUntil.Sub(now), time.Millisecond),
+		Message: "the leader's server has more strands waiting than it can serve; this transaction was not sent",
+	}
 }
 
 // withRetryAfter spreads out the times at which refused callers come back.

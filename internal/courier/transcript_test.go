@@ -28,7 +28,7 @@ import (
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
 //	read; find; poll; warm; fed; forget; crowded; curious
 //	council voters=(V, ...)
-//	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied]]
+//	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied] [crowded]]
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing]; verdict V [busy] [not-leading]
 //	give-up tx=TX
 //	wait d=D
@@ -183,6 +183,7 @@ func (s *story) standing() {
 	from := s.sender()
 	standing := s.standingOf(from, arg(s, "round", s.latest[from]), s.line.HasArg("leading"))
 	standing.Voters = arg(s, "voters", standing.GetVoters())
+	standing.Crowded = s.line.HasArg("crowded")
 	if s.line.HasArg("denied") {
 		standing.Denial = &wire.Failure{Code: string(failure.Removed), Message: "removed"}
 	}

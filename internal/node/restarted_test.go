@@ -16,21 +16,21 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 )
 
-// storeEverywhere makes another strand, in which every device votes.
-func (c *cluster) storeEverywhere(name string) {
+// shareEverywhere makes another strand, which every other device joins with the same capabilities.
+func (c *cluster) shareEverywhere(name, can string) *strand.Strand {
 	s, err := c.devices[0].node.Create(c.Context(), name, node.CreateOptions{})
 	c.must(err)
 	for _, d := range c.devices[1:] {
 		public, key, err := ed25519.GenerateKey(nil)
 		c.must(err)
-		offer := roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse("write,storage"), Lifetime: time.Hour}
+		offer := roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse(can), Lifetime: time.Hour}
 		_, err = s.Submit(c.Context(), strand.Request{Op: roster.Invite(offer)})
 		c.must(err)
 		joined, err := d.node.Join(c.Context(), invite.Link{Strand: s.ID(), Name: name, Key: key, View: s.View()}, d.name)
 		c.must(err)
 		c.must(joined.WaitReady(c.Context()))
 	}
-	c.eventually("all vote", func() bool { return len(s.Status().Storage) == len(c.devices) })
+	return s
 }
 
 const idleStrands = 80
@@ -39,7 +39,10 @@ const idleStrands = 80
 func (c *cluster) restartedServers() (strands []*strand.Strand) {
 	var all sync.WaitGroup
 	for i := range idleStrands {
-		all.Go(func() { c.storeEverywhere(fmt.Sprint("s", i)) })
+		all.Go(func() {
+			s := c.shareEverywhere(fmt.Sprint("s", i), "write,storage")
+			c.eventually("all vote", func() bool { return len(s.Status().Storage) == len(c.devices) })
+		})
 		time.Sleep(50 * time.Millisecond)
 	}
 	all.Wait()

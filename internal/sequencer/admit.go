@@ -29,6 +29,10 @@ var (
 		Code: failure.Overloaded, RetryAfter: standingWait,
 		Message: "the leader has more of this member's transactions than it can commit in time; this one was not run",
 	}
+	errCrowded = &failure.Error{
+		Code: failure.Overloaded, RetryAfter: burstFor,
+		Message: "the leader's server has more strands waiting than it can serve; this transaction was not run",
+	}
 	errExpired = failure.New(failure.Overloaded, "the leader could not run the transaction before its caller's deadline")
 )
 
@@ -65,10 +69,14 @@ func (j *job) sheddable() bool {
 
 // spared returns how many of its line's newest a job must be behind to be refused for its wait.
 func (j *job) spared(clockMs int64) int {
-	if j.expired(clockMs + wire.PatientFor.Milliseconds()) {
-		return spared
+	if j.isPatient(clockMs) {
+		return sparedIfPatient
 	}
-	return sparedIfPatient
+	return spared
+}
+
+func (j *job) isPatient(clockMs int64) bool {
+	return !j.expired(clockMs + wire.PatientFor.Milliseconds())
 }
 
 // expired is never true of a write whose bytes are being staged, which only its own run clears away.
@@ -95,9 +103,13 @@ func (s *Sequencer) admit(member string, j *job) error {
 		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= standingWait {
 		return errOverloaded
 	}
+	if len(s.held) == 0 && j.sheddable() && !j.isPatient(s.ClockMs()) && s.Intake.overflows() {
+		return errCrowded
+	}
 	if err := s.queue.add(member, j); err != nil {
 		return err
 	}
+	s.beginWaiting()
 	s.held[j.id()] = struct{}{}
 	if s.sweeper == nil {
 		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)

@@ -23,7 +23,7 @@ type counter struct {
 func newCounter(t *testing.T) *counter {
 	t.Helper()
 	c := new(counter)
-	c.Sequencer = New(Options{Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
+	c.Sequencer = New(Options{Intake: new(Intake), Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
 		c.refusing.Lock()
 		defer c.refusing.Unlock()
 		for _, v := range e.GetVerdicts().GetVerdicts() {

@@ -33,6 +33,7 @@ func (s *Sequencer) tell(lists map[ids.Device]*wire.Verdicts) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.endWaiting()
 	for device, list := range lists {
 		for _, v := range list.GetVerdicts() {
 			delete(s.held, jobID{device, v.GetIncarnation(), v.GetSequence(), v.GetCancel()})
@@ -83,6 +84,7 @@ func (s *Sequencer) dismiss() {
 		waiting[id.from] = true
 	}
 	clear(s.held)
+	s.endWaiting()
 	s.mu.Unlock()
 	for device := range waiting {
 		NotLeading(s.Send, device)

@@ -44,6 +44,7 @@ type Options struct {
 	Replica *replica.Replica
 	Pool    *engine.Pool
 	Cores   *Cores
+	Intake  *Intake
 	// Propose appends to the log. After it has failed once it always fails.
 	Propose func(data []byte) (index uint64, err error)
 	// Abandon is called if the sequencer can't go on.
@@ -90,6 +91,8 @@ type Sequencer struct {
 	paused  time.Duration
 	sweeper *time.Timer // nil unless a sweep is due
 	held    map[jobID]struct{}
+	// counted says that the strand is among those that the Intake has waiting.
+	counted bool
 }
 
 // New returns a sequencer for a replica that has applied its whole log.

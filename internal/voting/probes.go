@@ -22,12 +22,15 @@ type asker struct {
 	probe   *wire.Probe
 	history uint64
 	at      time.Time
+	// turnedAway says that the leader has too many strands waiting, and has readied nothing for this one.
+	turnedAway bool
 }
 
 // ReceiveProbe answers a probe from a device on the given history, and readies the group for what that device needs.
 func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	a := asker{probe: p, history: history}
-	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS {
+	a.turnedAway = p.GetWriting() && p.GetNeed() == wire.Probe_EXPECTANT && s.sequencer.Load() != nil && s.shared.intake.Crowded()
+	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS && !a.turnedAway {
 		switch {
 		case p.GetNeed() == wire.Probe_INSISTENT:
 			v.group.Wake()
@@ -95,6 +98,7 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 	}
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
+		standing.Crowded = a.turnedAway
 	}
 	// The deadline is fixed now, so that an answer that has to wait can't replace the answer to a later probe.
 	deadline := time.Now().Add(courier.ProbeLife)

@@ -19,7 +19,8 @@ import (
 
 // Shared is what all the seats of one node share.
 type Shared struct {
-	Cores *sequencer.Cores
+	Cores  *sequencer.Cores
+	intake sequencer.Intake
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness
 	elections consensus.Elections

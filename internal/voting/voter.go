@@ -105,7 +105,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 // Lead implements [consensus.Host].
 func (v *voter) Lead(t consensus.Tenure) {
 	v.sequencer.Store(sequencer.New(sequencer.Options{
-		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores,
+		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Intake: &v.shared.intake,
 		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:   func() { v.group.Abandon(t) },
 		Short:     v.short,

@@ -737,7 +737,9 @@ type Standing struct {
 	Stamp     *Stamp   `protobuf:"bytes,17,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Witnessed []*Stamp `protobuf:"bytes,18,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// As in Peer.
-	RoomPages     uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	// From a leader, to a probe that is writing: its node has more strands waiting than it can serve, so send nothing for a while.
+	Crowded       bool `protobuf:"varint,24,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +898,13 @@ func (x *Standing) GetRoomPages() uint32 {
 		return x.RoomPages
 	}
 	return 0
+}
+
+func (x *Standing) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // Summons tells a device that the sender has recovered the strand, and is worth probing.
@@ -2958,7 +2967,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xcd\x04\n" +
+	"\tINSISTENT\x10\x02\"\xe7\x04\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -2981,7 +2990,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05stamp\x18\x11 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x124\n" +
 	"\twitnessed\x18\x12 \x03(\v2\x16.strandline.wire.StampR\twitnessed\x12\x1d\n" +
 	"\n" +
-	"room_pages\x18\x14 \x01(\rR\troomPagesB\v\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x18\n" +
+	"\acrowded\x18\x18 \x01(\bR\acrowdedB\v\n" +
 	"\t_checksum\"\t\n" +
 	"\aSummons\"\x8a\x02\n" +
 	"\x06Submit\x12 \n" +

@@ -1,0 +1,66 @@
+# What was still queued after an overload
+
+**The problem.** Goodput held at three of `strandlab overload`'s four bottlenecks, but payments were still slow 10 to 15 s after the load had fallen. We expected windows that were slow to open again.
+A line of figures for each second ruled that out: refusals end within a second. Counters in a temporary build showed a different cause at each bottleneck, and each was the feed.
+
+Every figure here is one run on a quiet 8-core virtual machine, unless it says otherwise.
+
+## A relay's link: acknowledgements rode in the feed
+
+Now and then one device of the forty stalled for 0.3 to 3 s, in the calm as much as afterwards. Devices counted 45 timeouts a second on the urgent channel, though the relay dropped no live packet.
+A session put an acknowledgement in any packet that was leaving but bulk, and the relay was dropping half of the feed. Two timeouts collapse a window, and the device's budget for resends was spent.
+
+| | Goodput at 2 and 10 times | Recovery | Worst p99 of a second, after the first of each rest |
+|---|---|--:|--:|
+| Before, two runs | 106%, 102%; 114%, 108% | Over 15 s; 5.75 s | 5,000 ms |
+| An urgent packet's acknowledgement stays out of a lossy feed (3b6055a) | 113%, 114% | 0.5 s | 64 ms |
+
+## A relay's core: the feed didn't yield
+
+Nine tenths of what the relay forwarded was feed, during the overload too. It shed only from a queue that never emptied for 100 ms, and forty windows that open together empty it between their bursts.
+Sessions didn't yield either, since they take a delay that their smallest window can't cure for the path's own. So only the payments held back.
+
+| Each with the one before, but the last | Capacity | Goodput a second at 2 and 10 times | Recovery |
+|---|--:|---|--:|
+| Before | 756 | 677, 610 | Over 15 s |
+| Feeds and bulk are shed by the mean wait | 1,761 | 1,507, 1,318 | 4.75 s |
+| **A device in a lasting overload puts up with 200 to 300 ms of queue, in place of 100 to 300** | 1,455 | 1,685, 1,318 | 0.25 s |
+| And while the mean is high, seven feed packets in eight are shed whatever their own wait | 1,405 | 1,652, 2,145 | 0.25 s |
+
+The search for the capacity varies by a fifth between runs, so go by the rates. The last row was not kept: one pause of a healthy relay would cost every feed through it 100 ms of packets.
+The window mattered because a starved relay runs in slices 50 ms apart. A payment crosses it four times, and that wait alone was the old goal.
+
+We first designed a second congestion control at the feed's source, with a slow drain afterwards. It would have needed the follower to tell awaited entries from others, and left copies minutes behind.
+
+## The leader's core: leaps
+
+The leader spent 31% of its time encoding leaps for its third of the subscribers, and 25% running SQL. A leap costs more as the ledger grows, so after a pulse half the load nearly filled the core. See [the feed](feed.md) for the cure.
+
+## A crowd that pays once
+
+A window holds back a device with many payments, and a member's line holds back a member. Phones that each pay once into different strands meet neither.
+
+| Signal | Why not, or why |
+|---|---|
+| The device's own probe was slow | It can't tell a crowd from its own bad link |
+| The wait for a core | The queue may as well be in a socket, the disk or a follower |
+| The share of late verdicts, steering the share let in | It needs each strand's own base, and learns 2 s late |
+| **Strands waiting, over strands answered in 400 ms** | It is the wait by Little's law, known at once, and needs no base |
+
+The leader says so in its answer to the probe, before it opens SQLite or wakes its followers. The device refuses that payment, and the next tries without a packet.
+On the virtual clock, 320 strands offer a server 200 payments a second for 10 s, three times each, where it can run 50:
+
+| | Sent | Good, of 500 possible | Refused in 500 ms | Good 3 s later |
+|---|--:|--:|--:|--:|
+| Before | 2,023 | 116 | 361 | 12% |
+| Turned away at the probe | 666 | 203 | 1,470 | All |
+| And on arrival, past half as many again | 559 | 454 | 1,508 | All |
+| And newcomers don't all go before a strand that has run | 573 | 348 | 1,507 | All |
+| And a refusal on arrival turns the next tries away too | 506 | 425 | 1,507 | All |
+| **And a strand with nothing to run doesn't wait for a core** | 492 | 492 | 1,508 | All |
+
+The second row leaked: a device that has just had a late verdict sends its next payment with no probe.
+The rest showed two faults in the sharing of cores. Its clock moved only when a strand ran for a second time, so a crowd starved every busy strand outright.
+Mending that made things worse, since each strand queued again after its one payment, only to find nothing to do, and the line held 140 strands where 22 had work.
+
+A relay that is so far behind that it leaves phones' packets unread now also answers new connections with `busy`. A phone then sends one packet a second, and its payment ends certainly unsent.
