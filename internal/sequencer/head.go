@@ -92,9 +92,16 @@ func (h *head) close() {
 	h.pages.base.Release()
 }
 
+// hasWaiting keeps a strand with nothing to run out of the line for a core, where its open batch would wait too.
+func (h *head) hasWaiting() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.queue.empty()
+}
+
 // runNext gives one waiting job its verdict, and reports whether there was one. An error is a fault of this machine.
 func (h *head) runNext() (bool, error) {
-	if h.open != nil && h.open.full(h.writer) {
+	if h.open != nil && h.open.full(h.writer) || !h.hasWaiting() {
 		return false, nil
 	}
 	if h.turn.take(h.ctx); h.ctx.Err() != nil {
