@@ -1,5 +1,5 @@
 // Package collector sets Go's garbage collector for a process that is one node or one relay, or for a phone's library. Setting GOGC or GOMEMLIMIT
-// switches it off. The Go package never calls it, since an application's collector is its own.
+// switches it off. The Go package changes no setting, since an application's collector is its own.
 package collector
 
 import (
@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
@@ -35,9 +36,16 @@ const (
 // ballast is never touched, so it takes no real memory, but the collector counts it as live.
 var ballast []byte
 
+// opened counts the strands that the process has opened.
+var opened atomic.Int64
+
+// StrandOpened says that many small objects have been allocated for good. Scattered among much garbage they would keep
+// its memory from being returned, so a host gathers little while that goes on.
+func StrandOpened() { opened.Add(1) }
+
 // TuneForRelay lets 32 MB more garbage gather between collections. The live heap is small and its turnover high,
 // so by default there would be several a second. Raising GOGC would do that too, but multiply a big heap.
-func TuneForRelay() { tune(func(now heap, _ int64) int64 { return now.modestGarbage() }) }
+func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() }) }
 
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
@@ -52,7 +60,7 @@ func TuneForPhone() { returning.Do(returnMemoryWhenQuiet) }
 var returning sync.Once
 
 // tune has garbage decide, after each collection, how much may gather before the next.
-func tune(garbage func(now heap, bytesPerS int64) int64) (tuned bool) {
+func tune(garbage func(now, last heap) int64) (tuned bool) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return false
 	}
@@ -60,11 +68,10 @@ func tune(garbage func(now heap, bytesPerS int64) int64) (tuned bool) {
 	last := readHeap()
 	afterEachCollection(func() {
 		now := readHeap()
-		bytesPerS := float64(now.allocated-last.allocated) / max(now.at.Sub(last.at), time.Millisecond).Seconds()
 		if now.bulkUntil = last.bulkUntil; 2*(now.inBuffers-last.inBuffers) > now.allocated-last.allocated {
 			now.bulkUntil = now.at.Add(bulkLasts)
 		}
-		debug.SetGCPercent(int(100 * garbage(now, int64(bytesPerS)) / max(now.live, 1)))
+		debug.SetGCPercent(int(100 * garbage(now, last) / max(now.live, 1)))
 		last = now
 	})
 	return true
@@ -80,6 +87,8 @@ type heap struct {
 	// allocated counts from the start of the process, and inBuffers is the part of it in objects of over 32 KiB.
 	allocated, inBuffers int64
 	bulkUntil            time.Time
+	// strands is how many have been opened.
+	strands int64
 }
 
 func readHeap() heap {
@@ -93,7 +102,10 @@ func readHeap() heap {
 	for i, count := range sizes.Counts[:len(sizes.Counts)-1] { // each is a size class, and ends just past that size
 		inBuffers -= int64(count) * int64(sizes.Buckets[i+1]-1)
 	}
-	return heap{at: time.Now(), live: value(0), scanned: value(1), allocated: value(2), inBuffers: inBuffers, spare: value(3) + value(4) - value(0)}
+	return heap{
+		at: time.Now(), live: value(0), scanned: value(1), spare: value(3) + value(4) - value(0),
+		allocated: value(2), inBuffers: inBuffers, strands: opened.Load(),
+	}
 }
 
 // modestGarbage goes by what a collection has to scan, which is its cost. So the pages and blobs of a large write,
@@ -109,11 +121,13 @@ func (h heap) modestGarbage() int64 {
 	return min(garbage, ballastBytes+2*h.scanned+h.live/10)
 }
 
-func (h heap) garbageForNode(bytesPerS int64) int64 {
-	if h.scanned < largeScan {
+func (h heap) garbageForNode(last heap) int64 {
+	seconds := max(h.at.Sub(last.at), time.Millisecond).Seconds()
+	if filling := float64(h.strands-last.strands) > seconds; filling || h.scanned < largeScan {
 		return h.modestGarbage()
 	}
-	return max(h.modestGarbage(), min(bytesPerS*int64(collectEvery/time.Second), garbagePerScanned*h.scanned))
+	wanted := int64(float64(h.allocated-last.allocated) / seconds * collectEvery.Seconds())
+	return max(h.modestGarbage(), min(wanted, garbagePerScanned*h.scanned))
 }
 
 // returnMemoryWhenQuiet doesn't suit a relay, whose pings alone would set it off every few seconds.

@@ -39,14 +39,17 @@ func TestEachCollectionIsNoticed(t *testing.T) {
 
 func TestOnlyABusyHostGathersMuchGarbage(t *testing.T) {
 	const mb = 1 << 20
-	for name, c := range map[string]struct{ live, scanned, perS, want int64 }{
-		"a busy phone":   {50, 10, 100, 50},
-		"a large write":  {1000, 10, 1000, 152},
-		"an idle host":   {400, 200, 1, 200},
-		"a host":         {400, 200, 20, 600},
-		"a host at peak": {400, 200, 200, 1000},
+	last := heap{at: time.Now()}
+	for name, c := range map[string]struct{ live, scanned, allocated, strands, want int64 }{
+		"a busy phone":           {50, 10, 100, 0, 50},
+		"a large write":          {1000, 10, 1000, 0, 152},
+		"an idle host":           {400, 200, 1, 0, 200},
+		"a host":                 {400, 200, 20, 1, 600},
+		"a host at its peak":     {400, 200, 200, 0, 1000},
+		"a host that is filling": {400, 200, 200, 20, 200},
 	} {
-		if got := (heap{live: c.live * mb, scanned: c.scanned * mb}).garbageForNode(c.perS * mb); got != c.want*mb {
+		now := heap{at: last.at.Add(time.Second), live: c.live * mb, scanned: c.scanned * mb, allocated: c.allocated * mb, strands: c.strands}
+		if got := now.garbageForNode(last); got != c.want*mb {
 			t.Errorf("%s may gather %d MB, not %d", name, got/mb, c.want)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
@@ -53,6 +54,7 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 		return nil, err
 	}
 	s.strand.Store(open)
+	collector.StrandOpened()
 	open.Reconsider() // news of the disk may have come while it was opening
 	open.Start()
 	return open, nil
