@@ -233,3 +233,10 @@ func (p *peer) use(c *circuit) {
 	}
 	p.current = c
 }
+
+// winsCrossing reports whether both sides called at once, and this is the session to keep: the one that the lower id
+// began. While each side sends by its own, no acknowledgement can ride in an answer.
+func (c *circuit) winsCrossing() bool {
+	p := c.peer
+	return !c.caller && p.current.caller && p.current.Peer.Run == c.Peer.Run && !c.isReplaced() && p.id.Compare(p.mesh.key.Device) < 0
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/session"
@@ -462,6 +463,22 @@ func TestOnALossyLinkEverythingArrivesOnce(t *testing.T) {
 		}
 		if len(seen) != messages {
 			t.Errorf("of %d messages, %d arrived", messages, len(seen))
+		}
+	})
+}
+
+func TestCallsThatCrossEndInOneSession(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startOwnRelay(t)
+		worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 10 * time.Millisecond})
+		a, b := pair(t, []string{r.Address()}, relayedOnly)
+		go counting(b, a, 50, 5*time.Millisecond)
+		counting(a, b, 50, 5*time.Millisecond)
+		expectCounted(t, a, 50)
+		expectCounted(t, b, 50)
+		sendsTo := locked(a, func() uint32 { return a.peers.byID[b.id].current.Peer.Index })
+		if a.counted().handshakes != 2 || sendsTo != locked(b, func() uint32 { return b.peers.byID[a.id].current.Index }) {
+			t.Errorf("after %d handshakes, each side sends by its own session", a.counted().handshakes)
 		}
 	})
 }

@@ -123,7 +123,7 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 	}
 	// Answers go to the copy of the peer that asked. But sessions with one copy don't take turns, which would mix up order.
 	otherCopy := p.current != nil && p.current.Peer.Run != c.Peer.Run && len(a.Messages) > 0
-	if p.current == nil || otherCopy || !c.confirmed && !p.isNewer(p.current, c) {
+	if p.current == nil || otherCopy || len(a.Messages) > 0 && c.winsCrossing() || !c.confirmed && !p.isNewer(p.current, c) {
 		p.use(c)
 	}
 	c.confirmed = true

@@ -108,7 +108,9 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 		}
 	}
 	hurried := func(c *chunk) bool { return !c.message.Unhurried && (!watched || !c.message.Reply) }
-	if p.unhurried = Flags(b[headerSize])&wantsAckNow == 0 && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
+	// Nothing may come to wait on a late acknowledgement, so the window must have room to spare.
+	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.limit()
+	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
 	}
 	if c != Bulk {

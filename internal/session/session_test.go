@@ -366,3 +366,16 @@ func TestRepliesDrawNoAcknowledgementOfTheirOwnAndLostOnesComeSoon(t *testing.T)
 		}
 	}
 }
+
+func TestReplyThatFillsACollapsedWindowHoldsNothingUp(t *testing.T) {
+	p := connect(1)
+	p.b.senders[Urgent].window.resize(leastWindow)
+	p.send(p.a, link.Message{Lane: link.Urgent})
+	p.run(p.delay + time.Millisecond)
+	p.send(p.b, link.Message{Lane: link.Urgent, Data: make([]byte, 400), Reply: true})
+	p.run(time.Millisecond)
+	p.send(p.b, link.Message{Lane: link.Urgent})
+	if p.run(time.Second); len(p.a.got) != 2 {
+		t.Errorf("%d messages came in a second", len(p.a.got))
+	}
+}
