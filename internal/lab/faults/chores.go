@@ -98,6 +98,32 @@ func (f *fault) writeLarge() error {
 	return nil
 }
 
+// queueLarge puts a large value in an outbox. Its payment shows that it commits once, and the value must then be whole.
+func (f *fault) queueLarge() error {
+	u := f.newUser(oneOf(f.random, f.lasting(devnet.Device)...).node)
+	t, value := u.transfer(), f.noise(1<<20+f.random.IntN(3<<20))
+	t.Amount = 0
+	statements := append(t.Relative(),
+		check.Statement{SQL: `CREATE TABLE IF NOT EXISTS parcels(transfer INT, bytes BLOB)`}, check.Statement{SQL: `DELETE FROM parcels`},
+		check.Statement{SQL: `INSERT INTO parcels VALUES(?, ?)`, Args: []any{t.ID, value}})
+	queued := u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
+		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(statements)})
+		return err
+	})
+	if queued.Code != "" {
+		return nil
+	}
+	f.wait(time.Second, longestFault)
+	f.await(f.ctx, check.Durable, "a large value to be read back", func(ctx context.Context) error {
+		reply, err := u.db(client.Fresh).Exec(ctx, `SELECT bytes FROM parcels WHERE transfer = ?`, t.ID)
+		if err == nil && len(reply.Rows()) > 0 && !reflect.DeepEqual(reply.Rows(), [][]any{{value}}) {
+			f.breach(check.Durable, "a value of %d bytes was queued, and another committed", len(value))
+		}
+		return err
+	})
+	return nil
+}
+
 // returnLarge has payments return more than a verdict can carry, and sends each again under its key. Every reply must have the same rows.
 func (f *fault) returnLarge() error {
 	const selectLarge = `SELECT value, hex(randomblob(1000)) FROM generate_series(1, ?)`

@@ -90,6 +90,7 @@ var kinds = []kind{
 	{"stampede", loadLane, false, (*fault).stampede},
 	{"surge", loadLane, false, (*fault).surge},
 	{"large-write", choreLane, false, (*fault).writeLarge},
+	{"large-queued-write", choreLane, false, (*fault).queueLarge},
 	{"large-results", choreLane, false, (*fault).returnLarge},
 	{"migration", choreLane, false, (*fault).migrate},
 	{"bloat", choreLane, false, (*fault).bloatLog},
