@@ -343,7 +343,7 @@ var stories = []struct {
 	{"results are lost with room to keep them", Answered, func(s *story, flawed bool) {
 		s.fault("b", pick(flawed, Down, DiskFull), time.Minute)
 		op := s.fail(failure.UnknownOutcome, 1)
-		op.Ticket, op.Message = "1", "the transaction committed, but its results are no longer kept"
+		op.Keyed, op.Ticket, op.Message = true, "1", "the transaction committed, but its results are no longer kept"
 		s.settle(op)
 	}},
 	{"removed device commits", RemovedWrites, func(s *story, flawed bool) {

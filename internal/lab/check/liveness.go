@@ -121,7 +121,9 @@ func (c *checker) checkAnswers() {
 		case failure.SnapshotExpired:
 			fits = len(op.Saw) > 0 || op.HeldOpen
 		case failure.UnknownOutcome:
-			fits = !strings.Contains(op.Message, "results are no longer kept") || c.anyoneSuffered(c.firstAttempt(op).Start-ResumeLimit, op.End, DiskFull)
+			// Without a key, small results are only in the voters' logs, and a leader that has copied pages lacks the older ones.
+			fits = !op.Keyed || !strings.Contains(op.Message, "results are no longer kept") ||
+				c.anyoneSuffered(c.firstAttempt(op).Start-ResumeLimit, op.End, DiskFull)
 		case failure.DiskFull:
 			// It may be the leader's disk.
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)

@@ -106,6 +106,8 @@ type Op struct {
 	Saw []Balance `json:"saw,omitempty"`
 	// SawAt is the position of the snapshot on which it read them, or 0 if that wasn't recorded.
 	SawAt uint64 `json:"saw_at,omitempty"`
+	// Keyed marks a one-shot payment with an idempotency key, under which its results are kept.
+	Keyed bool `json:"keyed,omitempty"`
 	// HeldOpen marks a transaction that stayed open after its first reply, as does any that Saw something.
 	HeldOpen bool `json:"held_open,omitempty"`
 	// Ticket is the outbox's id for a queued write or an unknown outcome.

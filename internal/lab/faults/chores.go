@@ -133,7 +133,7 @@ func (f *fault) returnLarge() error {
 		statements := append(forHrana(t.Relative()), client.SQL(selectLarge, rows))
 		var first [][]any
 		for range 3 {
-			u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+			u.request(u.node, check.Op{Kind: check.Pay, Transfer: t, Keyed: true}, func(ctx context.Context, op *check.Op) error {
 				reply, err := u.db(client.Fresh).Batch(ctx, fmt.Sprint(t.ID), statements...)
 				if op.Position = reply.Position; err != nil {
 					return err

@@ -157,7 +157,7 @@ func (u *user) oneShot() check.Op { return u.pay(u.transfer(), "") }
 
 // pay commits a transfer in one shot, together with any more statements.
 func (u *user) pay(t check.Transfer, key string, more ...client.Stmt) check.Op {
-	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t}, func(ctx context.Context, op *check.Op) error {
+	return u.request(u.node, check.Op{Kind: check.Pay, Transfer: t, Keyed: key != ""}, func(ctx context.Context, op *check.Op) error {
 		reply, err := u.db(client.Fresh).Batch(ctx, key, append(forHrana(u.node.statements(t)), more...)...)
 		if op.Position = reply.Position; errors.Is(err, failure.Rejected) {
 			op.FailedAt = reply.Position
