@@ -60,7 +60,7 @@ func behindCommand() *cobra.Command {
 	cmd := scenario("behind", "Runs only the phones that wake far behind a busy strand", b.run)
 	b.addFlags(cmd)
 	cmd.Flags().Var(&b.profile, "profile", "the links' delay and loss; only loopback runs without root")
-	cmd.Args = positive("behind", "phones", "rate")
+	cmd.Args = positive("phones", "rate")
 	cmd.PreRunE = isolateUnless(&b.profile)
 	return cmd
 }

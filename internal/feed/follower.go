@@ -74,11 +74,12 @@ type Follower struct {
 	// restarting says that the source has been told to start again, and has yet to.
 	restarting bool
 	interest
-	told     time.Duration // the pace that the source has
-	hurry    bool          // the source is yet to be told of an index that can't wait for that
-	favour   favour
-	failures int
-	paused   bool
+	told        time.Duration // the pace that the source has
+	hurry       bool          // the source is yet to be told of an index that can't wait for that
+	favour      favour
+	anticipated anticipation
+	failures    int
+	paused      bool
 }
 
 // NewFollower starts following.
@@ -217,6 +218,7 @@ func (f *Follower) Pause(paused bool) {
 		f.interest = interest{read: f.read}
 	}
 	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
+	f.dropAnticipation()
 	f.mu.Unlock()
 	if paused { // or else the source would search every relay for this device
 		unsubscribe(f.Send, source)
@@ -232,6 +234,10 @@ func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if from == f.anticipated.source {
+		f.anticipated.hold(m, weight)
+		return false
+	}
 	if from != f.source {
 		Refuse(f.Send, from, m) // under the lock, so that it is numbered before any new subscription
 		return false
@@ -280,6 +286,7 @@ func (f *Follower) awaitRoom() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	unsubscribe(f.Send, f.source)
+	f.dropAnticipation()
 	f.source, f.asked = ids.Device{}, time.Time{}
 	if !f.paused {
 		f.timer.Reset(time.Second)
@@ -409,11 +416,14 @@ func (f *Follower) nextCheck() time.Time {
 	return task.Later(f.heard, f.born).Add(IdleCheck/2 - offset).Truncate(IdleCheck).Add(IdleCheck + offset)
 }
 
-// choose picks a source: the best, or after a failure the next in turn.
+// choose picks a source: the best, or after a failure the next in turn. It returns the one to subscribe to, if any.
 func (f *Follower) choose(failed bool) ids.Device {
 	sources := f.Sources(failed)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.confirmAnticipation(sources) {
+		return ids.Device{} // it has been asked already
+	}
 	previous := f.source
 	f.source = ids.Device{}
 	for i := range sources {

@@ -87,6 +87,13 @@ func (f *Feed) PreferLeader() {
 	}
 }
 
+// Anticipate says that a transaction is about to ask for a read index, and will want the entries up to that.
+func (f *Feed) Anticipate() {
+	if follower := f.follower.Load(); follower != nil {
+		follower.Anticipate(f.strand.Courier.Leader())
+	}
+}
+
 // Poke says that a voter has answered a probe, and so may be a source.
 func (f *Feed) Poke() {
 	if follower := f.follower.Load(); follower != nil {

@@ -15,6 +15,8 @@ const (
 	longGap = 256
 	// leastPatience keeps a busy moment on a quick network from moving work to the voters.
 	leastPatience = 100 * time.Millisecond
+	// briefPatience is enough for entries that left the leader along with a read index.
+	briefPatience = leastPatience / 8
 	// contendedPatience is longer, because only the local replica can put a transaction in a chain.
 	contendedPatience = 2 * time.Second
 )
@@ -59,7 +61,7 @@ func (m *Manager) patience(index uint64) time.Duration {
 		return contendedPatience
 	case m.farFrom(index):
 		return max(trip, leastPatience) / 8
-	default: // a device that has just woken subscribes to a feed only once it has found the voters
+	default: // if the leader has changed, a device that has just woken subscribes only once it has found the voters
 		return max(trip, leastPatience)
 	}
 }

@@ -26,9 +26,8 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	if !write && t.options.Level < Optimistic {
 		return Receipt{Position: t.reading.Env.Position}, nil
 	}
-	if index, far := t.startedFarBehind(ctx); far {
-		t.manager.reaches(ctx, index) // if not, the next attempt runs on a voter
-		return Receipt{Index: index}, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
+	if index, err := t.checkAfterWaking(ctx); err != nil {
+		return Receipt{Index: index}, err
 	}
 	m, began, tx := t.manager, time.Now(), t.transaction(t.local.Program(write), write)
 	receipt, err := m.submitter.track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
@@ -115,19 +114,30 @@ func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Rec
 	return m.confirm(ctx, r, tx, t.asked)
 }
 
-// startedFarBehind spares a transaction that will be retried from sending values that are probably long out of date.
-// It waits only for the answer that the commit would have waited for.
-func (t *Tx) startedFarBehind(ctx context.Context) (readIndex uint64, far bool) {
-	q := t.asked
+// checkAfterWaking spares a transaction that will be retried from sending values that are known to be out of date, or
+// probably are. It waits for the read index, as the commit would have, and returns that with a conflict.
+func (t *Tx) checkAfterWaking(ctx context.Context) (readIndex uint64, _ error) {
+	m, q, own := t.manager, t.asked, t.reading.Snapshot.Index
 	if q == nil || !t.options.retried || t.options.fresh != 0 || !t.local.SawValues() {
-		return 0, false
+		return 0, nil
 	}
 	select {
 	case <-q.answered:
-		return q.index, q.err == nil && (q.index > t.reading.Snapshot.Index+longGap || t.manager.behind())
 	case <-ctx.Done():
-		return 0, false
+		return 0, nil
 	}
+	switch {
+	case q.err != nil:
+		return 0, nil
+	case q.index > own+longGap || m.behind():
+		m.reaches(ctx, q.index) // if not, the next attempt runs on a voter
+		return q.index, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
+	case q.index <= own || t.reading.Base.Provisional || !m.reader.WaitBriefly(ctx, briefPatience, q.index):
+		return 0, nil
+	}
+	check := recheck{tried: own}
+	m.replay(ctx, t.local.Program(false), &check)
+	return q.index, check.conflict
 }
 
 // awaitVerdictsState lets the next attempt start on a state that has what this one conflicted with.
