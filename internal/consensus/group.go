@@ -159,7 +159,7 @@ func (p Position) Before(q Position) bool {
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
-	g.appender, g.applier = task.NewWorker(g.appendQueued), task.NewBriefWorker(g.applyQueued)
+	g.appender, g.applier = task.NewWorker(g.appendQueued), task.NewWorker(g.applyQueued)
 	g.emitted.L = &g.mu
 	g.noteSeats()
 	err := guarded(func() (err error) {

@@ -109,7 +109,7 @@ func NewSource(o SourceOptions) *Source {
 	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
 	s.horizon.last = o.Replica.State().Index
 	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
-	s.pump = task.NewBriefWorker(s.push)
+	s.pump = task.NewWorker(s.push)
 	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
 	s.slot.Stop()
 	return s

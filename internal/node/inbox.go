@@ -52,12 +52,7 @@ func (n *Node) enqueue(box *inbox, a arrival, fromStorage bool) bool {
 	n.backlog.Add(a.weight())
 	if !box.draining {
 		box.draining = true
-		n.mu.RLock()
-		defer n.mu.RUnlock()
-		if n.ctx.Err() == nil {
-			n.busy.Add(1)
-			task.GoBriefly(func() { defer n.busy.Done(); n.drain(box) })
-		}
+		n.spawn(func() { n.drain(box) })
 	}
 	return true
 }

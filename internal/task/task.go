@@ -6,16 +6,15 @@ import "sync"
 // Worker runs a function after each Kick, never concurrently. Kicks that arrive while it runs share the next run.
 // It has a goroutine only while it runs.
 type Worker struct {
-	run   func()
-	start func(func())
-	done  sync.WaitGroup
+	run  func()
+	done sync.WaitGroup
 
 	mu                      sync.Mutex
 	kicked, running, closed bool
 }
 
 // NewWorker returns a Worker that has not been kicked.
-func NewWorker(run func()) *Worker { return &Worker{run: run, start: Go} }
+func NewWorker(run func()) *Worker { return &Worker{run: run} }
 
 // Kick asks for a run. It doesn't block.
 func (w *Worker) Kick() {
@@ -26,8 +25,7 @@ func (w *Worker) Kick() {
 	}
 	if w.kicked = true; !w.running {
 		w.running = true
-		w.done.Add(1)
-		w.start(w.loop)
+		w.done.Go(w.loop)
 	}
 }
 
@@ -40,7 +38,6 @@ func (w *Worker) Close() {
 }
 
 func (w *Worker) loop() {
-	defer w.done.Done()
 	GrowStack()
 	for w.takeKick() {
 		w.run()
