@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"net/netip"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -47,12 +46,8 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		pools = serverReadings
 	}
 	pool := pools[0]
-	var lastRead time.Time
 	// readOnce reports whether to wait for the next packet, in place of looking for one.
 	readOnce := func(fd uintptr) (wait bool, err error) {
-		if gather > 0 && !s.server {
-			time.Sleep(time.Until(lastRead.Add(gather)))
-		}
 		r := pool.Get().(*reading)
 		defer pool.Put(r)
 		if errno := r.receive(s, fd); errno == unix.EAGAIN {
@@ -61,9 +56,6 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 			return false, errno
 		}
 		packets := r.unpack()
-		if r.used < len(r.headers) {
-			lastRead = time.Now()
-		}
 		if pool == pools[0] && isBulky(packets) && unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
 			pool = pools[1]
 		}
@@ -140,6 +132,3 @@ func (r *reading) unpack() []Packet {
 	}
 	return r.packets
 }
-
-// gather is the least time between two reads of a node's socket, so that each waking serves several packets.
-var gather, _ = time.ParseDuration(os.Getenv("STRANDLINE_GATHER"))
