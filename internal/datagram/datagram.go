@@ -5,6 +5,7 @@ package datagram
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -46,7 +47,12 @@ type Socket interface {
 type Listener func(address string) (Socket, error)
 
 // Batch collects packets to send together. Its buffers are reused.
-type Batch struct{ Packets []Packet }
+type Batch struct {
+	Packets []Packet
+	// order and spare are for Gather.
+	order []uint64
+	spare []Packet
+}
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
@@ -66,6 +72,19 @@ func (b *Batch) Add(to Endpoint) int {
 	}
 	p.Data, p.Peer = p.Data[:0], to
 	return i
+}
+
+// Gather puts the packets of each group side by side, in the order in which they were added, so that they can leave as a train.
+func (b *Batch) Gather(groupOf func(index int) int) {
+	b.order, b.spare = b.order[:0], append(b.spare[:0], b.Packets...)
+	for i := range b.Packets {
+		b.order = append(b.order, uint64(groupOf(i))<<32|uint64(i))
+	}
+	slices.Sort(b.order)
+	for i, place := range b.order {
+		b.Packets[i] = b.spare[uint32(place)]
+	}
+	clear(b.spare)
 }
 
 // Send writes each packet to its stream, or else to the socket. The batch must not be used again.

@@ -110,3 +110,19 @@ func TestAStreamKeepsPacketsApart(t *testing.T) {
 }
 
 func atOnce() error { return nil }
+
+func TestGatherKeepsTheOrderWithinEachGroup(t *testing.T) {
+	b := NewBatch()
+	for _, name := range []string{"b1", "a1", "b2", "c1", "a2"} {
+		i := b.Add(Endpoint{})
+		b.Packets[i].Data = append(b.Packets[i].Data, name...)
+	}
+	b.Gather(func(i int) int { return int(b.Packets[i].Data[0]) })
+	var got []byte
+	for _, p := range b.Packets {
+		got = append(got, p.Data...)
+	}
+	if string(got) != "a1a2b1b2c1" {
+		t.Errorf("got %s", got)
+	}
+}

@@ -33,19 +33,19 @@ func readings(count, size int) *sync.Pool {
 	}}
 }
 
-// A socket starts with small buffers, and takes trains once it has seen a use for them. A server that has fallen
+// A device starts with small buffers, and takes trains once it has seen a use for them. A server that has fallen
 // behind reads many packets at once, so that more of those that it sends on can share one.
 var (
-	deviceReadings = [2]*sync.Pool{readings(64, MaxSize), readings(16, 1<<16)}
-	serverReadings = [2]*sync.Pool{readings(512, MaxSize), readings(128, 1<<16)}
+	plainReadings  = readings(64, MaxSize)
+	trainReadings  = readings(16, 1<<16)
+	serverReadings = readings(256, 1<<16)
 )
 
 func (s *batchSocket) Serve(handle func([]Packet)) {
-	pools := deviceReadings
+	pool, pace := plainReadings, new(moderator)
 	if s.server {
-		pools = serverReadings
+		pool = serverReadings
 	}
-	pool := pools[0]
 	// readOnce reports whether to wait for the next packet, in place of looking for one.
 	readOnce := func(fd uintptr) (wait bool, err error) {
 		r := pool.Get().(*reading)
@@ -55,11 +55,14 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		} else if errno != 0 {
 			return false, errno
 		}
-		packets := r.unpack()
-		if pool == pools[0] && isBulky(packets) && unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
-			pool = pools[1]
+		now := time.Now()
+		packets := r.unpack(now)
+		if pool == plainReadings && len(packets) > 0 && isBulky(packets) && unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
+			pool = trainReadings
 		}
-		if handle(packets); r.used == len(r.headers) {
+		handle(packets)
+		full := r.used == len(r.headers)
+		if paused := s.server && pace.pause(now, r.used, full); paused || full {
 			runtime.Gosched() // nothing else would interrupt a reader that always finds more
 		}
 		return r.used == 1, nil // a packet that came alone seldom has another close behind
@@ -77,7 +80,8 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 
 // isBulky reports whether a batch looks like a train that the kernel has had to cut up.
 func isBulky(packets []Packet) bool {
-	return len(packets) >= minTrain && len(packets[0].Data) > MaxSize/2 && trainLength(packets) >= minTrain
+	const long = 4
+	return len(packets[0].Data) > MaxSize/2 && trainLength(packets) >= long
 }
 
 func (r *reading) receive(s *batchSocket, fd uintptr) unix.Errno {
@@ -99,9 +103,8 @@ func (r *reading) receive(s *batchSocket, fd uintptr) unix.Errno {
 	return errno
 }
 
-func (r *reading) unpack() []Packet {
+func (r *reading) unpack(now time.Time) []Packet {
 	r.packets = r.packets[:0]
-	now := time.Now()
 	for i, h := range r.headers[:r.used] {
 		e := &r.envelopes[i]
 		p := Packet{Peer: Endpoint{Addr: e.sender()}}

@@ -47,6 +47,7 @@ func newSocket(port udpPort, server bool) Socket {
 	s.sendTrains.Store(setOption(raw, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil)
 	if server {
 		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // without it, Waited is zero
+		_ = setOption(raw, unix.SOL_UDP, unix.UDP_GRO, 1)         // without it, trains arrive cut up
 	}
 	if server && port.Local().Addr().IsUnspecified() {
 		if s.ipv6 {

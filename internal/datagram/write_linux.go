@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// minTrain is above a session's smallest window, so a path that drops every train still carries traffic.
-	minTrain = 10
 	// maxTrain keeps a train within the 64 KB of one UDP packet.
 	maxTrain = 52
 	// writeBatch is how many packets go in one system call.
@@ -74,7 +72,7 @@ func (w *writing) pack(s *batchSocket, packets []Packet) []header {
 		p, e, h := &packets[i], &w.envelopes[count], &w.headers[count]
 		control := e.controlBytes()[:0]
 		length := trainLength(packets[i:])
-		if length >= minTrain && s.sendTrains.Load() {
+		if length > 1 && s.sendTrains.Load() {
 			var size [2]byte
 			binary.NativeEndian.PutUint16(size[:], uint16(len(p.Data)))
 			control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, size)

@@ -221,3 +221,13 @@ func ReadAddress(in *cryptobyte.String, a *netip.AddrPort) bool {
 	var b cryptobyte.String
 	return in.ReadUint8LengthPrefixed(&b) && a.UnmarshalBinary(b) == nil && a.Addr().Zone() == ""
 }
+
+// Pad fills a packet that has no room for the next frame up to a round size, with bytes that start no frame.
+// Only packets of one size can pass through the kernel together, as a train.
+func Pad(packet []byte) []byte {
+	const padding, step = 0xff, 32
+	for len(packet)%step != 0 {
+		packet = append(packet, padding)
+	}
+	return packet
+}

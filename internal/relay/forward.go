@@ -48,6 +48,9 @@ func (t *turn) finish() {
 		}
 		bytes += len(p.Data) + datagram.Overhead
 	}
+	if len(t.open) < len(t.owners) {
+		t.batch.Gather(func(i int) int { return t.open[t.owners[i]] })
+	}
 	t.batch.Send(t.socket)
 	t.meter.sent.Add(int64(bytes))
 	t.metrics.received.Add(float64(t.received))
@@ -193,6 +196,10 @@ func (t *turn) send(g *guest, f *hop.Frame) {
 	}
 	i, ok := t.open[g]
 	if !ok || len(t.batch.Packets[i].Data)+f.Size() > hop.MaxUnsealed || t.batch.Packets[i].Peer != at {
+		// Padding saves time and costs bytes, which a cap or a doubted address can't spare.
+		if ok && t.shaper == nil && g.isProvedAt(at) {
+			t.batch.Packets[i].Data = hop.Pad(t.batch.Packets[i].Data)
+		}
 		i = t.batch.Add(at)
 		t.open[g], t.owners = i, append(t.owners, g)
 		t.batch.Packets[i].Data = t.run.AppendHeader(t.batch.Packets[i].Data, g.id)

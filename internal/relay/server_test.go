@@ -2,8 +2,11 @@ package relay
 
 import (
 	"bytes"
+	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -184,4 +187,24 @@ func TestLatestHellosAreAllRememberedAndNoMore(t *testing.T) {
 			t.Fatalf("hello %d of %d: kept = %v", i, total, kept)
 		}
 	}
+}
+
+func TestFramesForOneConnectionLeaveInPacketsOfOneSize(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		from, servers := r.visitor("a").connect(false), []*visitor{r.visitor("x").connect(true), r.visitor("y").connect(true)}
+		var sent []string
+		r.net.SetFilter(func(_, to netip.AddrPort, packet []byte) bool {
+			sent = append(sent, fmt.Sprint(to, len(packet)))
+			return true
+		})
+		turn := r.startTurn(r.sockets[0])
+		for i := range 14 {
+			turn.take(packetFrom(from.socket.Local(), from.seal(hop.KindUp, nil, callTo(servers[i%2], 390+i%5))))
+		}
+		turn.finish()
+		settle()
+		if frames, _ := servers[0].take(); len(frames) != 7 || len(sent) != 8 || len(slices.Compact(sent)) != 4 {
+			t.Errorf("%d frames came, in %q", len(frames), sent)
+		}
+	})
 }

@@ -125,6 +125,7 @@ func (c *Conn) write(now time.Time, f *hop.Frame) {
 	}
 	batch := c.set.Batch()
 	if c.packet > 0 && len(batch.Packets[c.packet-1].Data)+f.Size() > hop.MaxUnsealed {
+		batch.Packets[c.packet-1].Data = hop.Pad(batch.Packets[c.packet-1].Data)
 		c.seal()
 	}
 	if c.packet == 0 && !c.startPacket(batch, f) {

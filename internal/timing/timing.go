@@ -75,6 +75,8 @@ const (
 
 // Inside a relay.
 const (
+	// BusyReadGap is the least time between two reads of a busy socket.
+	BusyReadGap = 750 * time.Microsecond
 	// ShedAfter is how long a queue must stand before a relay drops anything to clear it.
 	ShedAfter = 100 * time.Millisecond
 	// ShedStep is the wait at which bulk is then dropped. Each class above it gets a step more.
