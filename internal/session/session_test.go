@@ -379,3 +379,17 @@ func TestReplyThatFillsACollapsedWindowHoldsNothingUp(t *testing.T) {
 		t.Errorf("%d messages came in a second", len(p.a.got))
 	}
 }
+
+func TestWindowBelowAPacketRecoversOnceTheQueueHasGone(t *testing.T) {
+	for lane, limit := range map[link.Lane]time.Duration{link.Urgent: 1500 * time.Millisecond, link.Bulk: 4 * time.Second} {
+		p := connect(1)
+		w := &p.a.sender(Channel(lane - 1)).window
+		w.size, w.slowStart = leastWindow, false
+		for range 20 {
+			p.send(p.a, link.Message{Lane: lane, Data: make([]byte, 1000)})
+		}
+		if p.run(limit); len(p.b.got) != 20 {
+			t.Errorf("lane %d delivered %d messages in %v", lane, len(p.b.got), limit)
+		}
+	}
+}

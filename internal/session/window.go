@@ -150,7 +150,7 @@ func (w *window) endRound(now time.Time) {
 		if nearPeak := w.size > w.peak*85/100 && w.size <= w.peak*102/100; queue < limits.queue/2 && !nearPeak {
 			calm = w.calm + 1
 		}
-		w.resize(w.size + w.growth(calm))
+		w.resize(w.size + w.growth(queue < limits.queue/2, calm))
 	}
 	w.judgeStanding(now)
 	if w.lossyRounds = max(w.lossyRounds-1, 0); w.lost > 0 {
@@ -162,10 +162,12 @@ func (w *window) endRound(now time.Time) {
 
 // growth is what a round adds. A queue is seen two rounds late, so bulk creeps up on the size that last caused one, and
 // hurries only away from that, as CUBIC does (RFC 9438). Small windows gain a larger part, which evens the shares out.
-func (w *window) growth(calm int) int {
+func (w *window) growth(noQueue bool, calm int) int {
 	size := float64(w.size)
 	step := 0.07 * math.Sqrt(size*float64(MaxPacket))
-	if w.channel != Bulk {
+	if noQueue && (w.channel != Bulk || w.size < MaxPacket) {
+		step = float64(MaxPacket)
+	} else if w.channel != Bulk {
 		step = min(float64(MaxPacket), size/8)
 	}
 	// Hurrying may add no more than this much queue in a round.
