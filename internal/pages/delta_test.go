@@ -218,3 +218,25 @@ func TestBytesThatLeaveTheirPagesEmptyAreCopied(t *testing.T) {
 		t.Errorf("the delta has %d bytes, and gave %v", len(delta), err)
 	}
 }
+
+func TestALargeDeltaIsMadeInSharesAndDecodesWhole(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 0))
+	base, c := randomBase(rng, 3*keepPages), Changes{Count: 4 * keepPages, Pages: map[uint32]*Page{}}
+	for n := range c.Count {
+		page := pageOf(base, []uint32{n, n, n * 7}[n%3]%base.Count()) // unchanged, edited and moved
+		if n%3 == 1 {
+			fill(rng, page[100:120])
+		}
+		c.Pages[n] = page
+	}
+	before, _ := Sum(base)
+	want, _ := Sum(Overlay{base, c})
+	delta, encoded, err := new(Encoder).Encode(base, before, c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	decoded, _, err := Decode(base, before, delta)
+	if got, _ := Sum(Overlay{base, decoded}); err != nil || got != want || encoded != want {
+		t.Errorf("the checksums are %x and %x, not %x: %v", encoded, got, want, err)
+	}
+}

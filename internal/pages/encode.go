@@ -13,7 +13,6 @@ const (
 	compressFrom = 1024
 	// keepPages bounds the scratch space that outlives one large delta.
 	keepPages = 1024
-	maxShares = 4
 )
 
 // Encoder makes deltas. The zero value is ready to use. Scratch space is pooled across the process,
@@ -59,7 +58,7 @@ func (*Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, afte
 		return nil, 0, err
 	}
 	b := &e.body
-	if err := e.matcher.spell(b, e.fresh); err != nil {
+	if err := e.spell(); err != nil {
 		return nil, 0, err
 	}
 	if len(b.blocks) == 0 && len(b.open) < compressFrom {
@@ -84,7 +83,7 @@ func Blocks(base Source, c Changes) ([][]byte, error) {
 		return nil, err
 	}
 	clear(c.Pages)
-	if err := e.matcher.spell(&e.body, e.fresh); err != nil {
+	if err := e.matcher.spell(&e.body, e.fresh, 0, len(e.fresh)); err != nil {
 		return nil, err
 	}
 	if err := e.body.closeBlock(); err != nil {
@@ -109,6 +108,7 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 		next = n + 1
 	}
 	e.body.open = list
+	e.matcher.prepare(e.fresh)
 	return sum, nil
 }
 
@@ -119,8 +119,8 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 		return 0, err
 	}
 	old := slices.Grow(e.matcher.old, len(written))[:len(written)]
-	shares := e.share(len(written))
-	compare := func(s *share) {
+	e.shares = divide(e.shares, len(written))
+	err = eachShare(e.shares, func(s *share) {
 		for i := s.from; i < s.to && s.err == nil; i++ {
 			n := written[i]
 			page := cmp.Or(c.Pages[n], &zero)
@@ -130,15 +130,9 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 				s.sum = s.sum.replace(n, old[i], page)
 			}
 		}
-	}
-	var others sync.WaitGroup
-	for i := range shares[1:] {
-		others.Go(func() { compare(&shares[i+1]) })
-	}
-	compare(&shares[0])
-	others.Wait()
-	for _, s := range shares {
-		sum, err = sum+s.sum, cmp.Or(err, s.err)
+	})
+	for _, s := range e.shares {
+		sum += s.sum
 	}
 	e.numbers, e.matcher.old = written[:0], old[:0]
 	for i, n := range written {
@@ -152,22 +146,20 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 	return sum, err
 }
 
-// share is the part of the written pages that one goroutine compares with their old versions.
-type share struct {
-	from, to int
-	read     copies
-	sum      Checksum
-	err      error
-}
-
-// share divides the work on a large delta. Every later commit waits for it, so there are cores to spare.
-func (e *encoding) share(count int) []share {
-	e.shares = e.shares[:0]
-	parts := min(1+count/keepPages, maxShares)
-	for i := range parts {
-		e.shares = append(e.shares, share{from: count * i / parts, to: count * (i + 1) / parts})
+// spell completes e.body. The shares of a large one are compressed apart, and joined.
+func (e *encoding) spell() error {
+	if len(e.fresh) < keepPages {
+		return e.matcher.spell(&e.body, e.fresh, 0, len(e.fresh))
 	}
-	return e.shares
+	shares := divide(nil, len(e.fresh))
+	err := cmp.Or(e.body.closeBlock(), eachShare(shares, func(s *share) {
+		m := e.matcher
+		s.err = cmp.Or(m.spell(&s.body, e.fresh, s.from, s.to), s.body.closeBlock())
+	}))
+	for _, s := range shares {
+		e.body.blocks, e.body.bytes = append(e.body.blocks, s.body.blocks...), e.body.bytes+s.body.bytes
+	}
+	return err
 }
 
 // writtenPages appends, in order, the pages that c writes or adds to a database of count pages.

@@ -13,7 +13,7 @@ const (
 	longCopy = 48
 	// The index holds the window bytes at every stride-th offset of a rewritten page. The stride widens for a delta
 	// with more than denseWindows of them, whose copies are long, and whose encoding holds up the batches behind it.
-	window, minStride, maxStride = 8, 4, 64
+	window, minStride, maxStride = 8, 4, 32
 	denseWindows                 = 1 << 18
 	maxIndexBits                 = 22
 	// followsWithin is more than the headers and lengths that come between two runs of moved bytes.
@@ -39,8 +39,8 @@ type matcher struct {
 	follows int
 }
 
-// spell adds the spelling of each page to a body, until that is over its limit. fresh[i] replaces m.old[i].
-func (m *matcher) spell(b *body, fresh []*Page) error {
+// prepare spells the pages that were edited in place, and indexes what the others may copy. fresh[i] replaces m.old[i].
+func (m *matcher) prepare(fresh []*Page) {
 	m.edits, m.ends, m.follows = m.edits[:0], m.ends[:0], 0
 	var rewritten, emptied []int
 	for i, page := range fresh {
@@ -58,8 +58,16 @@ func (m *matcher) spell(b *body, fresh []*Page) error {
 	if len(rewritten) > 0 {
 		m.buildIndex(append(rewritten, emptied...))
 	}
+}
+
+// spell adds the spellings of some pages to a body, until that is over its limit. Copies of m may spell at once.
+func (m *matcher) spell(b *body, fresh []*Page, from, to int) error {
 	start := 0
-	for i, end := range m.ends {
+	if from > 0 {
+		start = m.ends[from-1]
+	}
+	for i := from; i < to; i++ {
+		end := m.ends[i]
 		if end > start {
 			b.open = append(b.open, m.edits[start:end]...)
 		} else {
