@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -20,26 +21,21 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 	if r.err != nil {
 		return Changes{}, 0, r.err
 	}
-	var read copies
-	defer read.recycle()
-	old := make(oldPages, len(numbers))
-	for i, n := range numbers {
-		if old[i], err = read.load(base, n); err != nil {
-			return Changes{}, 0, err
-		}
-	}
+	old := &neededPages{base: base, numbers: numbers, loaded: make(oldPages, len(numbers))}
+	defer old.read.recycle()
 	c = Changes{Count: count, Pages: make(map[uint32]*Page, len(numbers))}
 	for i, n := range numbers {
 		page := r.page(old, i)
-		if r.err != nil {
-			return Changes{}, 0, r.err
+		was := old.glance(i)
+		if err := cmp.Or(old.err, r.err); err != nil {
+			return Changes{}, 0, err
 		}
 		if *page == zero {
 			recycle(page)
 			page = Blank
 		}
 		c.Pages[n] = page
-		sum = sum.replace(n, old[i], page)
+		sum = sum.replace(n, was, page)
 	}
 	if len(r.rest) > 0 {
 		return Changes{}, 0, fmt.Errorf("%w: bytes follow the last page", ErrBadDelta)
@@ -49,6 +45,35 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 		return Changes{}, 0, err
 	}
 	return c, sum - removed, nil
+}
+
+// neededPages keeps only the old pages that a delta copies from, so that a large deletion takes no memory.
+// After its first error it returns zeros.
+type neededPages struct {
+	base    Source
+	numbers []uint32
+	loaded  oldPages
+	read    copies
+	glanced *Page
+	err     error
+}
+
+func (o *neededPages) load(i int) *Page {
+	if o.loaded[i] == nil && o.err == nil {
+		o.loaded[i], o.err = o.read.load(o.base, o.numbers[i])
+	}
+	return cmp.Or(o.loaded[i], &zero)
+}
+
+// glance is load for a page that is wanted only until the next call.
+func (o *neededPages) glance(i int) *Page {
+	held := len(o.read)
+	page := o.load(i)
+	if len(o.read) > held {
+		recycle(o.glanced)
+		o.glanced, o.loaded[i], o.read = page, nil, o.read[:held]
+	}
+	return page
 }
 
 // deltaReader consumes a delta. After its first error it returns zeros.
@@ -109,7 +134,7 @@ func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32
 }
 
 // page reads the spelling of page i.
-func (r *deltaReader) page(old oldPages, i int) *Page {
+func (r *deltaReader) page(old *neededPages, i int) *Page {
 	page := pagePool.Get().(*Page) // every byte is written, or the delta fails
 	displacement := 0
 	for at := 0; at < Size && r.err == nil; {
@@ -126,12 +151,12 @@ func (r *deltaReader) page(old oldPages, i int) *Page {
 		run := page[at:][:op>>copyBits]
 		switch op & (1<<copyBits - 1) {
 		case copyInPlace:
-			copy(run, old[i][at:])
+			copy(run, old.load(i)[at:])
 		case copyMoved:
 			zigzag := r.number(4 * MaxChanged * Size)
 			displacement += int(zigzag>>1 ^ -(zigzag & 1))
 			address := i*Size + at + displacement
-			if address < 0 || address/Size >= len(old) || copy(run, old.from(address)) < len(run) {
+			if address < 0 || address/Size >= len(old.numbers) || copy(run, old.load(address / Size)[address%Size:]) < len(run) {
 				r.fail("a copy is out of range")
 			}
 		case copyZeros:

@@ -41,7 +41,7 @@ var (
 var pagePool = sync.Pool{New: func() any { return new(Page) }}
 
 func recycle(page *Page) {
-	if page != Blank {
+	if page != Blank && page != nil {
 		pagePool.Put(page)
 	}
 }

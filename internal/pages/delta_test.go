@@ -240,3 +240,30 @@ func TestALargeDeltaIsMadeInSharesAndDecodesWhole(t *testing.T) {
 		t.Errorf("the checksums are %x and %x, not %x: %v", encoded, got, want, err)
 	}
 }
+
+// unlent is a database that must be read, whose pages are all alike.
+type unlent struct{ count uint32 }
+
+func (u unlent) Count() uint32 { return u.count }
+
+func (unlent) Read(_ uint32, dst *Page) error {
+	*dst = Page{1, 2, 3}
+	return nil
+}
+
+func TestDecodingADeletionKeepsNoPages(t *testing.T) {
+	base, c := unlent{10_000}, Changes{Count: 10_000, Pages: map[uint32]*Page{}}
+	for n := range c.Count {
+		c.Pages[n] = Blank
+	}
+	delta := encode(base, c)
+	runtime.GC()
+	runtime.GC() // which empties the pool of pages
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _, err := Decode(base, 0, delta)
+	// The race detector makes a pool drop a quarter of what it is given.
+	if runtime.ReadMemStats(&after); err != nil || after.TotalAlloc-before.TotalAlloc > 10_000*Size*3/4 {
+		t.Errorf("it took %d bytes, and gave %v", after.TotalAlloc-before.TotalAlloc, err)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	followsWithin = 16
 	// A page counts as rewritten once copies from within itself leave more than this many bytes to send.
 	rewrittenAbove = 192
+	// With more than so many emptied pages for each rewritten one, a delta is a deletion, and they aren't worth an index.
+	emptiedPerRewritten = 64
 	// pointersEnd bounds the array of two-byte cell pointers at the front of a b-tree page.
 	// An insert shifts it, so nearby offsets are tried there.
 	pointersEnd = Size / 4
@@ -54,6 +56,9 @@ func (m *matcher) prepare(fresh []*Page) {
 			rewritten = append(rewritten, i)
 		}
 		m.ends = append(m.ends, len(m.edits))
+	}
+	if len(emptied) > emptiedPerRewritten*len(rewritten) {
+		emptied = nil
 	}
 	if len(rewritten) > 0 {
 		m.buildIndex(append(rewritten, emptied...))
