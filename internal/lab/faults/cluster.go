@@ -111,6 +111,10 @@ func (c *cluster) populate(ctx context.Context) (err error) {
 	if err := c.createTables(ctx, c.admin().node); err != nil {
 		return err
 	}
+	// The founder would otherwise stop voting once three hosts do.
+	if _, err := c.admin().strand.Grant(ctx, c.lasting(devnet.Storage)[0].device, "storage"); err != nil {
+		return err
+	}
 	var entries []devnet.Entry
 	for i, m := range c.lasting(devnet.Device) {
 		entries = append(entries, entryOf(m.node, i < quietVoters))
