@@ -102,7 +102,7 @@ type Outbox struct {
 	ordinal  uint64   // of the newest entry
 	waiting  []uint64 // the ordinals of entries with no verdict, in order
 	failures int      // in a row
-	// strayParts says that the next ordinal may have the parts of a program whose entry never followed.
+	// strayParts says that a later ordinal may have the parts of a program whose entry never followed.
 	strayParts bool
 	// committed holds the ordinals of the queued writes that have committed, in order, but for those being rechecked.
 	committed []uint64
@@ -169,9 +169,11 @@ func Open(options Options) (*Outbox, error) {
 	if err != nil {
 		return o, err
 	}
-	stray, err := o.Disk.Get(storeKey(o.Strand, byPart, o.ordinal+1, 0))
-	o.strayParts = stray != nil
-	return o, err
+	from, to := o.unusedParts()
+	return o, o.Disk.Scan(from, to, func(_, _ []byte) bool {
+		o.strayParts = true
+		return false
+	})
 }
 
 // Close stops sending. Only Settle may change the outbox afterwards, and only until another opens the same records.

@@ -18,7 +18,7 @@ const partBytes = 128 << 10
 func (o *Outbox) storeParts(ordinal uint64, w *wire.QueuedWrite) error {
 	if o.strayParts {
 		batch := o.Disk.NewBatch()
-		o.deleteParts(ordinal, batch)
+		batch.DeleteRange(o.unusedParts())
 		if err := batch.Commit(false); err != nil {
 			return err
 		}
@@ -72,4 +72,10 @@ func (o *Outbox) eachWhole(visit func(*wire.QueuedWrite)) error {
 
 func (o *Outbox) deleteParts(ordinal uint64, batch *store.Batch) {
 	batch.DeleteRange(storeKey(o.Strand, byPart, ordinal), storeKey(o.Strand, byPart, ordinal+1))
+}
+
+// unusedParts is the range of keys beyond the last entry's. Ordinals are used again once their entries have been
+// dismissed, so what a crash left may be anywhere in it.
+func (o *Outbox) unusedParts() (from, to []byte) {
+	return storeKey(o.Strand, byPart, o.ordinal+1), storeKey(o.Strand, byPart+1)
 }

@@ -51,3 +51,27 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 		t.Error("a damaged program would be sent")
 	}
 }
+
+func TestStrayPartsSpoilNoLaterWriteWhenTheEntriesBeforeThemHaveGone(t *testing.T) {
+	o := openOffline(t)
+	batch := o.Disk.NewBatch()
+	for number := range uint64(9) { // a crash left them after a first entry, which has since been dismissed
+		batch.Set(storeKey(o.Strand, byPart, 2, number), []byte("stray"))
+	}
+	if err := batch.Commit(false); err != nil {
+		t.Fatal(err)
+	}
+	o.Close()
+	o.Courier = courier.New(courier.Options{})
+	o, _ = Open(o.Options)
+	defer o.Close()
+	large := bytes.Repeat([]byte{1}, partBytes+1)
+	for _, program := range [][]byte{{1}, large} {
+		if _, err := o.Add(program, "", time.Time{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, m, _ := o.oldest(func() {}); m.GetTransactions()[1].GetCancel() || o.countParts() != 2 {
+		t.Errorf("the large write is cancelled, or the outbox has %d parts", o.countParts())
+	}
+}
