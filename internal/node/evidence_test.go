@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -67,6 +68,9 @@ func TestAPerfectCloneGivesWayToItsRunningOriginal(t *testing.T) {
 				c.Fatal("the clone committed beside its original")
 			}
 			twin.wantNoQuorum()
+			if _, err := twin.count(strand.Stale); !errors.Is(err, failure.CatchingUp) {
+				c.Fatal("a stale read of the clone gave", err)
+			}
 			original.mustExec("UPDATE t SET pad = random()")
 			twin.stop()
 			twin.start()
@@ -87,6 +91,13 @@ func TestAnOriginalThatMissedItsCloneGivesWayOnceItWorks(t *testing.T) {
 		_, _ = original.exec("UPDATE t SET n = 100")
 		time.Sleep(time.Second)
 		original.wantNoQuorum()
+		for range 2 { // its own copy never went back
+			_, err := original.count(strand.Stale)
+			c.must(err)
+			original.stop()
+			original.start()
+		}
+		original.stop()
 		twin.mustExec(increment)
 		time.Sleep(5 * time.Second)
 		twin.wantCount(strand.Fresh, 2)

@@ -73,8 +73,8 @@ func TestOfTwoRunningCopiesOfOneDiskOnlyOneGoesOn(t *testing.T) {
 		original.eventually("one gives way", func() bool {
 			return twin.warnsOf("may have been restored or copied") || original.warnsOf("may have been restored or copied")
 		})
-		_, err1 := original.count(strand.Stale)
-		if _, err2 := twin.count(strand.Stale); (err1 == nil) == (err2 == nil) {
+		_, err1 := original.count(strand.Fresh)
+		if _, err2 := twin.count(strand.Fresh); (err1 == nil) == (err2 == nil) {
 			t.Fatalf("the original says %v, and the clone %v", err1, err2)
 		}
 	})

@@ -96,7 +96,10 @@ type Lineage struct {
 	// Another copy of the folder has been seen to run, and this one has not voted since.
 	Cloned bool `protobuf:"varint,4,opt,name=cloned,proto3" json:"cloned,omitempty"`
 	// The latest runs and the counts that they started from, oldest first.
-	Runs          []*Stamp `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs []*Stamp `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The disk that this folder was until it gave way to a copy of itself, and the one that it became. It lost nothing by that.
+	GaveWay       uint64 `protobuf:"fixed64,6,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`
+	GaveWayAs     uint64 `protobuf:"fixed64,7,opt,name=gave_way_as,json=gaveWayAs,proto3" json:"gave_way_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +167,20 @@ func (x *Lineage) GetRuns() []*Stamp {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Lineage) GetGaveWay() uint64 {
+	if x != nil {
+		return x.GaveWay
+	}
+	return 0
+}
+
+func (x *Lineage) GetGaveWayAs() uint64 {
+	if x != nil {
+		return x.GaveWayAs
+	}
+	return 0
 }
 
 // Attendance answers a roll call.
@@ -361,13 +378,15 @@ const file_witness_proto_rawDesc = "" +
 	"\x04Mark\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"\x89\x01\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\"\xc4\x01\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\x06R\x05moved\x12\x16\n" +
 	"\x06cloned\x18\x04 \x01(\bR\x06cloned\x12*\n" +
-	"\x04runs\x18\x05 \x03(\v2\x16.strandline.wire.StampR\x04runs\"\xc2\x01\n" +
+	"\x04runs\x18\x05 \x03(\v2\x16.strandline.wire.StampR\x04runs\x12\x19\n" +
+	"\bgave_way\x18\x06 \x01(\x06R\agaveWay\x12\x1e\n" +
+	"\vgave_way_as\x18\a \x01(\x06R\tgaveWayAs\"\xc2\x01\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +

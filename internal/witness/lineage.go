@@ -3,6 +3,8 @@ package witness
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -29,8 +31,7 @@ func (w *Witness) isOwn(mark *wire.Mark) bool {
 func (w *Witness) amend(change func(*wire.Lineage)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	old := w.lineage.Load()
-	next := &wire.Lineage{Id: old.GetId(), Rival: old.GetRival(), Moved: old.GetMoved(), Cloned: old.GetCloned(), Runs: old.GetRuns()}
+	next := proto.CloneOf(w.lineage.Load())
 	change(next)
 	w.lineage.Store(next)
 }
@@ -60,7 +61,22 @@ func (w *Witness) judgeNews(mark *wire.Mark) {
 		return
 	}
 	w.amend(func(l *wire.Lineage) { l.Id, l.Cloned = ids.Nonce(), true })
-	w.disown("another running copy of this device", mark.GetCounter())
+	w.giveWay("another running copy of this device", mark.GetCounter())
+}
+
+// giveWay is disown for a node that a copy of itself has overtaken. If it had been let vote, its own disk never went back.
+func (w *Witness) giveWay(witness string, seen uint64) {
+	before, wasSound := w.Disk(), w.Checked(true)
+	if w.disown(witness, seen); wasSound && w.Disk() != before {
+		w.amend(func(l *wire.Lineage) { l.GaveWay, l.GaveWayAs = before, w.Disk() })
+		w.counter.Kick()
+	}
+}
+
+// GaveWay reports whether the node has left a history only to a copy of itself, and so still has all that it ever showed.
+func (w *Witness) GaveWay(disk uint64) bool {
+	l := w.lineage.Load()
+	return disk == l.GetGaveWay() && l.GetGaveWayAs() == w.Disk()
 }
 
 // mayMark reports whether this run may overwrite the mark. One that began on an old disk leaves the evidence alone,

@@ -160,7 +160,10 @@ func (w *Witness) Online() { w.marks.goneOnline.Do(func() { close(w.marks.online
 
 // Displaced says that a relay has given this node's place to another with its key. The mark then moves, which shows
 // the other that it is a second copy.
-func (w *Witness) Displaced() { w.counter.Kick() }
+func (w *Witness) Displaced() {
+	w.displaced.Store(true)
+	w.counter.Kick()
+}
 
 func (m *marks) reached(p progress) bool { return progress(m.progress.Load())&p == p }
 

@@ -63,6 +63,8 @@ type Witness struct {
 	disownedAt atomic.Uint64
 	// promised says that a vote or an entry has been synced in this run, since any such proof.
 	promised atomic.Bool
+	// displaced says that a copy of the node has come to one of its relays in this run.
+	displaced atomic.Bool
 
 	mu       sync.Mutex
 	disowned bool // in this run
@@ -163,8 +165,12 @@ func (w *Witness) ChangeSince(disk uint64) store.Change {
 
 // Accuse takes a peer's word that this run of the node began on a disk that had been rolled back.
 func (w *Witness) Accuse(by ids.Device, accusation *wire.StaleDisk) {
-	if accusation.GetRun() == w.run {
-		w.disown("the storage device "+by.Short(), 0)
+	switch witness := "the storage device " + by.Short(); {
+	case accusation.GetRun() != w.run:
+	case w.displaced.Load(): // what the peer has seen is the copy's work
+		w.giveWay(witness, 0)
+	default:
+		w.disown(witness, 0)
 	}
 }
 
