@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // failReads restarts a device on a disk on which a few pages can't be read while failing is set, and counts the failures.
@@ -55,5 +57,32 @@ func TestASoleLeaderThatCannotReadAPageServesTheOthersAndTriesAgainSlowly(t *tes
 			c.Fatalf("settled as %+v", w)
 		}
 		phone.wantCount(strand.Fresh, 1001+payments)
+	})
+}
+
+func TestANewLeaderThatCannotReadItsLogForAWhileStillFindsResults(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		leader := c.devices[0]
+		request := strand.Request{Program: leader.program(increment + " RETURNING n"), Key: wire.AutomaticKey + "k"}
+		first, err := leader.strand().Submit(c.Context(), request)
+		c.must(err)
+		for range 8 { // so that the entry is in a block that no start reads
+			leader.mustExec(increment + " RETURNING randomblob(10000)")
+		}
+		var failing atomic.Bool
+		var failures atomic.Int32
+		leader.inject(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && failing.Load() && strings.HasSuffix(op.Path, ".sst") {
+				failures.Add(1)
+				return syscall.EIO
+			}
+			return nil
+		})
+		leader.mustExec(increment)
+		failing.Store(true)
+		time.AfterFunc(time.Second, func() { failing.Store(false) })
+		if again, err := leader.strand().Submit(c.Context(), request); err != nil || !bytes.Equal(again.Results, first.Results) || failures.Load() == 0 {
+			c.Errorf("after %d failed reads the repeat gave %v, %v", failures.Load(), again.Results, err)
+		}
 	})
 }

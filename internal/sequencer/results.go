@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -55,6 +57,7 @@ func (m *memory) results(position uint64) ([]byte, error) {
 	if r.inherited == nil {
 		r.inherited = map[uint64][]byte{}
 		if err := r.backfill(); err != nil {
+			r.inherited = nil
 			return nil, err
 		}
 	}
@@ -65,8 +68,10 @@ func (r *recentResults) backfill() error {
 	bytes := 0
 	for index, n := r.log.State().GetLastIndex(), 0; n < backfillEntries && bytes < 4*recentBytes; index, n = index-1, n+1 {
 		entries, err := r.log.Entries(index, index+1, 0)
-		if err != nil {
-			return nil //nolint:nilerr // the log starts here
+		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+			return nil // the log starts here
+		} else if err != nil {
+			return err
 		}
 		if e := entries[0]; e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
 			kept, err := wire.ResultsOf(e.GetData())
