@@ -115,6 +115,9 @@ func (w *Writer) FreePages() uint32 { return FreePages(&w.batch) }
 // Dirty is the number of pages changed since the last Cut.
 func (w *Writer) Dirty() int { return len(w.batch.Changes.Pages) }
 
+// DirtyPages lists those pages, in order.
+func (w *Writer) DirtyPages() []uint32 { return slices.Sorted(maps.Keys(w.batch.Changes.Pages)) }
+
 // Cut hands over everything committed since the last Cut. It also names, in lower case and in order, the tables
 // that may have changed. The name "*" means that the schema did.
 func (w *Writer) Cut() (c pages.Changes, tables []string) {

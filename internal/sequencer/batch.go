@@ -57,10 +57,12 @@ type batch struct {
 
 	base    layers // the state before it
 	changes pages.Changes
-	tables  []string
-	cutAt   time.Time
-	index   uint64
-	landed  chan struct{} // nil unless someone waits for it
+	// staged, unless nil, gives pages of base that have been read ahead of the encoder.
+	staged <-chan pages.Changes
+	tables []string
+	cutAt  time.Time
+	index  uint64
+	landed chan struct{} // nil unless someone waits for it
 }
 
 func newBatch(opened, now time.Time) *batch {
@@ -174,6 +176,9 @@ func (h *head) proposeCuts() {
 
 // propose encodes the next batch and appends it to the log.
 func (h *head) propose(b *batch) {
+	if b.staged != nil {
+		b.base.above = append(slices.Clip(b.base.above), <-b.staged)
+	}
 	delta, after, err := new(pages.Encoder).Encode(&b.base, h.sum, b.changes)
 	b.base.base.Release()
 	b.base = layers{}

@@ -124,6 +124,23 @@ func (h *head) unstage(st *stage) error {
 	return nil
 }
 
+// fetchStaged reads the pages that held a write's chunks while the write runs, since its delta will need them all.
+func (h *head) fetchStaged() {
+	base, numbers, staged := *h.pages, h.writer.DirtyPages(), make(chan pages.Changes, 1)
+	h.open.staged = staged
+	h.workers.Go(func() {
+		read := pages.Changes{Count: base.count, Pages: make(map[uint32]*pages.Page, len(numbers))}
+		for _, n := range numbers {
+			if n < base.count && base.Lend(n) == nil {
+				if page := new(pages.Page); base.Read(n, page) == nil { // else the encoder finds the error
+					read.Pages[n] = page
+				}
+			}
+		}
+		staged <- read
+	})
+}
+
 // sweepStages frees the chunks of writes that will never run, because their callers or their leaders have gone.
 func (h *head) sweepStages(running *job) error {
 	if !h.stages.swept {

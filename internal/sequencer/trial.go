@@ -167,6 +167,9 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 		if err := h.unstage(st); err != nil {
 			return nil, err
 		}
+		if st.bytes > j.size()*2 { // else the program takes the memory that this would
+			h.fetchStaged()
+		}
 	}
 	env.Seed, h.open.lastTried = j.tried.seed, digest(j.tx)
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
