@@ -340,6 +340,12 @@ var stories = []struct {
 		verdict := s.settle(s.queue("1"))
 		verdict.Position = pick(flawed, 0, verdict.Position)
 	}},
+	{"results are lost to a passing error", Answered, func(s *story, flawed bool) {
+		s.fault("b", pick(flawed, IOErrors, Copying), time.Minute)
+		op := s.fail(failure.UnknownOutcome, 1)
+		op.Ticket, op.Message = "1", "the transaction committed, but its results are no longer kept"
+		s.settle(op)
+	}},
 	{"results are lost with room to keep them", Answered, func(s *story, flawed bool) {
 		s.fault("b", pick(flawed, Down, DiskFull), time.Minute)
 		op := s.fail(failure.UnknownOutcome, 1)

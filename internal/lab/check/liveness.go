@@ -121,9 +121,7 @@ func (c *checker) checkAnswers() {
 		case failure.SnapshotExpired:
 			fits = len(op.Saw) > 0 || op.HeldOpen
 		case failure.UnknownOutcome:
-			// Without a key, small results are only in the voters' logs, and a leader that has copied pages lacks the older ones.
-			fits = !op.Keyed || !strings.Contains(op.Message, "results are no longer kept") ||
-				c.anyoneSuffered(c.firstAttempt(op).Start-ResumeLimit, op.End, DiskFull)
+			fits = !strings.Contains(op.Message, "results are no longer kept") || c.excusesLostResults(op)
 		case failure.DiskFull:
 			// It may be the leader's disk.
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)
@@ -154,4 +152,12 @@ func (c *checker) excusesStaleRead(op *Op) bool {
 	default:
 		return c.closedByDrop(op) || during(Down, DiskLost, IOErrors)
 	}
+}
+
+// excusesLostResults reports whether a disk was too full to keep a commit's results. Without a key, small ones are only in
+// the voters' logs, so it is also enough that a voter may have copied pages meanwhile.
+func (c *checker) excusesLostResults(op *Op) bool {
+	from := c.firstAttempt(op).Start
+	during := func(e Effect) bool { return c.anyoneSuffered(from, op.End, e) }
+	return c.anyoneSuffered(from-ResumeLimit, op.End, DiskFull) || !op.Keyed && (during(DiskLost) || during(Copying) || during(Down))
 }
