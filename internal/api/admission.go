@@ -8,19 +8,17 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
 	// startsPerCore is how many requests may start in one round: a few milliseconds' worth of payments.
 	startsPerCore = 48
-	// maxWait is how long a request may wait to start before it is refused.
-	maxWait = 200 * time.Millisecond
 	// Even a refusal costs a sixth of a payment, so a flood could take all the time just by being refused. A round gives
 	// refusalsPerCore, and refusalsPerStart more for each start that it can spare. Beyond those it gives only the ones that
 	// are due, so a client that keeps on sending waits ever longer to be told.
 	refusalsPerCore, refusalsPerStart = 4 * startsPerCore, 4
-	// usualPatience is how long a client that names no timeout, or a longer one, is taken to wait.
-	usualPatience = 5 * time.Second
 	// Taking connectionsPerStart connections displaces one start, down to leastStarts on each core. A connection that
 	// waits in the kernel until its client gives up is as dear, comes back as another, and might be a quiet strand's.
 	connectionsPerStart, leastStarts = 2, startsPerCore / 8
@@ -142,7 +140,9 @@ func (a *admission) isSwamped() bool {
 	return a.waiting > longLine*a.cores || len(a.refused) > 0 || a.isRefusing(time.Now())
 }
 
-func (a *admission) isRefusing(now time.Time) bool { return now.Sub(a.lastRefusal) < maxWait }
+func (a *admission) isRefusing(now time.Time) bool {
+	return now.Sub(a.lastRefusal) < timing.StandingWait
+}
 
 // arrive reports whether a request may start at once. If not, answer is called later, and must not block.
 func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) bool {
@@ -154,7 +154,7 @@ func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) b
 		a.sendByte()
 		return true
 	}
-	w := &waiter{key: c.key, since: now, due: now.Add(min(c.patience, usualPatience) * 4 / 5), answer: answer}
+	w := &waiter{key: c.key, since: now, due: now.Add(min(c.patience, timing.Patience) * 4 / 5), answer: answer}
 	if early {
 		heap.Push(&a.refused, w)
 		return false
@@ -211,7 +211,7 @@ func (a *admission) endRound(now time.Time, cores int) {
 		a.takeTurn(now).answer(true)
 	}
 	a.lines = slices.DeleteFunc(a.lines, func(l *line) bool {
-		for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > maxWait {
+		for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > timing.StandingWait {
 			heap.Push(&a.refused, l.waiters[0])
 			l.waiters, a.waiting, a.lastRefusal = l.waiters[1:], a.waiting-1, now
 		}
@@ -244,7 +244,7 @@ func (a *admission) tellRefused(now time.Time, n int) {
 		}
 		w := a.refused[0]
 		heap.Pop(&a.refused)
-		a.toldAway[w.key%rememberedKeys] = absence{w.key, now.Add(comeBackAfter)}
+		a.toldAway[w.key%rememberedKeys] = absence{w.key, now.Add(timing.StayAway)}
 		w.answer(false)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // stalledAdmission's rounds end only when the test says so.
@@ -27,7 +29,7 @@ func stalledAdmission(t *testing.T) *admission {
 // ask makes a request. It returns where the answer will come, or nil if the request may start at once.
 func (a *admission) ask(at time.Time, c claim) chan bool {
 	answer := make(chan bool, 1)
-	if c.patience = cmp.Or(c.patience, usualPatience); a.arrive(at, c, func(admitted bool) { answer <- admitted }) {
+	if c.patience = cmp.Or(c.patience, timing.Patience); a.arrive(at, c, func(admitted bool) { answer <- admitted }) {
 		return nil
 	}
 	return answer
@@ -61,7 +63,7 @@ func TestABurstIsServedInOrderWithNoRefusal(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	waiting := a.offer(11*startsPerCore, now)
 	for round := range 10 {
-		a.endRound(now.Add(time.Duration(round)*maxWait/10), 1)
+		a.endRound(now.Add(time.Duration(round)*timing.StandingWait/10), 1)
 		if admitted, refused := told(waiting[:(round+1)*startsPerCore]); admitted != startsPerCore || refused > 0 {
 			t.Fatal("round", round, "admitted", admitted, "of the oldest, and refused", refused)
 		}
@@ -74,7 +76,7 @@ func TestABurstIsServedInOrderWithNoRefusal(t *testing.T) {
 func TestAStandingQueueServesTheNewestAndRefusesAtAPace(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	old := a.offer(2000, now)
-	now = now.Add(2 * maxWait)
+	now = now.Add(2 * timing.StandingWait)
 	a.endRound(now, 1)
 	if admitted, refused := told(old); admitted != startsPerCore || refused != refusalsPerCore {
 		t.Error("one round admitted", admitted, "and refused", refused)
@@ -104,7 +106,7 @@ func TestAQuietStrandIsServedBesideAFlood(t *testing.T) {
 	a.offer(1000, now)
 	quiet := []chan bool{a.ask(now, claim{strand: 1}), a.ask(now, claim{strand: 1})}
 	a.offer(1000, now)
-	a.endRound(now.Add(2*maxWait), 1)
+	a.endRound(now.Add(2*timing.StandingWait), 1)
 	if admitted, _ := told(quiet); admitted != len(quiet) {
 		t.Error("only", admitted, "of its requests were admitted")
 	}
@@ -114,12 +116,12 @@ func TestACallerThatComesBackEarlyGetsNoPlaceInLine(t *testing.T) {
 	a, now := stalledAdmission(t), time.Now()
 	a.offer(2*startsPerCore, now)
 	first := a.ask(now, claim{key: 7})
-	now = now.Add(2 * maxWait)
+	now = now.Add(2 * timing.StandingWait)
 	a.endRound(now, 1)
 	early, other := a.ask(now, claim{key: 7}), a.ask(now, claim{key: 8})
 	a.endRound(now, 1)
 	a.offer(startsPerCore-1, now)
-	now = now.Add(comeBackAfter)
+	now = now.Add(timing.StayAway)
 	punctual := a.ask(now, claim{key: 7})
 	a.endRound(now, 1)
 	if <-first || <-early || !<-other || !<-punctual {

@@ -12,13 +12,12 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
 	// A socket's buffer starts with room for a payment. A request over largestGated is left to package http.
 	firstBuffer, largestGated = 1536, 16 << 10
-	// acceptPause follows a failure to accept, as when the process has no file to spare.
-	acceptPause = 20 * time.Millisecond
 )
 
 // gate is the listener that package http serves. It holds each connection until that has a request worth serving.
@@ -61,7 +60,7 @@ func (g *gate) acceptAll() {
 		}
 		conn, err := g.Listener.Accept()
 		if err != nil {
-			if <-g.places; errors.Is(err, net.ErrClosed) || !task.Sleep(g.open, acceptPause) {
+			if <-g.places; errors.Is(err, net.ErrClosed) || !task.Sleep(g.open, timing.Poll) {
 				return
 			}
 			continue

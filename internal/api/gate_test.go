@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // counter is a node with one number in the strand "s". Its port is open before its server starts.
@@ -234,7 +235,7 @@ func TestASwampedNodeStillTakesConnectionsAndTellsThemWhy(t *testing.T) {
 	}
 	refuse(callers + 1)
 	for range callers {
-		if err := <-errs; !errors.Is(err, failure.Overloaded) || failure.From(err).RetryAfter < comeBackAfter {
+		if err := <-errs; !errors.Is(err, failure.Overloaded) || failure.From(err).RetryAfter < timing.StayAway {
 			t.Fatalf("got %+v", failure.From(err))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // glance is what the gate needs to know of a request that would start SQL. It is read with no allocation, and
@@ -29,7 +30,7 @@ func glanceAt(request []byte) (g glance, ok bool) {
 		return g, false
 	}
 	length := -1
-	g.patience = usualPatience
+	g.patience = timing.Patience
 	for {
 		var line []byte
 		if line, rest, ok = bytes.Cut(rest, []byte("\r\n")); !ok || len(line) == 0 {

@@ -4,19 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/timing"
 )
-
-// comeBackAfter is the least time that a refused client is told to stay away. Jitter adds up to as much again.
-const comeBackAfter = 500 * time.Millisecond
 
 func errSwamped() error {
 	return &failure.Error{
 		Code: failure.Overloaded, Message: "this node has more requests than it can serve; nothing was run",
-		RetryAfter: comeBackAfter + rand.N(comeBackAfter),
+		RetryAfter: timing.StayAway + rand.N(timing.StayAway),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // maxBodyBytes leaves room for the largest transaction with its blobs in base64.
@@ -84,7 +85,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	if passageOf(r).admitted {
 		return nil
 	}
-	c := claim{strand: maphash.String(hashSeed, strand), patience: usualPatience}
+	c := claim{strand: maphash.String(hashSeed, strand), patience: timing.Patience}
 	if deadline, ok := r.Context().Deadline(); ok {
 		c.patience = time.Until(deadline)
 	}

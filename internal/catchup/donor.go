@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -21,7 +22,6 @@ const (
 	// Once a strand has sharePinsFrom pins, newcomers share the newest for as long as it is younger than sharePinsFor.
 	sharePinsFrom, sharePinsFor = 4, time.Minute
 	maxPins                     = 32
-	sweepEvery                  = 5 * time.Second
 	// maxQueued bounds the requests that wait for a worker.
 	maxQueued = 1024
 )
@@ -140,7 +140,7 @@ func (d *Donor) arrive(who visitor, now time.Time) *visit {
 		d.visits[who] = v
 	}
 	if v.last = now; d.sweeper == nil {
-		d.sweeper = time.AfterFunc(sweepEvery, d.sweep)
+		d.sweeper = time.AfterFunc(timing.Sweep, d.sweep)
 	}
 	return v
 }
@@ -149,13 +149,13 @@ func (d *Donor) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, v := range d.visits {
-		if v.tail != nil && time.Since(v.last) >= sweepEvery {
+		if v.tail != nil && time.Since(v.last) >= timing.Sweep {
 			v.tail.rest()
 		}
 	}
 	d.forget(func(_ visitor, v *visit) bool { return time.Since(v.last) >= visitTimeout })
 	if d.sweeper != nil {
-		d.sweeper.Reset(sweepEvery)
+		d.sweeper.Reset(timing.Sweep)
 	}
 }
 

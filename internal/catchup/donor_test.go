@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 func (d *device) serve(from byte, r *catchuppb.Request) (*catchuppb.Reply, error) {
@@ -80,7 +81,7 @@ func TestPinsAreSharedAndReleased(t *testing.T) {
 		if index, _ := donor.donor.OldestPin(strand); index != 2 {
 			t.Errorf("the oldest pin is %d after its receiver was dropped", index)
 		}
-		time.Sleep(visitTimeout + sweepEvery)
+		time.Sleep(visitTimeout + timing.Sweep)
 		donor.donor.mu.Lock()
 		defer donor.donor.mu.Unlock()
 		if d := donor.donor; len(d.pins)+len(d.visits) > 0 || d.sweeper != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -24,11 +25,7 @@ const (
 	askNextAfter = 400 * time.Millisecond
 	// lagsPerOffer allows for opening a circuit, for the request and for a long reply.
 	lagsPerOffer = 4
-	// A storage member that fails is left alone for a time that doubles from firstPause to maxPause.
-	firstPause, maxPause = 100 * time.Millisecond, 10 * time.Second
-	// A peer that fails is left alone for longer, since there are others.
-	peerPause = time.Minute
-	forever   = 1000 * time.Hour
+	forever      = 1000 * time.Hour
 	// lookAgainEvery bounds a wait, since the lists of donors may change.
 	lookAgainEvery = time.Second
 	// Pages that took less than this to fetch are recent enough for the live feed to go on from.
@@ -313,7 +310,7 @@ func (f *fetch) pause(ctx context.Context, cause error) {
 	if theirs || errors.Is(cause, errNoDonor) {
 		donors := f.Trusted()
 		if len(donors) == 0 {
-			wait = firstPause
+			wait = timing.FirstRetry
 		} else if !slices.ContainsFunc(donors, func(d ids.Device) bool { return !f.recordOf(d).queueing }) {
 			wait = maxReturnIn // listing donors may probe them, and a crowd that came together would do so together
 		}

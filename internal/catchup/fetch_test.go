@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // wirePage is about what one of the tests' pages costs to send.
@@ -119,7 +120,7 @@ func TestConvergesOnABusyStrand(t *testing.T) {
 		if index, pinned := donor.donor.OldestPin(strand); !pinned || index != m.Index || donor.mark().Index < index+1000 {
 			t.Errorf("installed %d; the donor is at %d and pins %d (%t)", m.Index, donor.mark().Index, index, pinned)
 		}
-		time.Sleep(visitTimeout + 2*sweepEvery)
+		time.Sleep(visitTimeout + 2*timing.Sweep)
 		if _, pinned := donor.donor.OldestPin(strand); pinned {
 			t.Error("the pin outlived the visit")
 		}

@@ -8,10 +8,8 @@ import (
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/timing"
 )
-
-// peerPatience bounds each request to a peer, which could otherwise hold the last pages up by answering slowly.
-const peerPatience = 3 * time.Second
 
 // source is a donor while pages or log are flowing from it.
 type source struct {
@@ -75,7 +73,7 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 	s.inFlight += weight
 	o, patience := outcome[T]{from: s, weight: weight, ahead: s.inFlight}, forever
 	if s.peer {
-		patience = peerPatience
+		patience = timing.Answer // or a slow peer could hold the last pages up
 	}
 	arrived := uint32(s.arrived)
 	p.pending, s.arrived = p.pending+1, 0

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Progress describes a [Fetch] so far. Sizes are bytes of pages, before compression.
@@ -24,7 +25,6 @@ type Progress struct {
 }
 
 const (
-	reportEvery = 200 * time.Millisecond
 	// rateMemory is roughly how far back the rate looks.
 	rateMemory = 5 * time.Second
 )
@@ -43,7 +43,7 @@ type meter struct {
 // moving reports, now and then, that the transfer is under way, and at once that it is complete.
 func (m *meter) moving(remaining int, now time.Time) {
 	elapsed := now.Sub(m.reported)
-	if elapsed < reportEvery && remaining > 0 {
+	if elapsed < timing.Progress && remaining > 0 {
 		return
 	}
 	if !m.reported.IsZero() {

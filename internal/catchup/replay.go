@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Replica is the owner of the pages that [Fetch] works on. It is called from Fetch's goroutine.
@@ -120,7 +121,7 @@ func (r *replay) run(ctx context.Context) error {
 	defer r.drain(func(o outcome[piece]) error { r.landed(o); return nil })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticker := time.NewTicker(reportEvery)
+	ticker := time.NewTicker(timing.Progress)
 	defer ticker.Stop()
 
 	for !r.ended && r.applied() > 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // record is how a donor has behaved.
@@ -120,11 +121,11 @@ func (f *fetch) blame(e *donorError, peer bool) {
 	case peer && errors.Is(e.err, errBadReply):
 		wait = forever
 	case peer:
-		wait = peerPause
+		wait = timing.OutageRetry // there are other peers
 	case e.busy():
-		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, firstPause), maxReturnIn)
+		wait = min(max(time.Duration(e.refusal.GetRetryAfterMs())*time.Millisecond, timing.FirstRetry), maxReturnIn)
 	default:
-		r.pause = min(max(2*r.pause, firstPause), maxPause)
+		r.pause = min(max(2*r.pause, timing.FirstRetry), timing.BackgroundRetry)
 		wait = r.pause
 	}
 	if until := time.Now().Add(wait); until.After(r.notBefore) {

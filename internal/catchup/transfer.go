@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
@@ -69,7 +70,7 @@ func (t *transfer) run(ctx context.Context) error {
 	defer t.drain(t.settle)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticker, flushed := time.NewTicker(reportEvery), time.Now()
+	ticker, flushed := time.NewTicker(timing.Progress), time.Now()
 	defer ticker.Stop()
 
 	for t.pending > 0 || t.survey.hasMore() || len(t.wanted)+len(t.peersLack) > 0 {

@@ -11,13 +11,11 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 // Every write goes under an idempotency key, so that a lost answer can be asked for again.
-
-// settleTime is how long a command waits for that, which is enough for a node to be restarted and find its leader.
-const settleTime = 30 * time.Second
 
 func keyOr(given string) string { return cmp.Or(given, wire.AutomaticKey+rand.Text()) }
 
@@ -33,7 +31,7 @@ func (a *app) settle(ctx context.Context, name string, err error, hint string, a
 	if ctx.Err() == nil {
 		a.note("The node did not answer. Finding out what became of the write...")
 	}
-	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	ctx, cancel := context.WithTimeout(ctx, timing.Call)
 	defer cancel()
 	for tries := 1; task.Sleep(ctx, task.Backoff(tries, 50*time.Millisecond, time.Second)); tries++ {
 		node, absent := a.connect(ctx)

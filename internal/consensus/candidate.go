@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // candidacy is a member's search for a leader. Voters stand in turn and not after random waits, so that the first
@@ -28,7 +29,7 @@ type candidacy struct {
 }
 
 func (g *Group) seekLeader() {
-	if time.Since(g.wanted) >= patience {
+	if time.Since(g.wanted) >= timing.Pursuit {
 		g.endCandidacy()
 		return
 	}
@@ -188,7 +189,7 @@ func (g *Group) vetoes(m *raftpb.Message) bool {
 // answeredCandidate follows this member's answer to a request for its vote.
 func (g *Group) answeredCandidate(answer *raftpb.Message) {
 	switch {
-	case g.role.Lead != none || time.Since(g.wanted) >= patience:
+	case g.role.Lead != none || time.Since(g.wanted) >= timing.Pursuit:
 	case !answer.GetReject():
 		g.yielded = true
 		g.leaveElections()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
 )
 
 // A group never ticks Raft and sends no regular heartbeats. It has one timer, which runs only while work is unfinished,
@@ -18,8 +17,6 @@ const (
 	// overdue is how long one strand's answer may take while its node is heard, plus two round trips. The network
 	// mends loss, so a strand that is sooner asked again would only lengthen the queue that it is waiting in.
 	overdue = time.Second
-	// patience is how long a group keeps trying after it was last needed.
-	patience = timing.Pursuit
 	// lastRecall is the longest pause between a leader's calls to a member that is behind.
 	lastRecall = 10 * time.Minute
 

@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -451,7 +452,7 @@ func TestHowTheDurationsRelate(t *testing.T) {
 		"a death, an election and a payment fit in a second":     detection+4*roundTrip+2*toDevice <= failover,
 		"a dead node is known before its strands are overdue":    detection < overdue,
 		"a leader with a hung disk leaves before it is given up": hungAfter+overdue < (1+missedQuestions)*overdue,
-		"a mute leader is given up while someone still cares":    2*(1+missedQuestions)*overdue <= patience,
+		"a mute leader is given up while someone still cares":    2*(1+missedQuestions)*overdue <= timing.Pursuit,
 		"a busy strand's pauses are mostly under two beats":      busyHeat*2*beat > time.Second,
 	} {
 		if !holds {

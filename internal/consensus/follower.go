@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -40,7 +41,9 @@ type following struct {
 }
 
 // waiting reports whether someone has needed a leader lately, and none has spoken since.
-func (g *Group) waiting() bool { return g.wanted.After(g.word) && time.Since(g.wanted) < patience }
+func (g *Group) waiting() bool {
+	return g.wanted.After(g.word) && time.Since(g.wanted) < timing.Pursuit
+}
 
 func (g *Group) heatNow() float64 { return g.heat * math.Exp(-time.Since(g.heated).Seconds()) }
 
@@ -79,7 +82,7 @@ func (g *Group) lookAsFollower() {
 
 func (g *Group) watchLeader() {
 	leader := g.role.Lead
-	waiting := g.waiting() || g.commit < g.last && time.Since(g.word) < patience
+	waiting := g.waiting() || g.commit < g.last && time.Since(g.word) < timing.Pursuit
 	if g.watching = g.watching && time.Since(g.word) < g.overdueFrom(leader); !waiting && !g.watching {
 		return
 	}
@@ -106,7 +109,7 @@ func (g *Group) watchLeader() {
 
 // question asks a leader whose node lives whether it still leads, and gives it up if it never says.
 func (g *Group) question(leader uint64, justPinged bool) {
-	if time.Since(g.questioned) > patience {
+	if time.Since(g.questioned) > timing.Pursuit {
 		g.questions = 0
 	}
 	since := g.waitingSince

@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -373,7 +374,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		}
 	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:
 		g.heardLeader(m)
-	case g.role.Lead == none && time.Since(g.wanted) < patience:
+	case g.role.Lead == none && time.Since(g.wanted) < timing.Pursuit:
 		g.lookIn(beat)
 	}
 }

@@ -122,7 +122,7 @@ func (g *Group) lookAsLeader() {
 // cutOff reports whether work is overdue because most voters' nodes are dead. They may still hear this one, and wait for it.
 func (g *Group) cutOff() bool {
 	stalled := g.committing.lasted(g.commit, g.last)
-	if g.commit == g.last || time.Since(g.active) >= patience {
+	if g.commit == g.last || time.Since(g.active) >= timing.Pursuit {
 		return false
 	}
 	g.lookIn(beat)
@@ -171,7 +171,7 @@ func (g *Group) callMembers() {
 func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
 	first := g.overdueFrom(seat)
 	if g.absent(seat) {
-		first = patience
+		first = timing.Pursuit
 	} else if stalled < first {
 		g.lookAt(g.check(seat, beat).next)
 		return
@@ -250,7 +250,7 @@ func (g *Group) checkFitness() {
 		}
 		g.node.TransferLeader(g.Seat)
 	}
-	if time.Since(g.active) >= patience {
+	if time.Since(g.active) >= timing.Pursuit {
 		return
 	}
 	hung := !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline)
@@ -306,7 +306,7 @@ func (g *Group) compareDistance(seat uint64, theirs time.Duration) {
 	case !g.leading || !better && seat == g.rival:
 		g.rival = none
 	case !better:
-	case g.rival == none || time.Since(g.heard[g.rival]) > patience:
+	case g.rival == none || time.Since(g.heard[g.rival]) > timing.Pursuit:
 		g.rival, g.rivalSince = seat, time.Now()
 	case seat == g.rival && time.Since(g.rivalSince) > nearerFor && g.caughtUp(seat):
 		g.rival = none

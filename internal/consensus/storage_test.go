@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func TestMemberThatLacksWhatItsLeaderLeaptOverCopiesPages(t *testing.T) {
 			leader.mu.Unlock()
 			c.members[1].group.Close()
 			c.lose.Store(0)
-			if time.Sleep(patience); !late.behind.Load() {
+			if time.Sleep(timing.Pursuit); !late.behind.Load() {
 				t.Errorf("a member that lacks %d entries of a leap waits for them for ever", lacks)
 			}
 		})

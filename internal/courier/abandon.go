@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func (m *machine) release(now time.Time, o *orphan) {
 func (m *machine) expireOrphans(now time.Time) {
 	for len(m.lingering) > 0 {
 		oldest := m.lingering[0]
-		if at := oldest.sentAt.Add(GiveUpAfter); oldest.holdsPlace && now.Before(at) {
+		if at := oldest.sentAt.Add(timing.Search); oldest.holdsPlace && now.Before(at) {
 			m.wakeBy(at)
 			return
 		}

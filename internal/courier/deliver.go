@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -185,7 +186,7 @@ func (m *machine) dispatch(now time.Time) {
 	})
 	for m.line.Len() > 0 && m.proven(now, deliveryAt(m.line.Front()).began) {
 		m.expireOrphans(now)
-		m.window.strict = m.window.strict && now.Before(m.standingUntil.Add(GiveUpAfter))
+		m.window.strict = m.window.strict && now.Before(m.standingUntil.Add(timing.Search))
 		d := deliveryAt(m.line.Front())
 		m.window.drain(now, m.clocks.ticks.msAt(now), m.stands(now) || m.line.Len() >= freeBurst)
 		room, next := m.window.room(now)
@@ -297,7 +298,7 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 		}
 		if wait := time.Duration(v.GetFailure().GetRetryAfterMs()) * time.Millisecond; wait > 0 && current {
 			m.heldUntil = task.Later(m.heldUntil, now.Add(min(wait, freshFor)))
-			if m.window.overloaded(now, d.sentAt); wait >= crowdPause {
+			if m.window.overloaded(now, d.sentAt); wait >= timing.StayAway {
 				m.turnAway(now)
 			}
 		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal() {
@@ -320,7 +321,7 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 	case p == nil:
 		m.end(now, d, nil)
 	case p.refusal == nil:
-	case p.copies <= 0 && !p.refusal.Is(failure.NoQuorum), d.refusals > 0 && now.Sub(d.refusedAt) > GiveUpAfter:
+	case p.copies <= 0 && !p.refusal.Is(failure.NoQuorum), d.refusals > 0 && now.Sub(d.refusedAt) > timing.Search:
 		m.end(now, d, m.withRetryAfter(failure.From(p.refusal.Err())))
 	case d.list == &m.flying:
 		// Another voter may lead, or an earlier copy is in doubt, which only a verdict can settle.

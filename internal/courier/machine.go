@@ -15,9 +15,7 @@ import (
 )
 
 const (
-	// GiveUpAfter is how long a device looks for a quorum before it says that there is none.
-	GiveUpAfter = timing.Search
-	// crowdPatience extends that while a relay makes the device wait its turn. Together they are under the promised 5 s.
+	// crowdPatience extends a search while a relay makes the device wait its turn. Together they are under the promised 5 s.
 	crowdPatience = 600 * time.Millisecond
 	// freshFor is how long proof of a quorum lets transactions leave without a probe.
 	freshFor = time.Second
@@ -151,12 +149,12 @@ func (m *machine) measureDelay() {
 	if !m.route.leader.IsZero() {
 		m.delay = max(m.delay, m.paths.Delay(m.route.leader))
 	}
-	m.delay = min(m.delay, GiveUpAfter/2)
+	m.delay = min(m.delay, timing.Search/2)
 }
 
 // searchEnds returns when a search for a quorum that began at a time is given up.
 func (m *machine) searchEnds(began time.Time) time.Time {
-	end := began.Add(GiveUpAfter)
+	end := began.Add(timing.Search)
 	if m.crowded {
 		end = end.Add(crowdPatience)
 	}
@@ -167,7 +165,7 @@ func (m *machine) noQuorum(now time.Time) error {
 	answering, voters := m.answering(now), len(m.council.GetDevices())
 	for d, a := range m.answers {
 		// A voter that is about to be asked again has not failed to answer.
-		if a.GetVoting() && !m.isRecent(now, a) && a.round >= m.probed[d].round && now.Sub(a.at) < GiveUpAfter {
+		if a.GetVoting() && !m.isRecent(now, a) && a.round >= m.probed[d].round && now.Sub(a.at) < timing.Search {
 			answering++
 		}
 	}

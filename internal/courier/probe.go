@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -18,9 +19,7 @@ const roundsPerTrip, minRoundGap = 8, 5 * time.Millisecond
 
 const (
 	// ProbeLife is how long the network tries to deliver a probe, or its answer.
-	ProbeLife = GiveUpAfter + crowdPatience
-	// A voter that has had a probe is asked the same again only after askAgainAfter. If it wins an election meanwhile, it says so unasked.
-	askAgainAfter = answerLife
+	ProbeLife = timing.Search + crowdPatience
 )
 
 // probed is the latest probe that was sent to a voter.
@@ -84,7 +83,7 @@ func (m *machine) roundConfirmed(now time.Time) {
 
 // probePatience is how long a round may take. With no estimate of the delay, a handshake is likely to come first.
 func (m *machine) probePatience() time.Duration {
-	return min(max(minPatience, 2*cmp.Or(m.delay, minPatience*3/4)), GiveUpAfter/2)
+	return min(max(minPatience, 2*cmp.Or(m.delay, minPatience*3/4)), timing.Search/2)
 }
 
 // needed returns the round whose confirmation would let every request go on, or 0.
@@ -95,7 +94,7 @@ func (m *machine) needed(now time.Time) round {
 	}
 	wants := func(d *delivery) {
 		if !m.proven(now, d.began) {
-			need = max(need, m.confirmed+1, m.roundAt(now.Add(-GiveUpAfter))) // one that is on its way will do
+			need = max(need, m.confirmed+1, m.roundAt(now.Add(-timing.Search))) // one that is on its way will do
 		}
 	}
 	each(&m.parked, wants)
@@ -165,13 +164,13 @@ func (m *machine) isDelivering(now time.Time, d ids.Device) bool {
 	}
 	// Between two servers the lane is seldom empty. If it is flowing, what it holds by now is other strands' messages.
 	flowing := m.paths.Unsent(d, link.Early) == 0 && now.Sub(m.paths.Heard(d)) < minPatience
-	return !flowing || age < max(askAgainAfter, 4*m.paths.Delay(d))
+	return !flowing || age < max(answerLife, 4*m.paths.Delay(d))
 }
 
 // worthAsking reports whether another probe could get more from a voter than its last one has, or will.
 func (m *machine) worthAsking(now time.Time, d ids.Device, wanted round, need wire.Probe_Need) bool {
 	last := m.probed[d]
-	old := last.round == 0 || now.Sub(m.timeOf(last.round)) >= max(askAgainAfter, m.probePatience())
+	old := last.round == 0 || now.Sub(m.timeOf(last.round)) >= max(answerLife, m.probePatience())
 	if last.round > m.answers[d].round {
 		return old && !m.isDelivering(now, d)
 	}
@@ -183,7 +182,7 @@ func (m *machine) retry(now time.Time, wanted round) {
 	m.measureDelay()
 	patience := m.probePatience()
 	arrived := func(d ids.Device) bool { return !m.isDelivering(now, d) }
-	if m.narrow && !slices.ContainsFunc(m.quickest, arrived) && now.Sub(m.timeOf(m.asked)) < GiveUpAfter/2 {
+	if m.narrow && !slices.ContainsFunc(m.quickest, arrived) && now.Sub(m.timeOf(m.asked)) < timing.Search/2 {
 		m.retryAt = now.Add(patience) // it is this device's own path that is slow, and asking the rest would load it more
 		return
 	}
@@ -199,7 +198,7 @@ func (m *machine) retry(now time.Time, wanted round) {
 		m.lookUpIfLost(now, need)
 	}
 	m.retries, m.narrow = m.retries+1, false
-	pause := task.Backoff(m.retries, patience, max(patience, askAgainAfter/4))
+	pause := task.Backoff(m.retries, patience, max(patience, answerLife/4))
 	m.retryAt = now.Add(pause + m.jitter(pause/3))
 }
 
@@ -248,10 +247,10 @@ func (m *machine) sendRound(now time.Time, targets []ids.Device, need wire.Probe
 func (m *machine) lookUpIfLost(now time.Time, need wire.Probe_Need) {
 	wait := max(freshFor, 2*m.delay)
 	if slices.ContainsFunc(council.Devices(m.council), func(d ids.Device) bool { return m.isDelivering(now, d) }) {
-		wait = max(wait, GiveUpAfter*5/8)
+		wait = max(wait, timing.Search*5/8)
 	}
 	lost := !m.unansweredSince.IsZero() && now.Sub(m.unansweredSince) > wait && m.answering(now) < council.Majority(m.council)
-	if !lost || now.Sub(m.lookedUpAt) < askAgainAfter {
+	if !lost || now.Sub(m.lookedUpAt) < answerLife {
 		return
 	}
 	if m.lookUp, m.lookedUpAt = true, now; len(m.strangers) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -28,7 +29,8 @@ import (
 // a majority of the council that it knows by signature, so that an ex-voter can't name itself the only voter.
 // A term does fall if a disk is rolled back, so the device also leaves out any voter whose stamp L would refuse.
 
-// answerLife is how long a voter counts as answering.
+// answerLife is how long a voter counts as answering. It is not asked the same again sooner: if it wins an election
+// meanwhile, it says so unasked.
 const answerLife = 1500 * time.Millisecond
 
 // route is a leader that a majority has vouched for.
@@ -148,7 +150,7 @@ func (m *machine) elect(now time.Time) {
 	m.clocks.read(claim.at, claim.GetTimeMs(), claim.GetClockMs())
 	if confirmed > m.confirmed {
 		m.confirmed, m.quickest = confirmed, m.majorityWith(best.leader, confirmed)
-		if took := max(now.Sub(m.timeOf(confirmed)), 1); took < GiveUpAfter {
+		if took := max(now.Sub(m.timeOf(confirmed)), 1); took < timing.Search {
 			m.window.quickestRound = min(cmp.Or(m.window.quickestRound, took), took)
 			// The proof dates from the arrival of its first part, so that on a slow link it isn't stale before it is whole.
 			first := slices.MinFunc(m.quickest, func(a, b ids.Device) int { return m.answers[a].at.Compare(m.answers[b].at) })
@@ -253,7 +255,7 @@ func (m *machine) answering(now time.Time) (n int) {
 }
 
 func (m *machine) isRecent(now time.Time, a answer) bool {
-	return now.Sub(a.at) < answerLife+m.delay && now.Sub(m.timeOf(a.round)) < GiveUpAfter+answerLife
+	return now.Sub(a.at) < answerLife+m.delay && now.Sub(m.timeOf(a.round)) < timing.Search+answerLife
 }
 
 // vouched returns the voters' answers of the last trustedFor, if they are a majority.

@@ -5,19 +5,17 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // A burst waits for room, and so do a fixed number of callers, who slow down with the strand by themselves. Refusing those
 // would only give a program errors to handle. Transactions are refused only from a standing line: one that goes on
 // growing while the path is congested, so that some must fail whatever is done.
 const (
-	// No line stands before its oldest has waited burstWait. In one that does, each waits only standingWait.
-	burstWait, standingWait = 400 * time.Millisecond, 50 * time.Millisecond
+	// No line stands before its oldest has waited timing.BurstWait. In one that does, each waits only standingWait.
+	standingWait = 50 * time.Millisecond
 	// patientLine is how many patient callers may wait, however their line grows.
 	patientLine = 128
-	// A device that a crowded leader has turned away stays away for between crowdPause and twice that.
-	crowdPause = 500 * time.Millisecond
 	// After a line has stood for strictAfter, or at once behind a very long queue, the window aims at a shorter queue.
 	strictAfter = 1500 * time.Millisecond
 )
@@ -41,13 +39,13 @@ func (s *shedding) measure(now time.Time, callers int) {
 	switch gap := now.Sub(s.measuredAt); {
 	case gap > freshFor:
 		s.growing, s.most, s.measuredAt = false, callers, now
-	case gap >= burstWait/4:
+	case gap >= timing.BurstWait/4:
 		s.growing, s.most, s.measuredAt = callers > s.most+s.most/16, max(s.most, callers), now
 	}
 }
 
 func (d *delivery) isPatient() bool {
-	return d.deadline.IsZero() || d.deadline.Sub(d.began) > wire.PatientFor
+	return d.deadline.IsZero() || d.deadline.Sub(d.began) > timing.Patience
 }
 
 // shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
@@ -60,8 +58,8 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	}
 	if !standing {
 		// After a passing stall, a prompt verdict ends the congestion within a round trip.
-		at = task.Later(d.began.Add(m.longestWait(d)), m.window.congestedSince.Add(m.window.base+queueTarget))
-		m.wakeBy(now.Add(burstWait / 4))
+		at = task.Later(d.began.Add(m.longestWait(d)), m.window.congestedSince.Add(m.window.base+timing.QueueTarget))
+		m.wakeBy(now.Add(timing.BurstWait / 4))
 	}
 	if now.Before(at) {
 		m.wakeBy(at)
@@ -82,17 +80,17 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 func (m *machine) longestWait(d *delivery) time.Duration {
 	switch {
 	case m.window.strict, m.growing && (!d.isPatient() || m.line.Len() > patientLine):
-		return burstWait
+		return timing.BurstWait
 	case d.isPatient():
-		return wire.PatientFor
+		return timing.Patience
 	}
-	return max(d.deadline.Sub(d.began)/2, burstWait)
+	return max(d.deadline.Sub(d.began)/2, timing.BurstWait)
 }
 
 // turnAway takes the leader's word that its node is crowded. Callers who try again at once are refused here,
 // which costs the network nothing. Patient ones wait.
 func (m *machine) turnAway(now time.Time) {
-	m.turnedAwayUntil = now.Add(crowdPause + m.jitter(crowdPause))
+	m.turnedAwayUntil = now.Add(timing.StayAway + m.jitter(timing.StayAway))
 	m.heldUntil = task.Later(m.heldUntil, m.turnedAwayUntil)
 	each(&m.line, func(d *delivery) {
 		if !d.isPatient() {
@@ -111,7 +109,7 @@ func (m *machine) errCrowded(now time.Time) error {
 // withRetryAfter spreads out the times at which refused callers come back.
 func (m *machine) withRetryAfter(e *failure.Error) *failure.Error {
 	if e.Code == failure.Overloaded {
-		e.RetryAfter = max(e.RetryAfter, burstWait/2)
+		e.RetryAfter = max(e.RetryAfter, timing.BurstWait/2)
 		e.RetryAfter += m.jitter(2 * e.RetryAfter)
 	}
 	return e

@@ -6,15 +6,13 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 // A verdict can be late for two reasons that need action. The leader may be gone, which a round shows. Or the transaction
 // or its verdict was lost with a session, which a check shows. A check travels behind the transaction, and its answer
 // behind the verdict, so neither can mistake a slow link or a large message for a loss.
-
-// maxWait is how long a leader that answers probes, and isn't busy with long work, may take over a verdict.
-const maxWait = 15 * time.Second
 
 // minSilence is the shortest silence after which the leader is asked after. The other voters take longer than that to
 // replace one, so asking sooner would gain nothing.
@@ -37,12 +35,12 @@ func (m *machine) verdictPatience() time.Duration {
 }
 
 // checkPatience is longer than any queue that the window and the leader allow.
-func (m *machine) checkPatience() time.Duration { return min(3*m.verdictPatience(), GiveUpAfter) }
+func (m *machine) checkPatience() time.Duration { return min(3*m.verdictPatience(), timing.Search) }
 
 func (m *machine) startWatch(now time.Time, d *delivery) {
 	d.checks, d.unsent, d.checkAt = 0, 0, now.Add(m.checkPatience())
 	if d.submit.GetOrdered() {
-		d.checks, d.checkAt = 2, now.Add(GiveUpAfter) // nobody waits for queued writes, and a crowd may be sending theirs
+		d.checks, d.checkAt = 2, now.Add(timing.Search) // nobody waits for queued writes, and a crowd may be sending theirs
 	}
 	m.due(now, now.Add(min(m.verdictPatience(), freshFor)))
 }
@@ -55,12 +53,13 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 		end = m.searchEnds(task.Later(d.began, m.progressAt))
 	}
 	if d.list == &m.flying {
-		end = task.Later(end, m.progressAt.Add(GiveUpAfter+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
+		end = task.Later(end, m.progressAt.Add(timing.Search+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
 	}
 	switch {
 	case m.due(now, end):
 		m.end(now, d, m.noQuorum(now))
-	case m.due(now, task.Later(d.aliveAt, m.busyAt).Add(maxWait)):
+	case m.due(now, task.Later(d.aliveAt, m.busyAt).Add(timing.Pursuit)):
+		// The leader answers probes, and isn't busy with long work, but gives no verdict.
 		m.end(now, d, failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?"))
 	}
 }
@@ -79,7 +78,7 @@ func (m *machine) watchLeader(now time.Time) {
 	}
 	since := task.Later(deliveryAt(oldest).sentAt, m.progressAt)
 	silent := !m.suspected && m.due(now, task.Later(since, m.paths.Heard(m.route.leader)).Add(patience))
-	if silent || m.due(now, since.Add(min(max(freshFor, patience), GiveUpAfter/2))) {
+	if silent || m.due(now, since.Add(min(max(freshFor, patience), timing.Search/2))) {
 		m.doubt, m.insist, m.suspected = m.issued+1, silent, true
 		m.due(now, now.Add(min(patience, freshFor)))
 	}
@@ -104,13 +103,13 @@ func (m *machine) checkOverdue(now time.Time) {
 				}
 			}
 		}
-		d.checkAt = now.Add(task.Backoff(d.checks, m.checkPatience(), GiveUpAfter))
+		d.checkAt = now.Add(task.Backoff(d.checks, m.checkPatience(), timing.Search))
 		m.due(now, d.checkAt)
 	})
 	for lane, overdue := range checks {
 		if len(overdue) > 0 {
 			m.messages = append(m.messages, Message{
-				To: m.route.leader, Lane: link.Lane(lane), Deadline: now.Add(GiveUpAfter),
+				To: m.route.leader, Lane: link.Lane(lane), Deadline: now.Add(timing.Search),
 				Envelope: &wire.Envelope{Body: &wire.Envelope_Check{Check: &wire.Check{Transactions: overdue}}},
 			})
 		}

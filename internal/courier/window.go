@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
 	firstWindow, minWindow = 16, 1.0 / 8
 	// patientWindow is the least for patient callers while the line doesn't stand. The wait may be none of their doing.
 	patientWindow = 8
-	// queueTarget is how long the verdicts of a device with many in flight may spend in queues, wherever those are.
-	queueTarget = 100 * time.Millisecond
 	// drainEvery is how often congested devices let the queue empty.
 	drainEvery = 5 * time.Second
 
@@ -138,7 +137,7 @@ func (w *window) goal() time.Duration {
 	if w.strict {
 		times = 2 + leeway
 	}
-	return w.base + max(time.Duration(times*float64(queueTarget)), w.base/2)
+	return w.base + max(time.Duration(times*float64(timing.QueueTarget)), w.base/2)
 }
 
 // answered takes the wait for a verdict.
@@ -147,7 +146,7 @@ func (w *window) answered(now, sent time.Time) {
 	if w.base == 0 && w.quickestRound > 0 {
 		// The first verdict may have queued. Without a queue it takes the way to the leader and a quorum's, which is at most
 		// the way back to the device and on to a follower, and a little work.
-		w.base = 3*w.quickestRound + queueTarget/2
+		w.base = 3*w.quickestRound + timing.QueueTarget/2
 	}
 	w.base, w.spanShortest = min(cmp.Or(w.base, w.newest), w.newest), min(cmp.Or(w.spanShortest, w.newest), w.newest)
 	w.measuring = w.measuring && sent.Before(w.drainedAt)
@@ -168,7 +167,7 @@ func (w *window) endPeriod(now, sent time.Time) {
 		return
 	}
 	w.size = max(w.nextSize(), minWindow)
-	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > w.base+max(queueTarget, w.base/4))
+	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > w.base+max(timing.QueueTarget, w.base/4))
 	w.periodBegan, w.answers, w.mostUsed, w.refused = now, 0, w.used, false
 }
 

@@ -108,7 +108,7 @@ func (p *peer) endRound(now time.Time, hasRelays bool) {
 	if hasRelays {
 		s.problem = problemOffline
 	}
-	s.retryAt = now.Add(task.Backoff(s.rounds, timing.FirstSearchGap, timing.MaxResendGap))
+	s.retryAt = now.Add(task.Backoff(s.rounds, timing.FirstRetry, timing.MaxResendGap))
 	if p.isSleeper() {
 		s.retryAt = now.Add(task.Backoff(s.rounds, timing.MaxResendGap, timing.MaxSearchGap))
 	}

@@ -5,28 +5,23 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // The leader admits by waiting time. Members are served in turn, so a line grows only if its member sends more than
 // its share, and only that member is refused. A refusal writes nothing.
 const (
-	// A line whose oldest transaction has waited standingWait takes no more. That is above the wait that devices aim for,
-	// so they seldom hear a refusal unless there are too many of them for their windows to matter.
-	standingWait = 200 * time.Millisecond
-	// A transaction that has waited maxWait is refused, in favour of newer ones.
-	maxWait = 2 * standingWait
 	// A member's newest few are never refused for their wait: it can't be their doing, and there is nothing newer to serve.
 	spared = 4
 	// Patient callers are left to their device, which can tell a burst from an overload, unless there are very many.
 	sparedIfPatient = 1024
 	// sweepEvery is how often lines are searched for those, and for transactions whose deadlines are near.
-	sweepEvery = standingWait / 8
+	sweepEvery = timing.StandingWait / 8
 )
 
 var (
 	errOverloaded = &failure.Error{
-		Code: failure.Overloaded, RetryAfter: standingWait,
+		Code: failure.Overloaded, RetryAfter: timing.StandingWait,
 		Message: "the leader has more of this member's transactions than it can commit in time; this one was not run",
 	}
 	errCrowded = &failure.Error{
@@ -76,7 +71,7 @@ func (j *job) spared(clockMs int64) int {
 }
 
 func (j *job) isPatient(clockMs int64) bool {
-	return !j.expired(clockMs + wire.PatientFor.Milliseconds())
+	return !j.expired(clockMs + timing.Patience.Milliseconds())
 }
 
 // expired is never true of a write whose bytes are being staged, which only its own run clears away.
@@ -100,7 +95,7 @@ func (s *Sequencer) admit(member string, j *job) error {
 	}
 	j.arrived = s.waitingClock(time.Now())
 	if l := s.queue.lines[member]; l != nil && len(l.jobs) >= j.spared(s.ClockMs()) && j.sheddable() && s.queue.queued[j.id()] == nil &&
-		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= standingWait {
+		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= timing.StandingWait {
 		return errOverloaded
 	}
 	if len(s.held) == 0 && j.sheddable() && !j.isPatient(s.ClockMs()) && s.Intake.overflows() {
@@ -129,7 +124,7 @@ func (s *Sequencer) sweep() {
 	s.mu.Lock()
 	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
 	late := s.queue.remove(func(l *line, j *job, newer int) bool {
-		return l.waited(j, clock) >= maxWait && j.sheddable() && newer >= j.spared(soonMs)
+		return l.waited(j, clock) >= timing.BurstWait && j.sheddable() && newer >= j.spared(soonMs)
 	})
 	expired := s.queue.remove(func(l *line, j *job, newer int) bool {
 		onTrial := l.paused && newer == len(l.jobs)-1

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -54,20 +55,20 @@ func (c *counter) wantRefused(t *testing.T, after time.Duration, want ...uint64)
 
 func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, direct := newCounter(t), &wire.Submit{DeadlineMs: wire.PatientFor.Milliseconds()}
+		c, direct := newCounter(t), &wire.Submit{DeadlineMs: timing.Patience.Milliseconds()}
 		for sequence := range uint64(spared) {
 			if err := c.offer("ada", 10+sequence, direct); err != nil {
 				t.Fatal(err)
 			}
 		}
-		time.Sleep(standingWait + time.Millisecond)
+		time.Sleep(timing.StandingWait + time.Millisecond)
 		if err := c.offer("ada", 2, direct); err == nil || failure.From(err).RetryAfter == 0 {
 			t.Errorf("a standing line gave %v", err)
 		}
 		if other, queued := c.offer("bob", 3, direct), c.offer("ada", 4, &wire.Submit{Ordered: true}); other != nil || queued != nil {
 			t.Errorf("another member got %v, and a queued write %v", other, queued)
 		}
-		c.wantRefused(t, maxWait-standingWait+sweepEvery, 10)
+		c.wantRefused(t, timing.BurstWait-timing.StandingWait+sweepEvery, 10)
 		c.wantRefused(t, 3*time.Second, 10) // however long the leader takes, a member's last few wait for it
 		if missing := c.Missing(ids.Device{}, &wire.Check{Transactions: []*wire.TransactionId{{Sequence: 10}, {Sequence: 4}}}); len(missing) != 1 {
 			t.Errorf("missing: %v", missing)

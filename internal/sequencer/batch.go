@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -25,8 +26,6 @@ const (
 	// on every replica, and fewer would add to each commit's wait.
 	batchesPerTrip = 8
 	maxSpacing     = 10 * time.Millisecond
-	// A timer can't keep a spacing below minSpacing, so the return of a batch is used in its place.
-	minSpacing = time.Millisecond
 
 	// maxPagesProposedInPlace bounds what the goroutine that runs SQL encodes itself.
 	maxPagesProposedInPlace = 64
@@ -117,11 +116,12 @@ func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
 	case busy && h.open.count < h.backlog/2: // the queue is the wait, and fewer batches shorten it
 		return maxSpacing/2 - time.Since(h.open.opened), true
 	case busy:
-		return max(spacing, minSpacing/2) - time.Since(h.open.opened), true
-	case flying == 0 || spacing < minSpacing && flying < 2:
+		return max(spacing, timing.Granularity/2) - time.Since(h.open.opened), true
+	case flying == 0 || spacing < timing.Granularity && flying < 2:
+		// A timer can't keep so short a spacing, so the return of a batch is used in its place.
 		return 0, true
 	default:
-		return max(spacing, minSpacing) - time.Since(h.lastCut), true
+		return max(spacing, timing.Granularity) - time.Since(h.lastCut), true
 	}
 }
 

@@ -4,13 +4,15 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/timing"
 )
 
 const (
-	// The strands that wait for a verdict may be as many as the node serves in intakeWait, or leastIntake if that is more.
-	intakeWait, leastIntake = 400 * time.Millisecond, 16
-	// More than that is a pause or a burst until it has lasted burstFor. A crowd is then expected for crowdFor.
-	burstFor, crowdFor = 500 * time.Millisecond, 5 * time.Second
+	// The strands that wait for a verdict may be as many as the node serves in timing.BurstWait, or leastIntake if that is more.
+	leastIntake = 16
+	// More than that is a pause or a burst until it has lasted burstFor. A crowd is then expected for timing.LoadMemory.
+	burstFor = 500 * time.Millisecond
 )
 
 // Intake tells when more strands wait for a node's verdicts than it can serve in good time.
@@ -23,7 +25,7 @@ const (
 type Intake struct {
 	mu      sync.Mutex
 	waiting int
-	// served counts the waits that have ended, each of which fades in intakeWait. It is as of servedAt.
+	// served counts the waits that have ended, each of which fades in timing.BurstWait. It is as of servedAt.
 	served   float64
 	servedAt time.Time
 	// fullSince is zero unless there are too many, and crowdAt is when a caller was last turned away.
@@ -56,7 +58,7 @@ func (in *Intake) exceeds(margin float64) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := time.Now()
-	if !in.isFull(now) || now.Sub(in.fullSince) < burstFor && now.Sub(in.crowdAt) > crowdFor {
+	if !in.isFull(now) || now.Sub(in.fullSince) < burstFor && now.Sub(in.crowdAt) > timing.LoadMemory {
 		return false
 	}
 	in.crowdAt = now
@@ -69,7 +71,7 @@ func (in *Intake) isFull(now time.Time) bool {
 	if in.servedAt.IsZero() {
 		in.servedAt = now
 	}
-	in.served, in.servedAt = in.served*math.Exp(-float64(now.Sub(in.servedAt))/float64(intakeWait)), now
+	in.served, in.servedAt = in.served*math.Exp(-float64(now.Sub(in.servedAt))/float64(timing.BurstWait)), now
 	if float64(in.waiting) <= in.room() {
 		in.fullSince = time.Time{}
 	} else if in.fullSince.IsZero() {

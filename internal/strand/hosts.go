@@ -7,10 +7,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func (s *steward) handToHosts(ctx context.Context) error {
 	if !state.Usable() || !s.mayHandToHosts(state) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, courier.GiveUpAfter)
+	ctx, cancel := context.WithTimeout(ctx, timing.Search)
 	defer cancel()
 	var calls errgroup.Group
 	for _, host := range state.Roster.HostsToTakeOver() {

@@ -30,6 +30,19 @@ const (
 	OutageRetry = time.Minute
 )
 
+// Overload. A device, its API and the leader each have a queue, and judge it by the same waits.
+const (
+	// QueueTarget is how long the verdicts of a device with many in flight may spend in queues, wherever those are.
+	QueueTarget = 100 * time.Millisecond
+	// StandingWait is the wait at which a server's queue takes no more. It is above what devices aim for, so they seldom
+	// hear a refusal unless there are too many of them for their windows to matter.
+	StandingWait = 2 * QueueTarget
+	// BurstWait is the longest that a burst may wait before the oldest of it is refused, in favour of the newest.
+	BurstWait = 2 * StandingWait
+	// StayAway is the least time for which a caller keeps from a node that has turned it away. Jitter adds up to as much again.
+	StayAway = 500 * time.Millisecond
+)
+
 // Judging use and load.
 const (
 	// InUse is how long after its last use a strand is kept ready for another.

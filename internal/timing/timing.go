@@ -40,9 +40,8 @@ const (
 const (
 	// TryElsewhere is how long a peer may be silent behind a working relay before other relays are tried.
 	TryElsewhere = time.Second
-	// FirstSearchGap and MaxSearchGap bound the doubling wait between searches for a peer that is at no relay.
-	FirstSearchGap = 100 * time.Millisecond
-	MaxSearchGap   = 8 * time.Second
+	// MaxSearchGap caps the doubling wait between searches for a peer that is at no relay.
+	MaxSearchGap = 8 * time.Second
 	// AwaitPeer is how long messages wait for a peer that is at no relay, in case it is just starting.
 	AwaitPeer = 2 * time.Second
 	// RouteIdle is how long an unused route is trusted. NATs may forget a flow after 30 s.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
-	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -245,7 +244,7 @@ func (m *Manager) sendChain(c *chain) error {
 
 // awaitRound rests, and waits for the replica to reach a committed index.
 func (m *Manager) awaitRound(ctx context.Context, index uint64, rest time.Duration) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, courier.GiveUpAfter+time.Second, replica.ErrCopying) // after any search has failed
+	ctx, cancel := context.WithTimeoutCause(ctx, timing.Search+time.Second, replica.ErrCopying) // after any search has failed
 	defer cancel()
 	m.feed.Need(index)
 	if rest > 0 && !task.Sleep(ctx, rest) {

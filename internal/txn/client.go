@@ -8,18 +8,18 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
 	// remoteTimeout covers a remote read's wait for a quorum and its run.
-	remoteTimeout = courier.GiveUpAfter + sequencer.MaxTime
+	remoteTimeout = timing.Search + sequencer.MaxTime
 	// hedgeAfter is when a remote read also asks the next storage member.
 	hedgeAfter = time.Second
 )

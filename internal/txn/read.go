@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/follow"
@@ -15,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -101,7 +101,7 @@ func (r *Reader) reading(ctx context.Context, reader ids.Device, level Level) (*
 
 // Show returns the replica's present state once it is safe on disk. Only a fresh read insists on that very state.
 func (r *Reader) Show(ctx context.Context, level Level) (replica.Snapshot, error) {
-	index, wait := r.Replica.State().Index, courier.GiveUpAfter
+	index, wait := r.Replica.State().Index, timing.Search
 	if r.Replica.SafeIndex() < index { // most reads need no timer
 		if level != Fresh {
 			wait = max(OwnWritesWait-r.Device.Disk.Stalled(), 0)
@@ -198,7 +198,7 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 			return nil
 		}
 		r.feed.Need(index)
-		wait, cancel := context.WithTimeout(ctx, courier.GiveUpAfter)
+		wait, cancel := context.WithTimeout(ctx, timing.Search)
 		_ = r.Replica.Advanced().Until(wait, func() bool { // the cases below tell why it ended
 			now := r.Replica.State()
 			return now.Usable() && now.Index >= index || r.Removed()

@@ -14,7 +14,6 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/timing"
 )
 
 // Version is the first byte of every message and record.
@@ -25,9 +24,6 @@ type Sender func(to ids.Device, lane link.Lane, e *Envelope)
 
 // MaxUrgentBytes is the size of the largest transactions or results that may overtake other traffic.
 const MaxUrgentBytes = 32 << 10
-
-// PatientFor is how long a caller is taken to be willing to wait, if it has no earlier deadline. Such a one is called patient.
-const PatientFor = timing.Patience
 
 // LaneFor returns the lane for transactions or results of a size.
 func LaneFor(bytes int) link.Lane {
