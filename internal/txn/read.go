@@ -101,19 +101,22 @@ func (r *Reader) reading(ctx context.Context, reader ids.Device, level Level) (*
 
 // Show returns the replica's present state once it is safe on disk. Only a fresh read insists on that very state.
 func (r *Reader) Show(ctx context.Context, level Level) (replica.Snapshot, error) {
-	index, wait := r.Replica.State().Index, timing.Search
+	index, wait, syncing := r.Replica.State().Index, timing.Search, ctx
 	if r.Replica.SafeIndex() < index { // most reads need no timer
 		if level != Fresh {
 			wait = max(OwnWritesWait-r.Device.Disk.Stalled(), 0)
 		}
 		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, wait)
+		syncing, cancel = context.WithTimeout(ctx, wait)
 		defer cancel()
 	}
-	snapshot, err := r.Replica.Show(ctx, index)
+	snapshot, err := r.Replica.Show(syncing, index)
 	if err == nil && level == Fresh && snapshot.Index < index {
 		snapshot.Release()
-		return replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
+		snapshot, err = replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
+	}
+	if err != nil && ctx.Err() != nil { // the disk may only have needed longer than the caller had
+		err = context.Cause(ctx)
 	}
 	return snapshot, err
 }
