@@ -30,8 +30,12 @@ type hammer struct {
 	profiles         string
 }
 
-// urlLevels gives the URL that each --via uses, unless it is go.
+// urlLevels gives the URL that each --via uses, unless its devices are embedded.
 var urlLevels = map[string]client.Level{"http": client.Fresh, "optimistic": client.Optimistic}
+
+var embedders = map[string]func(*testbed.Bed, context.Context, int) ([]load.DB, error){
+	"go": (*testbed.Bed).Embed, "mobile": (*testbed.Bed).EmbedPhones,
+}
 
 type hammerResult struct {
 	Shape       load.Shape `json:"shape"`
@@ -62,7 +66,7 @@ func hammerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Var(&h.shape, "shape", "how a payment is written")
 	flags.Var(&h.profile, "profile", "the links' delay and loss; only loopback runs without root")
-	flags.StringVar(&h.via, "via", "go", "go (devices embedded in this process), or a process each and http (the default URL) or optimistic (/optimistic/)")
+	flags.StringVar(&h.via, "via", "go", "go or mobile (devices embedded in this process), or a process each and http (the default URL) or optimistic (/optimistic/)")
 	flags.BoolVar(&h.fee, "fee", false, "also credit one fee account with every payment")
 	flags.IntVar(&h.members, "members", 40, "members who pay, each on a device")
 	flags.IntVar(&h.relays, "relays", 2, "relays")
@@ -71,8 +75,8 @@ func hammerCommand() *cobra.Command {
 	flags.DurationVar(&h.duration, "duration", 20*time.Second, "load to measure")
 	flags.StringVar(&h.profiles, "cpu-profiles", "", "a folder for CPU profiles")
 	cmd.Args = cobra.MatchAll(positive("members", "relays", "rate", "duration"), func(*cobra.Command, []string) error {
-		if h.via != "go" && urlLevels[h.via] == "" {
-			return errors.New("--via must be go, http or optimistic")
+		if embedders[h.via] == nil && urlLevels[h.via] == "" {
+			return errors.New("--via must be go, mobile, http or optimistic")
 		}
 		return nil
 	})
@@ -101,7 +105,8 @@ func (h *hammer) economy() load.Economy {
 func (h *hammer) run(ctx context.Context, env rig.Env) (r hammerResult, err error) {
 	o := testbed.Options{Seed: env.Seed, Profile: h.profile, Bare: h.profile == netlab.Loopback}
 	o.Options = devnet.Options{Dir: env.Dir, Program: env.Program, Relays: h.relays, Storage: 3, Devices: 1, Relayed: true}
-	if h.via != "go" {
+	embed := embedders[h.via]
+	if embed == nil {
 		o.Devices += h.members
 	}
 	log.Printf("starting %d relays, 3 storage nodes and %d devices on %s", h.relays, h.members+1, h.profile)
@@ -115,8 +120,8 @@ func (h *hammer) run(ctx context.Context, env rig.Env) (r hammerResult, err erro
 	}
 	// The first device only watches.
 	payers, replicas := bed.Applications(urlLevels[h.via], bed.Processes(devnet.Device)[1:]...), bed.DBs(bed.Nodes()...)
-	if h.via == "go" {
-		if payers, err = bed.Embed(ctx, h.members); err != nil {
+	if embed != nil {
+		if payers, err = embed(bed, ctx, h.members); err != nil {
 			return r, err
 		}
 		replicas = append(replicas, payers...)

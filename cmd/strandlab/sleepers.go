@@ -7,7 +7,6 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api"
 	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/mobile"
 )
@@ -72,59 +71,7 @@ func joinOnMobile(_ context.Context, s *sleeper, dir, link string) error {
 	if err != nil {
 		return err
 	}
-	s.db = mobileDB{strand: strand}
+	s.db = load.Mobile{Strand: strand}
 	const minute = 60_000
 	return strand.WaitReady(minute, nil)
-}
-
-// mobileDB has only Update, and its transactions only what a payment that reads its balance needs.
-type mobileDB struct {
-	load.DB
-	strand *mobile.Strand
-}
-
-func (db mobileDB) Update(_ context.Context, fn func(load.Tx) error) error {
-	_, err := db.strand.Update(mobileBody(fn))
-	return err
-}
-
-type mobileBody func(load.Tx) error
-
-func (fn mobileBody) Run(tx *mobile.Tx) error { return fn(mobileTx{tx: tx}) }
-
-type mobileTx struct {
-	load.Tx
-	tx *mobile.Tx
-}
-
-func (t mobileTx) run(s load.Statement) (*mobile.Result, error) {
-	statement := mobile.NewStatement(s.SQL)
-	for _, arg := range s.Args {
-		switch v := arg.(type) {
-		case int64:
-			statement.BindInteger(v)
-		case string:
-			statement.BindText(v)
-		default:
-			return nil, failure.New(failure.Invalid, "a payment has no %T", arg)
-		}
-	}
-	return t.tx.Run(statement)
-}
-
-func (t mobileTx) Read(query load.Statement) (int64, error) {
-	result, err := t.run(query)
-	if err != nil {
-		return 0, err
-	}
-	return result.Integer(0, 0)
-}
-
-func (t mobileTx) Finish(statements []load.Statement) error {
-	for _, s := range statements {
-		if _, err := t.run(s); err != nil {
-			return err
-		}
-	}
-	return nil
 }

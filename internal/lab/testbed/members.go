@@ -3,6 +3,7 @@ package testbed
 import (
 	"context"
 	"fmt"
+	"io"
 	"path/filepath"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/mobile"
 )
 
 const joinsAtOnce = 20
@@ -48,6 +50,33 @@ func (b *Bed) Embed(ctx context.Context, count int) ([]load.DB, error) {
 
 // EmbedWith is Embed for devices that join in another way.
 func (b *Bed) EmbedWith(ctx context.Context, count int, o strandline.JoinOptions) ([]load.DB, error) {
+	return b.embed(ctx, count, func(dir string) (io.Closer, joiner, error) {
+		node, err := strandline.Open(strandline.Config{Dir: dir, RelayedOnly: b.options.Relayed})
+		return node, func(link string) (load.DB, error) {
+			strand, err := node.Join(ctx, link, o)
+			return load.Embedded{Strand: strand}, err
+		}, err
+	})
+}
+
+// EmbedPhones is Embed through the bindings for phones.
+func (b *Bed) EmbedPhones(ctx context.Context, count int) ([]load.DB, error) {
+	return b.embed(ctx, count, func(dir string) (io.Closer, joiner, error) {
+		node, err := mobile.Open(&mobile.Config{Dir: dir, RelayedOnly: b.options.Relayed, TimeoutMillis: load.Patience.Milliseconds()})
+		return node, func(link string) (load.DB, error) {
+			strand, err := node.Join(link, "")
+			if err == nil {
+				err = strand.WaitReady(time.Minute.Milliseconds(), nil)
+			}
+			return load.Mobile{Strand: strand}, err
+		}, err
+	})
+}
+
+// joiner has one embedded device redeem a link.
+type joiner func(link string) (load.DB, error)
+
+func (b *Bed) embed(ctx context.Context, count int, open func(dir string) (io.Closer, joiner, error)) ([]load.DB, error) {
 	if b.Lab != nil {
 		if _, err := b.Lab.AddSelf("embedded", netlab.Cone, b.options.Profile.Device); err != nil {
 			return nil, err
@@ -59,7 +88,7 @@ func (b *Bed) EmbedWith(ctx context.Context, count int, o strandline.JoinOptions
 	group.SetLimit(joinsAtOnce)
 	for i := range dbs {
 		name := fmt.Sprintf("embedded-%d", i+1)
-		node, err := strandline.Open(strandline.Config{Dir: filepath.Join(b.options.Dir, name), RelayedOnly: b.options.Relayed})
+		node, join, err := open(filepath.Join(b.options.Dir, name))
 		if err != nil {
 			group.Go(func() error { return err })
 			break
@@ -70,11 +99,9 @@ func (b *Bed) EmbedWith(ctx context.Context, count int, o strandline.JoinOptions
 			if err != nil {
 				return fmt.Errorf("invite %s: %w", name, err)
 			}
-			strand, err := node.Join(ctx, invitation.Link, o)
-			if err != nil {
+			if dbs[i], err = join(invitation.Link); err != nil {
 				return fmt.Errorf("join as %s: %w", name, err)
 			}
-			dbs[i] = load.Embedded{Strand: strand}
 			return nil
 		})
 	}

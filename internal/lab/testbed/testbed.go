@@ -4,10 +4,10 @@ package testbed
 import (
 	"context"
 	"errors"
+	"io"
 	"net/netip"
 	"sync"
 
-	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -34,7 +34,7 @@ type Bed struct {
 
 	options  Options
 	hosts    sync.Map // process name → *netlab.Host
-	embedded []*strandline.Node
+	embedded []io.Closer
 }
 
 // Start returns once the network is ready, as devnet.Start does.
