@@ -27,18 +27,20 @@ type anticipation struct {
 	weight int
 }
 
-// Anticipate subscribes to a likely source, unless the follower has one.
-func (f *Follower) Anticipate(likely ids.Device) {
+// Anticipate subscribes to a likely source, unless the follower has one. It reports whether such a subscription is open.
+func (f *Follower) Anticipate(likely ids.Device) bool {
 	f.mu.Lock()
 	idle := f.source.IsZero() && f.anticipated.source.IsZero() && !f.paused && !likely.IsZero()
 	if idle {
 		f.anticipated = anticipation{source: likely, since: time.Now()}
 		f.noteRead(f.anticipated.since)
 	}
+	open := !f.anticipated.source.IsZero()
 	f.mu.Unlock()
 	if idle {
 		f.follow(likely, restart)
 	}
+	return open
 }
 
 func (a *anticipation) hold(m *wire.Feed, weight int) {

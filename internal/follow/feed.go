@@ -88,10 +88,10 @@ func (f *Feed) PreferLeader() {
 }
 
 // Anticipate says that a transaction is about to ask for a read index, and will want the entries up to that.
-func (f *Feed) Anticipate() {
-	if follower := f.follower.Load(); follower != nil {
-		follower.Anticipate(f.strand.Courier.Leader())
-	}
+// It reports whether the device had no feed, and has asked for those entries to come along with the index.
+func (f *Feed) Anticipate() bool {
+	follower := f.follower.Load()
+	return follower != nil && follower.Anticipate(f.strand.Courier.Leader())
 }
 
 // Poke says that a voter has answered a probe, and so may be a source.

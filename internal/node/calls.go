@@ -109,7 +109,8 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}
 		}
 		reply.Id = call.GetId()
-		n.send(from, lane, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+		// A large reply yields to payments, however small its request was.
+		n.send(from, max(lane, wire.LaneFor(len(reply.GetBody()))), ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
 	}
 	promise := func(within time.Duration) {
 		reply := &wire.Reply{Id: call.GetId(), WithinMs: uint32(within.Milliseconds())}

@@ -65,7 +65,7 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 		if t.declared() {
 			m.warm()
 		}
-		m.feed.Anticipate()
+		t.woken = m.feed.Anticipate()
 		if o.fresh, err = m.reader.ReadIndex(ctx); err != nil {
 			return err
 		}
@@ -74,7 +74,7 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 	if !o.ReadOnly && m.replica.State().Index < needs {
 		m.noteFeedWait()
 	}
-	if m.strand.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs) {
+	if m.strand.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs, t.woken) {
 		t.goRemote(needs)
 		return nil
 	}
@@ -113,7 +113,7 @@ func (t *Tx) beginOptimistic(ctx context.Context) (err error) {
 	// The leader must be found anyway, and its answer tells how far behind the replica is. Any transaction that
 	// isn't retried asks only as it ends, since its caller is told whether what it saw is current then.
 	if warm := m.warm(); !warm && o.retried {
-		m.feed.Anticipate()
+		t.woken = m.feed.Anticipate()
 		t.asked = m.ask()
 	}
 	wait := OwnWritesWait

@@ -11,11 +11,12 @@ import (
 // A payment never waits for a catch-up. These are the rules by which it goes to a voter instead.
 
 const (
-	// A replica that lacks more than longGap entries needs several round trips, unless they are arriving already.
-	longGap = 256
+	// More than longGap entries don't fit in a session's first flight of packets. They need several round trips, unless
+	// they are arriving already.
+	longGap = 48
 	// leastPatience keeps a busy moment on a quick network from moving work to the voters.
 	leastPatience = 100 * time.Millisecond
-	// briefPatience is enough for entries that left the leader along with a read index.
+	// briefPatience is enough for entries that are about to arrive by a feed.
 	briefPatience = leastPatience / 8
 	// contendedPatience is longer, because only the local replica can put a transaction in a chain.
 	contendedPatience = 2 * time.Second
@@ -34,7 +35,9 @@ func (m *Manager) behind() bool {
 }
 
 // reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.
-func (m *Manager) reaches(ctx context.Context, index uint64) bool {
+// If the entries were asked for along with the index, those that have not come with it are at least a round trip away,
+// and a voter can answer a query in that time.
+func (m *Manager) reaches(ctx context.Context, index uint64, askedFor bool) bool {
 	holds := func() bool { state := m.replica.State(); return state.Usable() && state.Index >= index }
 	if holds() {
 		return true
@@ -43,7 +46,7 @@ func (m *Manager) reaches(ctx context.Context, index uint64) bool {
 		return false
 	}
 	m.feed.Need(index)
-	wait, cancel := context.WithTimeout(ctx, m.patience(index))
+	wait, cancel := context.WithTimeout(ctx, m.patience(index, askedFor))
 	defer cancel()
 	_ = m.replica.Advanced().Until(wait, func() bool { return holds() || m.copying() }) // holds tells how it ended
 	if holds() {
@@ -55,12 +58,14 @@ func (m *Manager) reaches(ctx context.Context, index uint64) bool {
 	return false
 }
 
-func (m *Manager) patience(index uint64) time.Duration {
+func (m *Manager) patience(index uint64, askedFor bool) time.Duration {
 	switch trip := m.strand.Courier.Trip(); {
 	case m.gate.Closed():
 		return contendedPatience
 	case m.farFrom(index):
 		return max(trip, leastPatience) / 8
+	case askedFor: // a flight of packets is paced over a part of the round trip
+		return max(trip, leastPatience) / 4
 	default: // if the leader has changed, a device that has just woken subscribes only once it has found the voters
 		return max(trip, leastPatience)
 	}

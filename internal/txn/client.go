@@ -10,7 +10,6 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/timing"
@@ -132,7 +131,8 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 			silence.Reset(hedgeAfter)
 			go func(to ids.Device) {
 				call := callFor(to)
-				reply, err := c.Device.Call(ctx, to, link.Steady, c.ID, call, promised)
+				// In the feed's lane, the reply would wait behind the very entries that the caller couldn't wait for.
+				reply, err := c.Device.Call(ctx, to, wire.LaneFor(proto.Size(call)), c.ID, call, promised)
 				results <- result{reply, attempt{to, call}, err}
 			}(targets[0])
 			targets, waiting = targets[1:], waiting+1

@@ -127,12 +127,13 @@ func (t *Tx) checkAfterWaking(ctx context.Context) (readIndex uint64, _ error) {
 		return 0, nil
 	}
 	switch {
-	case q.err != nil:
+	case q.err != nil || q.index <= own && !m.behind() || t.reading.Base.Provisional:
 		return 0, nil
-	case q.index > own+longGap || m.behind():
-		m.reaches(ctx, q.index) // if not, the next attempt runs on a voter
-		return q.index, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
-	case q.index <= own || t.reading.Base.Provisional || !m.reader.WaitBriefly(ctx, briefPatience, q.index):
+	case t.woken || q.index > own+longGap || m.behind():
+		if !m.reaches(ctx, q.index, t.woken) { // the next attempt then runs on a voter
+			return q.index, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
+		}
+	case !m.reader.WaitBriefly(ctx, briefPatience, q.index):
 		return 0, nil
 	}
 	check := recheck{tried: own}
@@ -149,7 +150,7 @@ func (t *Tx) awaitVerdictsState(ctx context.Context, began time.Time, index uint
 			r.Release()
 		}
 	default:
-		t.manager.reaches(ctx, index) // if not, it runs on a voter
+		t.manager.reaches(ctx, index, false) // if not, it runs on a voter
 	}
 }
 

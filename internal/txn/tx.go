@@ -32,6 +32,8 @@ type Tx struct {
 	alone     bool
 	// asked is set if a read index was asked for when it began.
 	asked *question
+	// woken says that the entries which the replica lacked were asked for at that moment too.
+	woken bool
 }
 
 func (t *Tx) record() *engine.Record {
