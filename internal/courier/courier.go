@@ -158,6 +158,15 @@ func (c *Courier) Deliver(ctx context.Context, submit *wire.Submit) ([]Answer, e
 	return answers, err
 }
 
+// Refusal returns an overloaded error if delivering a transaction now would end in one. It costs far less than finding out.
+func (c *Courier) Refusal(ctx context.Context, tx *wire.Transaction) error {
+	if !needsRoom(tx) {
+		return nil
+	}
+	deadline, _ := ctx.Deadline()
+	return look(c, func(m *machine) error { return m.refusal(time.Now(), deadline) })
+}
+
 // Delivery is [Courier.Deliver] in steps, for transactions whose callers may stop waiting at different times.
 type Delivery struct {
 	courier  *Courier

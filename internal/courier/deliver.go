@@ -143,10 +143,8 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	case first == nil:
 		m.end(now, d, nil)
 		return
-	case d.submit.GetOrdered() || d.submit.GetChain() || first.tx.GetCancel() || first.tx.GetOp() != nil ||
-		wire.LaneFor(len(first.tx.GetProgram())) != link.Urgent:
-		// The outbox and chains send one message at a time anyway, and an admin must be able to act on an overload.
-		// A large transaction has a lane of its own, where it yields to the small ones.
+	case d.submit.GetOrdered() || d.submit.GetChain() || !needsRoom(first.tx):
+		// The outbox and chains send one message at a time anyway.
 		d.moveTo(&m.parked)
 	case now.Before(m.turnedAwayUntil) && !d.isPatient():
 		m.end(now, d, m.errCrowded(now))
@@ -156,6 +154,12 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	}
 	m.expectWrite(now)
 	m.due(now, m.searchEnds(now))
+}
+
+// needsRoom reports whether a transaction waits for the window. An admin must be able to act on an overload,
+// and a large transaction has a lane of its own, where it yields to the small ones.
+func needsRoom(tx *wire.Transaction) bool {
+	return !tx.GetCancel() && tx.GetOp() == nil && wire.LaneFor(len(tx.GetProgram())) == link.Urgent
 }
 
 func (m *machine) end(now time.Time, d *delivery, err error) {

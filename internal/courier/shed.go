@@ -44,8 +44,23 @@ func (s *shedding) measure(now time.Time, callers int) {
 	}
 }
 
-func (d *delivery) isPatient() bool {
-	return d.deadline.IsZero() || d.deadline.Sub(d.began) > timing.Patience
+func (d *delivery) isPatient() bool { return isPatient(d.began, d.deadline) }
+
+func isPatient(began, deadline time.Time) bool {
+	return deadline.IsZero() || deadline.Sub(began) > timing.Patience
+}
+
+// refusal returns the error for a transaction that would only wait to be refused, or else nil.
+// A standing line needs only enough in it to fill the room that the next verdicts make.
+func (m *machine) refusal(now, deadline time.Time) error {
+	if now.Before(m.turnedAwayUntil) && !isPatient(now, deadline) {
+		return m.errCrowded(now)
+	}
+	enough := max(2*freeBurst, int(m.window.size)/4)
+	if !m.stands(now) || m.line.Len() < enough || now.Sub(deliveryAt(m.line.Front()).began) < standingWait/5 {
+		return nil
+	}
+	return m.refuseFromLine(now)
 }
 
 // shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
@@ -68,12 +83,18 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	if !standing && !m.window.strict {
 		m.standingSince = now
 	}
+	m.end(now, d, m.refuseFromLine(now))
+	return true
+}
+
+// refuseFromLine notes that the line stands, and returns the error that says so.
+func (m *machine) refuseFromLine(now time.Time) error {
 	m.most = 0
 	m.standingUntil = now.Add(freshFor)
 	m.window.strict = m.window.strict || now.Sub(m.standingSince) > strictAfter || m.window.newest-m.window.base > freshFor
-	m.end(now, d, m.withRetryAfter(failure.New(failure.Overloaded,
-		"this device is sending transactions faster than the strand can commit them; this one was not sent")))
-	return true
+	return m.withRetryAfter(&failure.Error{
+		Code: failure.Overloaded, Message: "this device is sending transactions faster than the strand can commit them; this one was not sent",
+	})
 }
 
 // longestWait is how long the oldest in a congested line may wait before the line counts as a standing one.

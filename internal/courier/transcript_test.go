@@ -26,7 +26,7 @@ import (
 //	delay d=D; heard V; unsent V n=N    what the network says; unsent takes steady for that lane
 //	flowing                             other strands' messages are always on their way, and are answered
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
-//	read; find; poll; warm; fed; forget; crowded; curious
+//	read; find; poll; warm; fed; forget; crowded; curious; refusal
 //	council voters=(V, ...)
 //	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied] [crowded]]
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing]; verdict V [busy] [not-leading]
@@ -128,6 +128,7 @@ func (s *story) play() {
 			s.unsent[[2]int{int(s.voter(s.line.CmdArgs[0].Key)[0]), int(lane)}] = arg(s, "n", 0)
 		},
 		"curious": func() { s.m.poll(s.now, wire.Probe_CURIOUS) },
+		"refusal": func() { s.say("refusal: %s", describe(s.m.refusal(s.now, s.now.Add(time.Second)))) },
 		"flowing": func() { s.flowing = true },
 	}
 	if commands[s.line.Cmd] == nil {

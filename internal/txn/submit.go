@@ -58,7 +58,12 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 // Submit sends a transaction to the leader and waits for its verdict.
 // Any error but unknown_outcome means that it has not committed and never will.
 func (s *Submitter) Submit(ctx context.Context, r Request) (Receipt, error) {
-	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, r.transaction(), !r.Harmless) })
+	tx := r.transaction()
+	if err := s.Courier.Refusal(ctx, tx); err != nil {
+		s.Device.Metrics.Observe(err, 0)
+		return Receipt{}, err
+	}
+	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, tx, !r.Harmless) })
 }
 
 func (r Request) transaction() *wire.Transaction {
