@@ -100,6 +100,8 @@ func (m *machine) refuseFromLine(now time.Time) error {
 // longestWait is how long the oldest in a congested line may wait before the line counts as a standing one.
 func (m *machine) longestWait(d *delivery) time.Duration {
 	switch {
+	case m.growing && !d.isPatient() && m.line.Len() > patientLine:
+		return timing.BurstWait / 2 // a flood, whose first refusals would otherwise be late
 	case m.window.strict, m.growing && (!d.isPatient() || m.line.Len() > patientLine):
 		return timing.BurstWait
 	case d.isPatient():
