@@ -83,7 +83,7 @@ func (m *Mesh) linger() {
 	for end := time.Now().Add(timing.Linger); time.Now().Before(end); time.Sleep(2 * timing.Granularity) {
 		m.mu.Lock()
 		busy := func(p *peer) bool { return p.isExpectingAnswer(time.Now()) }
-		waiting := m.awake.writing || slices.ContainsFunc(m.schedule.ready, busy) || slices.ContainsFunc(m.schedule.timers, busy) || m.calls.workers > 0
+		waiting := m.awake.writing || slices.ContainsFunc(slices.Concat(m.schedule.ready, m.schedule.voters), busy) || slices.ContainsFunc(m.schedule.timers, busy) || m.calls.workers > 0
 		m.mu.Unlock()
 		if !waiting {
 			return
@@ -143,7 +143,7 @@ func (m *Mesh) flush(a *awake) {
 	if m.awake != a {
 		return
 	}
-	if len(m.schedule.ready) > 0 || m.relays.Waiting() > 0 || m.relays.HasNews() || m.records.changed {
+	if m.schedule.hasReady() || m.relays.Waiting() > 0 || m.relays.HasNews() || m.records.changed {
 		m.kick()
 	}
 	at := timing.Earlier(m.schedule.due(), timing.Earlier(m.relays.Due(), m.records.retryAt))

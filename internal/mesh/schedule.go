@@ -7,8 +7,11 @@ import (
 
 // schedule says which peers have something to do now, and when the others will.
 type schedule struct {
-	ready  []*peer
-	timers timers
+	// Fellow voters have a line of their own, which gets every other turn. Behind a server's thousand phones,
+	// their one window a round would hold up every commit.
+	ready, voters line
+	votersNext    bool
+	timers        timers
 }
 
 // turn is a peer's place in the schedule.
@@ -20,10 +23,16 @@ type turn struct {
 }
 
 func (s *schedule) now(p *peer) {
-	if !p.turn.ready {
+	switch {
+	case p.turn.ready:
+	case p.current != nil && p.current.Quorum:
+		p.turn.ready, s.voters = true, append(s.voters, p)
+	default:
 		p.turn.ready, s.ready = true, append(s.ready, p)
 	}
 }
+
+func (s *schedule) hasReady() bool { return len(s.ready)+len(s.voters) > 0 }
 
 // at replaces a peer's timer. The zero time removes it.
 func (s *schedule) at(p *peer, at time.Time) {
@@ -43,15 +52,27 @@ func (s *schedule) next(now time.Time) *peer {
 	for len(s.timers) > 0 && !now.Before(s.timers[0].turn.at) {
 		s.now(heap.Pop(&s.timers).(*peer))
 	}
-	if len(s.ready) == 0 {
+	if s.votersNext = !s.votersNext; len(s.voters) > 0 && (s.votersNext || len(s.ready) == 0) {
+		return s.voters.take()
+	}
+	return s.ready.take()
+}
+
+// line is peers that are ready, in order.
+type line []*peer
+
+// take returns nil if there is none.
+func (l *line) take() *peer {
+	peers := *l
+	if len(peers) == 0 {
 		return nil
 	}
-	p := s.ready[0]
-	s.ready[0], p.turn.ready = nil, false
-	if len(s.ready) == 1 {
-		s.ready = s.ready[:0] // which keeps the array, where a device with one busy peer would allocate for each packet
+	p := peers[0]
+	peers[0], p.turn.ready = nil, false
+	if len(peers) == 1 {
+		*l = peers[:0] // which keeps the array, where a device with one busy peer would allocate for each packet
 	} else {
-		s.ready = s.ready[1:]
+		*l = peers[1:]
 	}
 	return p
 }
