@@ -34,7 +34,20 @@ We first designed a second congestion control at the feed's source, with a slow 
 
 ## The leader's core: leaps
 
-The leader spent 31% of its time encoding leaps for its third of the subscribers, and 25% running SQL. A leap costs more as the ledger grows, so after a pulse half the load nearly filled the core. See [the feed](feed.md) for the cure.
+The leader spent 31% of its time encoding leaps for its third of the subscribers, and 25% running SQL. A leap costs more as the ledger grows, so after a pulse half the load nearly filled the core. Once each leap was [encoded only once](feed.md), the capacity rose from 740 to 950, and recovery took 0.75 s.
+What is left of the p99, calm or not, is a collection every 2 s, which on a quarter of a core lasts 200 ms.
+
+## The devices' own cores
+
+With the cheaper feed the starved relay carried 3,300 payments a second, so ten times that is 100,000 tries a second on the forty devices, which share the lab's process. They collapsed, with 240,000 goroutines.
+Each refused try was numbered, queued for 50 ms and collected. A standing line now takes only enough to fill the window's next room, and refuses the rest before any of that.
+
+| At ten times | Goodput | Refused in 500 ms | The quiet strand |
+|---|--:|--:|--:|
+| Before | 27% | 21% | 35% |
+| Refused at once, in pulses of 6 s and with the profiler on | 105% | 85% | 100% |
+
+The late ones were in the first seconds, when the line waits 400 ms to tell a burst from a flood. With over 128 impatient callers in it, it now waits 200.
 
 ## A crowd that pays once
 
@@ -64,3 +77,18 @@ The rest showed two faults in the sharing of cores. Its clock moved only when a 
 Mending that made things worse, since each strand queued again after its one payment, only to find nothing to do, and the line held 140 strands where 22 had work.
 
 A relay that is so far behind that it leaves phones' packets unread now also answers new connections with `busy`. A phone then sends one packet a second, and its payment ends certainly unsent.
+
+### On real processes
+
+`tallyfield --scale 0.03 --relays 2 --without sizes`, with every role on one 8-core machine, whose devices take most of it. The usual load is 180 a second.
+
+| Goodput a second, and recovery | Four times | Ten times |
+|---|---|---|
+| Before | 249, over 10 s | 2, over 10 s |
+| Turned away at the probe only | 156, 3 s | 106, over 10 s |
+| All of the above, and the cheaper feed: two phases of each | 406 and 512, 2 s | 330 and 522, 18 s |
+| The same in later runs, with the machine's load average at 100 to 2,000 | | 60 and 0 |
+
+**Ten times still doesn't recover in time there.** The messages to each fellow voter queued by the thousand, for 10 s: their round trip was 1 to 2 s, and their window its least, 16 packets.
+Part of that round trip was the voter's wait for the socket behind 400 to 1,300 phones, so voters now have a line of their own. The one run with that was among the worst, on a machine that was thrashing, so its gain is not shown.
+A least window of 128 packets kept that queue near 200 messages in one such run. It was not kept, since on a narrow link it would be a second's queue, but it is the next thing to try on separate machines.
