@@ -227,7 +227,7 @@ func (s *sender) deadline() time.Time {
 	wait = max(wait, min(s.trip.smoothed*time.Duration(MaxPacket)/time.Duration(s.window.size), timing.MaxResendGap))
 	doublings := s.timeouts
 	if s.quorum {
-		doublings /= 4
+		doublings /= 8
 	}
 	if s.isPressing() {
 		wait = s.trip.smoothed/2 + 5*timing.Granularity

@@ -204,7 +204,7 @@ func (s *Session) Expire(now time.Time, mayResend func(age time.Duration) bool) 
 func (s *Session) probe(now time.Time, c *sender) {
 	c.probing, c.probedAt, c.spare = true, now, 1
 	if c.quorum && (c.window.isLossy() || c.timeouts > 1) {
-		c.spare = quorumWindow / MaxPacket / 2
+		c.spare = quorumWindow / MaxPacket
 	}
 	// A callee repeats its flight too, without which the caller can read nothing.
 	if s.flight.packet != nil && !s.flight.due {
