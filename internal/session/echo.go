@@ -53,7 +53,6 @@ func (s *Session) takeEcho(now time.Time, b []byte) []byte {
 	}
 	for _, p := range flying[max(0, len(flying)-1):] {
 		for _, c := range p.chunks {
-			c.repeated = true // so no later packet need carry it too
 			c.lane.resent += len(c.data)
 		}
 	}

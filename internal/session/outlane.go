@@ -22,8 +22,6 @@ type chunk struct {
 	acked, abandoned bool
 	// queued is set while it waits to be resent.
 	queued bool
-	// repeated is set once a copy has gone in another packet, in case the first is lost.
-	repeated bool
 }
 
 func (c *chunk) settled() bool { return c.acked || c.abandoned }

@@ -28,7 +28,7 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 		if !s.carriesAcks(now, c) && s.ackIsDue(now) {
 			b = s.appendHeader(b, Urgent, s.senders[Urgent].next, flags)
 			s.senders[Urgent].next++
-			return s.sealPacket(s.appendRepeats(s.appendAcks(b, now), now)), Urgent
+			return s.sealPacket(s.appendAcks(b, now)), Urgent
 		}
 		if !s.wantsPacket(now, c, q) {
 			continue
@@ -113,30 +113,8 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
 	}
-	if c != Bulk {
-		b = s.appendRepeats(b, now)
-	}
 	p.size = int32(len(b) + tagSize)
 	s.track(out, p)
-	return b
-}
-
-// appendRepeats adds copies of urgent chunks that are still in flight, once each, to a packet that is leaving anyway.
-// On a radio that drops packets at random, a copy often arrives long before the loss could have been noticed.
-// It adds no packet, and stops when there is a queue, so it can't deepen congestion. See journal/congestion.md.
-func (s *Session) appendRepeats(b []byte, now time.Time) []byte {
-	out := s.senders[Urgent]
-	if now.Sub(s.lossAt) > timing.LossMemory || out.trip.latest-out.window.base > timing.SteadyQueue {
-		return b
-	}
-	for _, p := range out.flying[max(0, len(out.flying)-4):] {
-		for _, c := range p.chunks {
-			if !c.repeated && !c.settled() && now.Sub(p.at) > timing.Granularity && len(b)+c.size() <= maxPlain {
-				b, c.repeated = c.append(b), true
-				c.lane.resent += len(c.data)
-			}
-		}
-	}
 	return b
 }
 
