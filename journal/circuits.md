@@ -40,9 +40,30 @@ A socket takes trains (GRO) only after it has seen one, so a phone that only pay
 
 ## What bounds a relay
 
-The target was 200,000 messages a second to and from servers, and one core carries about a third of that. In a profile of the saturated relay, 68% of the time was the kernel's: 52% sending and 16% receiving.
-Each message to a device is a packet to another address, which neither batched calls nor segmentation offload can merge. With no cost of our own, the core would so carry about 100,000, as the prototype did.
-We tried batched reads and writes, several frames in each packet to a server, and larger read batches, of which the last gained nothing. Going further means leaving the socket API, as AF_XDP does, which needs root and suitable drivers on a volunteer's machine.
+The target is 200,000 messages a second to and from servers. One core first carried a third of that, though it delivered 105,000 when overloaded.
+
+**Where the difference went.** We took the relay for the limit. But 15,000 real device stacks cost the lab 60 µs a message, so on 8 cores it ran out first, and its stalls reached the relay as bursts.
+Past that point every session times out together, and each resend brings a ping and its answer: 1.3 packets a message arrive in place of 0.8, and delivery falls to half. So the relay's own changes were compared on 32 cores.
+
+The table gives the highest rate at which 99% arrived, from trials of 2 s. Each step is on top of the last, and each figure one run.
+
+| Change | To and from servers | The relay's core at 100,000 | Packets in, out |
+|---|---|---|---|
+| [Replies](congestion.md#replies) draw no acknowledgement; the lab collects its garbage between trials | 112,000; under 112,000 | 0.91; 0.93 | 0.90, 0.94 |
+| Trains from two packets up, not ten, and the relay always takes trains | Under 112,000 | 0.93 | 0.90, 0.94 |
+| A connection's packets are gathered, and padded to a multiple of 32 bytes | 150,000; 150,000 | 0.91; 0.93 | 0.90, 0.94 |
+| A busy relay reads once a millisecond | 137,000 | 0.80 | 0.81, 0.81 |
+
+- **Replies** were measured apart on 8 cores with 4,000 devices: at 80,000 a second, 1.40 packets in and 1.34 out became 1.21 and 1.08, and capacity went from 100,000 to 120,000.
+- **Trains alone gained nothing here,** since packets that differ by one byte of a varint can't share a train, and those for 30 servers lay mixed. They stay for feeds: in a small `tallyfield` a server's mean write was 3.9 packets, and four in five were full.
+- **Waiting** doesn't raise capacity, since a relay that is behind never waits. It saves an eighth of the relay's time below that, and a fifth of the devices', which wake less often. It starts at 30,000 packets a second, and is 0.75 ms.
+- **Cheaper sealing** was not kept. Sealing is 13% of the core. With 15,000 keys in turn, AES-GCM takes 0.45 to 0.72 µs for 450 bytes and ChaCha20-Poly1305 0.60 to 0.74, since AES's tables miss the cache. It would also need renewed keys, and 700 bytes more a connection.
+- **30 ms more patience before a resend** was meant to stop the collapse. It changed nothing: 123,597 against 123,548.
+
+**The bound.** At 110,000 a second, 66% of the core sends, 12% receives and 21% is ours. Half of the messages go to phones, each in a send of its own, which on loopback also runs the receiver's side of the kernel and wakes its thread.
+With no cost of our own, the core would so carry about a quarter more than it does. Going further means leaving the socket API, as AF_XDP does, which needs root and suitable drivers on a volunteer's machine.
+
+**In the whole network** the transport is a small part of a payment's bytes. At a twenty-fifth of full size, before the feed was slowed, servers sent 38 packets for each payment, of which 31 were feeds and pages and 2 acknowledgements. Headers were about a tenth of the bytes.
 
 ## Wrong guesses
 
@@ -58,4 +79,5 @@ We tried batched reads and writes, several frames in each packet to a server, an
 - A relay with no `--bandwidth` no longer knows that its own uplink is full, since it gets no acknowledgements. [congestion.md](congestion.md) has what stands in for that.
 - Every sparse message draws an acknowledgement, where a receiver used to stay silent for 20 s. `Unhurried` messages win most of that back.
 - Direct paths over TCP, and other libp2p clients.
-- The transport's code grew, from 8,000 lines to about 9,800 with the operator's tools, where we had hoped to shrink it. It drops 68 modules from `go.mod`.
+- The transport's code grew, from 8,000 lines to over 10,000 with the operator's tools, where we had hoped to shrink it. It drops 68 modules from `go.mod`.
+  A search for mechanisms to delete found three: records that span packets, the list of a relay's ended runs, and copies of chunks in later packets. That was about 170 lines. The others that we tried to remove [were needed](congestion.md#two-servers-behind-a-flooded-relay).

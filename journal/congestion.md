@@ -43,6 +43,14 @@ A test has 64 phones push 30 kB each through a relay whose uplink carries 250 kB
 | After a loss, a quorum has each packet acknowledged at once | | 4 of 100 |
 | And resends after half a round trip | | 1 of 200 |
 
+Later we took each of the quorum's special rules out again, in the hope of deleting it. All were needed. These are the median and the slowest of 240 runs, in ms:
+
+| As it was | No prompt acknowledgements or early resends | One packet after a timeout | The usual backoff | Half the backoff | 16 packets after a timeout, not 8 |
+|---|---|---|---|---|---|
+| 614; 1,228 | 834; 1,672 | 718; 1,354 | 624; 7,167 | 606; 939 | 534; 1,129 |
+
+With the last two, both kept, 2 runs of 720 took over a second.
+
 Telling the relay its cap would have made the test pass, and would have tested something else. Shrinking below a packet on loss alone starved a link with 20% random loss (20 kB took over 10 s), so that needs a queue as well.
 
 ## Jitter
@@ -57,6 +65,37 @@ Bulk stops growing at 3 ms of queue, because at 5 ms a tenth of payments beside 
 
 We had blamed the delay. Most of it was packets overtaking one another.
 
+## Several transfers on one link
+
+Five transfers on a 4 Mbit link delayed live traffic by 150 ms. Each window stopped shrinking at four packets, which together overfilled the path. Each then took that queue for the path's own delay, allowed for it, and grew.
+Faster links had a second fault: a cut left half the queue, so a later flow never saw the true round trip, and took most of the link.
+
+The runs are on the virtual clock: one uplink with 50 ms of buffer, flows that start a second apart, and then 20 s beside an echo. Each figure is one run, and the steps are each on top of the last.
+
+| The echo's added p99, in ms | 4 Mbit, 5 flows | 16 Mbit, 3 | 50 Mbit, 3 | 10 Mbit, 200 ms, 1 | MB/s of 6 under 20 ms of jitter |
+|---|---|---|---|---|---|
+| As it was | 150 | 15 | 13 | 34 | 5.4 |
+| A window down to one packet, sent at an even pace; a cut that empties the queue; growth by the root of the size; jitter measured from sample to sample | 17 | 10 | 11 | 50 | **0.36** |
+| Twice the jitter is allowed, and growth is slow only near the size that last queued | 22 | 8 | 5 | 50 | 5.3 |
+| Growth may add 6 ms of queue a round at most, and slow start keeps its bursts | 22 | 9 | 5 | 32 | 5.3 |
+| Not kept: a deeper cut and twice the growth, for quicker fairness | 37 | 14 | 8 | 147 | 5.2 |
+
+Bulk has 87 to 90% of those links, of which headers leave 92. At 50 Mbit the flows' shares of the mean went from 0.23–2.55 to between 0.6 and 1.6, and with 2 ms of jitter the use of the link from 53% to 86%.
+At 16 Mbit they are 0.7 to 1.4, no better than before: shares even out over about 15 s, and making that quicker cost delay. As kept, the 4 Mbit link adds 20 ms, which is 1.33 times a round trip of 60 ms and 1.2 times a commit's 100.
+
+Still weak: a transfer's slow start fills the buffer once, for a round trip or two. And three flows under 10 ms of jitter that reorders use only 42% of the link, where they used 52% and delayed the echo by 145 ms.
+
+The new growth was first applied to urgent windows too. After an overload had shrunk them below a packet, 1% of messages then missed their second for a long while. No test had a window that small, and `relay-cost` found it.
+
+## Replies
+
+A question, its answer and the answer's acknowledgement were three packets. But the answer carries the question's acknowledgement, so if it is lost the asker times out and says so, and no sooner than the answerer could have.
+A message marked `Reply` therefore lets its acknowledgement wait for the next packet. Between devices that took a relay from 1.5 packets a message to 1.0.
+
+It is the caller who marks it. Inferring it from timing would also catch a payment sent just after a verdict, and then nobody on the phone would be timing the payment.
+The first version let a reply fill a collapsed window, and the next message waited five seconds. Calls that crossed gained nothing either, since each side sent by its own session. Now both keep one.
+A verdict comes too late to carry the acknowledgement of its payment, so this helps probes and fresh reads, and not the payment itself.
+
 ## Loss on a radio
 
 Mirroring sent every small message twice, by two paths, and never switched off. Its replacement adds no packet: for 30 s after a loss, and only while there is no queue, a packet that is leaving anyway carries one more copy of each urgent chunk in flight.
@@ -67,4 +106,4 @@ Ten payments a second on the mobile profile, whose floor is 170 ms, on the virtu
 | Resends alone | 311 ms | 6,727 | 2.4 MB |
 | With copies | 219–227 ms | 6,711 | 3.9 MB |
 
-It does nothing for a phone's first packet after waking, which has no later one to ride in.
+It did nothing for a phone's first packet after waking, which has no later one to ride in. [Echoes](lossy-links.md) do, and beside them the copies no longer changed the p99 (174 ms with and without), so they were removed.

@@ -25,9 +25,9 @@ The tests marked * were run before the fix, and failed. The others were written 
 | An answer with a key of small order | The library rolls back after a bad tag but not after an error from the exchange, so the real answer was then unreadable | Such an exchange gives random bytes | `FuzzHandshake` |
 | No limit on a key's connections, and the cap was shared by connection | Four connections got 80% of a cap against one | Four a key, and shares by key | `QuotasGoByDevice`*, `CapIsSharedByDevice`* |
 | Live traffic's weight was split in two | With no quorum traffic, bulk got 8.5% of a full cap in place of 4.4% | Either half takes the other's | `LiveTrafficGoesFirst`* |
-| Memory for strangers, by arithmetic | 4,000 strangers × 4 sessions × 4 lanes × 100 KB is 6 GB on a server. A started upload on each of 150,000 connections is 4.6 GB on a relay | 16 MB for all strangers, and 1,024 uploads | `StrangersUnfinishedMessages`, `UnfinishedUploads` |
+| Memory for strangers, by arithmetic | 4,000 strangers × 4 sessions × 4 lanes × 100 KB is 6 GB on a server. A started upload on each of 150,000 connections is 4.6 GB on a relay | 16 MB for all strangers. Uploads in parts have since gone | `StrangersUnfinishedMessages` |
 | Frames were held for connections that had gone | The shared allowance leaked away for good | Nothing is held for those | `FramesForAConnectionThatHasGone`* |
-| Parts of a large record had no identity | A lost last reply failed the upload, and a late part could spoil the next | Parts carry the record's checksum | `RepeatedAndLateParts` |
+| Parts of a large record had no identity | A lost last reply failed the upload, and a late part could spoil the next | Parts carried the record's checksum, until records were kept to one packet | |
 | Smaller | A relay could name successors without end; each floor frame sorted a whole window; a half-sent early message wasn't salvaged | Bounded; stepped; salvaged | In `relayconn` and `session` |
 
 ## Choices

@@ -11,7 +11,7 @@ type metrics struct {
 	connected, hellos, full prometheus.Counter
 	received, sent          prometheus.Counter
 	forwarded, dropped      [hop.Classes]prometheus.Counter
-	all                     []prometheus.Collector
+	all                     *prometheus.Registry
 	registerer              prometheus.Registerer
 }
 
@@ -39,7 +39,8 @@ func newMetrics(s *Server) *metrics {
 	for class := range hop.Classes {
 		m.forwarded[class], m.dropped[class] = forwarded.WithLabelValues(class.String()), dropped.WithLabelValues(class.String())
 	}
-	m.all = []prometheus.Collector{
+	m.all = prometheus.NewRegistry()
+	m.all.MustRegister(
 		refusals, forwarded, dropped, m.connected, m.hellos, m.received, m.sent,
 		gauge("connections", "Open connections.", func() int { return s.Load().Connections }),
 		gauge("reservations", "Devices reachable here.", func() int { return s.Load().Reservations }),
@@ -47,29 +48,15 @@ func newMetrics(s *Server) *metrics {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts(counter("month_sent_bytes", "What it has sent in this calendar month.")),
 			func() float64 { return float64(s.meter.sent.Load()) }),
 		gauge("record_bytes", "Memory held by rendezvous records.", s.board.Bytes),
-	}
+	)
 	return m
-}
-
-// Describe implements [prometheus.Collector].
-func (m *metrics) Describe(out chan<- *prometheus.Desc) {
-	for _, c := range m.all {
-		c.Describe(out)
-	}
-}
-
-// Collect implements [prometheus.Collector].
-func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	for _, c := range m.all {
-		c.Collect(out)
-	}
 }
 
 func (m *metrics) register(r prometheus.Registerer) error {
 	if r == nil {
 		return nil
 	}
-	if err := r.Register(m); err != nil {
+	if err := r.Register(m.all); err != nil {
 		return err
 	}
 	m.registerer = r
@@ -78,6 +65,6 @@ func (m *metrics) register(r prometheus.Registerer) error {
 
 func (m *metrics) unregister() {
 	if m != nil && m.registerer != nil {
-		m.registerer.Unregister(m)
+		m.registerer.Unregister(m.all)
 	}
 }
