@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// reading is the memory for one read. Sockets borrow it only while they have packets, so an idle one holds none.
+// reading is the memory for one read. A device borrows it only while it has packets, so an idle one holds none.
 type reading struct {
 	headers   []header
 	envelopes []envelope
@@ -24,32 +24,53 @@ type reading struct {
 	used int
 }
 
-func readings(count, size int) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		return &reading{
-			headers: make([]header, count), envelopes: make([]envelope, count), vectors: make([]unix.Iovec, count),
-			buffers: slices.Collect(slices.Chunk(make([]byte, count*size), size)), used: count,
-		}
-	}}
+const (
+	trainSize = 1 << 16
+	// A server that has fallen behind reads many packets at once, so that more of those that it sends on can share one.
+	serverReads = 256
+)
+
+func newReading(memory []byte, size int) *reading {
+	count := len(memory) / size
+	return &reading{
+		headers: make([]header, count), envelopes: make([]envelope, count), vectors: make([]unix.Iovec, count),
+		buffers: slices.Collect(slices.Chunk(memory, size)), used: count,
+	}
 }
 
-// A device starts with small buffers, and takes trains once it has seen a use for them. A server that has fallen
-// behind reads many packets at once, so that more of those that it sends on can share one.
+// A device starts with small buffers, and takes trains once it has seen a use for them.
 var (
-	plainReadings  = readings(64, MaxSize)
-	trainReadings  = readings(16, 1<<16)
-	serverReadings = readings(256, 1<<16)
+	plainReadings = &sync.Pool{New: func() any { return newReading(make([]byte, 64*MaxSize), MaxSize) }}
+	trainReadings = &sync.Pool{New: func() any { return newReading(make([]byte, 16*trainSize), trainSize) }}
 )
+
+// mapReadMemory returns a server's buffers. They lie outside the heap, so only the pages that packets reach take memory.
+func mapReadMemory() ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, serverReads*trainSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err == nil {
+		_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // a kernel that refuses has no huge pages
+	}
+	return memory, err
+}
 
 func (s *batchSocket) Serve(handle func([]Packet)) {
 	pool, pace := plainReadings, new(moderator)
+	var own *reading
 	if s.server {
-		pool = serverReadings
+		memory, err := mapReadMemory()
+		if err != nil {
+			panic(err) // as when the heap can't grow
+		}
+		defer unix.Munmap(memory) //nolint:errcheck // it is a whole mapping
+		pool, own = nil, newReading(memory, trainSize)
 	}
 	// readOnce reports whether to wait for the next packet, in place of looking for one.
 	readOnce := func(fd uintptr) (wait bool, err error) {
-		r := pool.Get().(*reading)
-		defer pool.Put(r)
+		r := own
+		if r == nil {
+			r = pool.Get().(*reading)
+			defer pool.Put(r)
+		}
 		if errno := r.receive(s, fd); errno == unix.EAGAIN {
 			return true, nil
 		} else if errno != 0 {
