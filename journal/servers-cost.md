@@ -43,7 +43,7 @@ SQLite needs 0.03 ms when it is warm. With 2,400 cold payments a second, which i
 So the instructions already fit in 2 ms, and the other 3.5 ms at 200 a second is the price of starting each step on a core that has been asleep.
 
 A cold payment has about fifteen separate moments on the servers: two probes, the submission, two entries, two or three syncs that end, two answers, two notices of the commit, and the network's acknowledgements.
-Each costs about 0.3 ms, whatever it does. They lie milliseconds apart and on three machines, so only waiting for other strands' work can merge them. The bounds that we measured:
+That is 0.3 ms each on average, though most do next to nothing. They lie milliseconds apart and on three machines, so only waiting for other strands' work can merge them. The bounds that we measured:
 
 | Bound | Saves | Costs |
 |---|--:|---|
@@ -77,7 +77,8 @@ In the mix the largest single item was encoding the feed's leaps, 11% here and 2
 ## The collector
 
 On real servers the slowest payments came with the collections, every 2.5 s. We gave three servers 1.5 million extra objects and made them collect that often: the cold p99 was 224 ms, where other runs gave 172 to 205.
-In the trace, stopping the world took under a millisecond and assists next to nothing. But for 210 ms the runtime's idle workers took every core, and threads that held the network's lock waited up to 10 ms for one.
+In the trace, stopping the world took under a millisecond and assists next to nothing. But marking lasted 210 ms, in which the runtime's idle workers take every core, and the network's lock was then held for up to 10 ms.
+We infer that the kernel had put its holder aside.
 Go has no setting for those workers. A server that shares its machine should have `GOMAXPROCS` at its real share.
 
 So a busy host collects less often: it aims at once in 30 s, with at most five bytes of garbage for each that it scans. Three things were wrong on the way.
