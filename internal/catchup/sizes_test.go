@@ -62,7 +62,7 @@ func TestTransfersThatRunTogetherAreSentToDifferentRelays(t *testing.T) {
 		var fetches sync.WaitGroup
 		for i, phone := range []*device{w.add(), w.add(), w.add()} {
 			fetches.Go(func() {
-				spread := func(_ ids.Device, way int) { ways[i].Store(1 << way) }
+				spread := func(_ ids.Device, way int) { ways[i].CompareAndSwap(0, 1<<way) } // a number is given out again once its transfer ends
 				if _, err := phone.fetch(time.Minute, Options{Trusted: list(donor), Spread: spread}); err != nil {
 					t.Error(err)
 				}
