@@ -64,7 +64,6 @@ The transport's durations are now one table of 34. The other 217 are spread over
 
 | Caveat | Design |
 |---|---|
-| A rejected large write's bytes reach members | Stage them under a key that only the commit reveals, which loses the delta's copies |
 
 ## The worst weaknesses that remain
 

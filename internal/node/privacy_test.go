@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -57,14 +58,45 @@ func TestANewMemberFindsNoDeletedRowAmongStoredResults(t *testing.T) {
 		voter.mustExec("INSERT INTO t VALUES(1, 'a secret' || ' that was deleted' || hex(zeroblob(200000)))")
 		voter.mustExec("DELETE FROM t WHERE n = 1 RETURNING pad")
 		time.Sleep(2 * time.Hour)
-		reading, err := c.join("read").strand().Read(c.Context(), strand.Fresh)
-		c.must(err)
-		defer reading.Release()
-		var page pages.Page
-		for n := range reading.Snapshot.Count() {
-			if c.must(reading.Snapshot.Read(n, &page)); bytes.Contains(page[:], []byte(secret)) {
-				c.Fatalf("page %d holds it", n)
-			}
+		if c.join("read").holds(secret) {
+			c.Fatal("its pages hold it")
 		}
 	})
+}
+
+func TestTheBytesOfALargeWriteThatIsRejectedReachNoMember(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		const secret = "a secret that never commits"
+		reader, writer := c.devices[3], c.devices[4]
+		reader.mustExec(increment)
+		c.capLinks(1 << 20)
+		found := make(chan bool)
+		time.AfterFunc(2*time.Second, func() {
+			if reader.number(stagedChunks) == 0 {
+				c.Error("nothing had been staged")
+			}
+			holds := reader.holds(secret)
+			reader.mustExec("UPDATE t SET n = 0")
+			found <- holds
+		})
+		_, err := writer.exec("INSERT INTO t SELECT 0, 'a secret' || ' that never commits' || randomblob(1000) FROM generate_series(1, 5000)",
+			"UPDATE t SET n = n - 1 WHERE rowid = 1")
+		if <-found || !errors.Is(err, failure.Rejected) {
+			c.Error("a member's pages held it, or the write gave", err)
+		}
+	})
+}
+
+// holds reports whether any page of a device's replica has a text in it.
+func (d *device) holds(text string) bool {
+	reading, err := d.strand().Read(d.Context(), strand.Fresh)
+	d.must(err)
+	defer reading.Release()
+	var page pages.Page
+	for n := range reading.Snapshot.Count() {
+		if d.must(reading.Snapshot.Read(n, &page)); bytes.Contains(page[:], []byte(text)) {
+			return true
+		}
+	}
+	return false
 }

@@ -13,6 +13,10 @@ const maxBody = MaxChanged * 2 * Size
 // Decode rebuilds the changes that a delta describes, and returns sum updated from the pages that it really read
 // and produced. Damaged input gives [ErrBadDelta] or a wrong checksum. Other errors come from base.
 func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum, err error) {
+	parcel, delta, err := openParcel(base, delta)
+	if err != nil {
+		return Changes{}, 0, err
+	}
 	r, err := openDelta(delta)
 	if err != nil {
 		return Changes{}, 0, err
@@ -21,12 +25,12 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 	if r.err != nil {
 		return Changes{}, 0, r.err
 	}
-	old := &neededPages{base: base, numbers: numbers, loaded: make(oldPages, len(numbers))}
+	old := &neededPages{base: base, numbers: numbers, parcel: parcel, loaded: append(make(oldPages, len(numbers)), parcel.pages()...)}
 	defer old.read.recycle()
 	c = Changes{Count: count, Pages: make(map[uint32]*Page, len(numbers))}
 	for i, n := range numbers {
 		page := r.page(old, i)
-		was := old.glance(i)
+		sum = old.replace(sum, i, page)
 		if err := cmp.Or(old.err, r.err); err != nil {
 			return Changes{}, 0, err
 		}
@@ -35,7 +39,6 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 			page = Blank
 		}
 		c.Pages[n] = page
-		sum = sum.replace(n, was, page)
 	}
 	if len(r.rest) > 0 {
 		return Changes{}, 0, fmt.Errorf("%w: bytes follow the last page", ErrBadDelta)
@@ -54,26 +57,26 @@ type neededPages struct {
 	numbers []uint32
 	loaded  oldPages
 	read    copies
-	glanced *Page
+	parcel  *Parcel
 	err     error
 }
 
+// load returns page i of the address space.
 func (o *neededPages) load(i int) *Page {
-	if o.loaded[i] == nil && o.err == nil {
+	if o.loaded[i] == nil && o.err == nil && !o.parcel.holdsFrame(o.numbers[i]) {
 		o.loaded[i], o.err = o.read.load(o.base, o.numbers[i])
 	}
 	return cmp.Or(o.loaded[i], &zero)
 }
 
-// glance is load for a page that is wanted only until the next call.
-func (o *neededPages) glance(i int) *Page {
-	held := len(o.read)
-	page := o.load(i)
-	if len(o.read) > held {
-		recycle(o.glanced)
-		o.glanced, o.loaded[i], o.read = page, nil, o.read[:held]
+// replace updates sum for the new version of listed page i.
+func (o *neededPages) replace(sum Checksum, i int, page *Page) Checksum {
+	was := o.loaded[i]
+	if was == nil && o.err == nil {
+		defer o.read.recycleFrom(len(o.read))
+		was, o.err = o.read.load(o.base, o.numbers[i])
 	}
-	return page
+	return sum.replace(o.numbers[i], cmp.Or(was, &zero), page)
 }
 
 // deltaReader consumes a delta. After its first error it returns zeros.
@@ -115,6 +118,12 @@ func (r *deltaReader) number(limit int64) int64 {
 	return int64(v)
 }
 
+// signed reads a varint whose magnitude may not exceed limit.
+func (r *deltaReader) signed(limit int64) int64 {
+	zigzag := r.number(2 * limit)
+	return zigzag>>1 ^ -(zigzag & 1)
+}
+
 // pageList reads the size of the result and the changed pages. They must include every page added to baseCount.
 func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32) {
 	count = uint32(r.number(math.MaxUint32))
@@ -153,10 +162,9 @@ func (r *deltaReader) page(old *neededPages, i int) *Page {
 		case copyInPlace:
 			copy(run, old.load(i)[at:])
 		case copyMoved:
-			zigzag := r.number(4 * MaxChanged * Size)
-			displacement += int(zigzag>>1 ^ -(zigzag & 1))
+			displacement += int(r.signed(3 * MaxChanged * Size))
 			address := i*Size + at + displacement
-			if address < 0 || address/Size >= len(old.numbers) || copy(run, old.load(address / Size)[address%Size:]) < len(run) {
+			if address < 0 || address/Size >= len(old.loaded) || copy(run, old.load(address / Size)[address%Size:]) < len(run) {
 				r.fail("a copy is out of range")
 			}
 		case copyZeros:

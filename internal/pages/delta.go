@@ -2,6 +2,7 @@ package pages
 
 import (
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -11,6 +12,7 @@ import (
 const (
 	formatPlain      = 1
 	formatCompressed = 2
+	formatParcel     = 3
 
 	copyInPlace = 0 // from the same offset of the page's old version
 	copyMoved   = 1 // from anywhere in the address space
@@ -41,7 +43,7 @@ var (
 var pagePool = sync.Pool{New: func() any { return new(Page) }}
 
 func recycle(page *Page) {
-	if page != Blank && page != nil {
+	if page != Blank {
 		pagePool.Put(page)
 	}
 }
@@ -65,12 +67,15 @@ func (c *copies) load(base Source, n uint32) (*Page, error) {
 	return page, base.Read(n, page)
 }
 
-func (c *copies) recycle() {
-	for _, page := range *c {
+// recycleFrom gives up the pages that were read since there were so many.
+func (c *copies) recycleFrom(count int) {
+	for _, page := range (*c)[count:] {
 		pagePool.Put(page)
 	}
-	*c = nil
+	*c = slices.Delete(*c, count, len(*c))
 }
+
+func (c *copies) recycle() { c.recycleFrom(0) }
 
 // from returns the bytes from an address to the end of its page.
 func (o oldPages) from(address int) []byte { return o[uint(address)/Size][uint(address)%Size:] }

@@ -3,8 +3,10 @@ package pages
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -202,20 +204,40 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// A large write's bytes are staged in some pages, and may end up in others that were free.
-func TestBytesThatLeaveTheirPagesEmptyAreCopied(t *testing.T) {
-	const count, shift = 100, 7
-	rng, moved := rand.New(rand.NewPCG(1, 0)), make([]byte, count*Size+shift)
+func TestADeltaCopiesFromAParcelThatOnlyItOpens(t *testing.T) {
+	const count, shift = 200, 7
+	rng, moved, key := rand.New(rand.NewPCG(1, 0)), make([]byte, count*Size+shift), ParcelKey{1}
 	fill(rng, moved)
-	base := Overlay{Base: Empty{}, Changes: Changes{Count: 2 * count, Pages: map[uint32]*Page{}}}
-	c := Changes{Count: 2 * count, Pages: map[uint32]*Page{}}
-	for n := range uint32(count) {
-		base.Changes.Pages[n], c.Pages[n], c.Pages[count+n] = (*Page)(moved[n*Size:]), Blank, (*Page)(moved[n*Size+shift:])
+	frames := key.AppendFrames(nil, 0, Compress(nil, moved))
+	if bytes.Contains(frames, moved[100:116]) {
+		t.Fatal("the parcel is not sealed")
 	}
-	delta := encode(base, c)
-	decoded, _, err := Decode(base, 0, delta)
-	if err != nil || len(delta) > 30*count || decoded.Pages[0] != Blank || *decoded.Pages[count+1] != *c.Pages[count+1] {
-		t.Errorf("the delta has %d bytes, and gave %v", len(delta), err)
+	for name, c := range map[string]struct{ lost, maxBytes int }{"whole": {-1, 30 * count}, "cut short": {100, 140 * Size}, "headless": {0, 201 * Size}} {
+		base := Overlay{Base: Empty{}, Changes: Changes{Count: 3 * count, Pages: map[uint32]*Page{}}}
+		changes := Changes{Count: 3 * count, Pages: map[uint32]*Page{}}
+		for i := range len(frames) / FrameSize {
+			if n, page := uint32(i*7%(3*count)), new(Page); i != c.lost {
+				copy(page[Size-FrameSize:], frames[i*FrameSize:])
+				base.Changes.Pages[n], changes.Pages[n] = page, Blank
+			}
+		}
+		parcel, err := FindParcel(base, key, slices.Collect(maps.Keys(changes.Pages)))
+		for n := range uint32(count) {
+			changes.Pages[n] = (*Page)(moved[n*Size+shift:])
+		}
+		before, _ := Sum(base)
+		want, _ := Sum(Overlay{base, changes})
+		delta, encoded, encodeErr := new(Encoder).EncodeWith(parcel, base, before, changes)
+		decoded, after, decodeErr := Decode(base, before, delta)
+		got, _ := Sum(Overlay{base, decoded})
+		if err := errors.Join(err, encodeErr, decodeErr); err != nil || len(delta) > c.maxBytes || encoded != want || after != want || got != want {
+			t.Errorf("%s: the delta has %d bytes, and gave %v", name, len(delta), err)
+		}
+		for cut := range min(len(delta), 300) {
+			if _, _, err := Decode(base, before, delta[:cut]); !errors.Is(err, ErrBadDelta) {
+				t.Fatalf("%s: its first %d bytes gave %v", name, cut, err)
+			}
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ var encodings = sync.Pool{New: func() any { return new(encoding) }}
 
 // encoding is one delta in the making.
 type encoding struct {
+	parcel  *Parcel
 	numbers []uint32
 	fresh   []*Page
 	shares  []share
@@ -50,9 +51,15 @@ func (b *body) closeBlock() error {
 
 // Encode returns the delta from base to changes, compressed when that pays, and sum updated to match.
 // Pages that equal their old versions cost nothing.
-func (*Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
+func (x *Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
+	return x.EncodeWith(nil, base, sum, c)
+}
+
+// EncodeWith is Encode for changes whose bytes are mostly in a parcel that base holds. The delta gives its key away.
+func (*Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
+	e.parcel = parcel
 
 	if after, err = e.list(base, sum, c); err != nil {
 		return nil, 0, err
@@ -62,16 +69,16 @@ func (*Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, afte
 		return nil, 0, err
 	}
 	if len(b.blocks) == 0 && len(b.open) < compressFrom {
-		return slices.Concat([]byte{formatPlain}, b.open), after, nil
+		return slices.Concat(parcel.header(), []byte{formatPlain}, b.open), after, nil
 	}
 	whole := b.open
 	if err := b.closeBlock(); err != nil {
 		return nil, 0, err
 	}
 	if len(b.blocks) == 1 && b.bytes >= len(whole) {
-		return slices.Concat([]byte{formatPlain}, whole), after, nil
+		return slices.Concat(parcel.header(), []byte{formatPlain}, whole), after, nil
 	}
-	return slices.Concat(slices.Insert(b.blocks, 0, []byte{formatCompressed})...), after, nil
+	return slices.Concat(slices.Insert(b.blocks, 0, parcel.header(), []byte{formatCompressed})...), after, nil
 }
 
 // Blocks returns the body of the delta that [Encoder.Encode] would make, in parts that [Decompress] takes one by one.
@@ -108,6 +115,7 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 		next = n + 1
 	}
 	e.body.open = list
+	e.matcher.old = append(e.matcher.old, e.parcel.pages()...)
 	e.matcher.prepare(e.fresh)
 	return sum, nil
 }
@@ -122,12 +130,13 @@ func (e *encoding) collect(base Source, sum Checksum, c Changes) (Checksum, erro
 	e.shares = divide(e.shares, len(written))
 	err = eachShare(e.shares, func(s *share) {
 		for i := s.from; i < s.to && s.err == nil; i++ {
-			n := written[i]
+			n, held := written[i], len(s.read)
 			page := cmp.Or(c.Pages[n], &zero)
 			if old[i], s.err = s.read.load(base, n); s.err != nil || old[i] != &zero && *old[i] == *page {
 				old[i] = nil
-			} else {
-				s.sum = s.sum.replace(n, old[i], page)
+			} else if s.sum = s.sum.replace(n, old[i], page); e.parcel.holdsFrame(n) {
+				old[i] = &zero
+				s.read.recycleFrom(held)
 			}
 		}
 	})
@@ -183,7 +192,8 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 }
 
 func (e *encoding) recycle() {
-	large := len(e.numbers) > keepPages
+	large := len(e.matcher.old) > keepPages
+	e.parcel = nil
 	for i := range e.shares {
 		e.shares[i].read.recycle()
 	}

@@ -20,8 +20,6 @@ const (
 	followsWithin = 16
 	// A page counts as rewritten once copies from within itself leave more than this many bytes to send.
 	rewrittenAbove = 192
-	// With more than so many emptied pages for each rewritten one, a delta is a deletion, and they aren't worth an index.
-	emptiedPerRewritten = 64
 	// pointersEnd bounds the array of two-byte cell pointers at the front of a b-tree page.
 	// An insert shifts it, so nearby offsets are tried there.
 	pointersEnd = Size / 4
@@ -44,24 +42,22 @@ type matcher struct {
 // prepare spells the pages that were edited in place, and indexes what the others may copy. fresh[i] replaces m.old[i].
 func (m *matcher) prepare(fresh []*Page) {
 	m.edits, m.ends, m.follows = m.edits[:0], m.ends[:0], 0
-	var rewritten, emptied []int
+	var rewritten []int
 	for i, page := range fresh {
 		if len(fresh) > keepPages && isUnlike(page, m.old[i]) {
 			rewritten = append(rewritten, i)
 		} else if edits, ok := m.spellPage(m.edits, i, page, false); ok {
-			if m.edits = edits; *page == zero {
-				emptied = append(emptied, i) // what it held may have moved to another
-			}
+			m.edits = edits
 		} else {
 			rewritten = append(rewritten, i)
 		}
 		m.ends = append(m.ends, len(m.edits))
 	}
-	if len(emptied) > emptiedPerRewritten*len(rewritten) {
-		emptied = nil
-	}
 	if len(rewritten) > 0 {
-		m.buildIndex(append(rewritten, emptied...))
+		for i := len(fresh); i < len(m.old); i++ { // a parcel's pages
+			rewritten = append(rewritten, i)
+		}
+		m.buildIndex(rewritten)
 	}
 }
 

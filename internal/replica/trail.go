@@ -89,7 +89,8 @@ func (t *Trail) Leap(encoder *pages.Encoder, known *State) (*raftpb.Entry, *Trai
 	// Entries that are mostly new bytes, as a large write's are, would only be merged into one that is as large as all.
 	isBulk := next.logBytes > t.logBytes+max(uint64(len(numbers))*pages.Size/2, minBulkBytes)
 	if sameShape && len(numbers) <= maxLeapPages && !isBulk {
-		if delta, ok := difference(encoder, from, head, numbers); ok {
+		// Nor is a leap of use that is larger than its entries, as it is if they copy from a parcel.
+		if delta, ok := difference(encoder, from, head, numbers); ok && uint64(len(delta))+t.logBytes <= next.logBytes+minBulkBytes/16 {
 			batch := &wire.Batch{
 				Before: uint64(from.Checksum), After: uint64(head.Checksum), Commits: head.Position - from.Position,
 				Delta: delta, Tables: tables, LeapsFrom: from.Index,

@@ -56,8 +56,8 @@ type batch struct {
 
 	base    layers // the state before it
 	changes pages.Changes
-	// staged, unless nil, gives pages of base that have been read ahead of the encoder.
-	staged <-chan pages.Changes
+	// parcel, unless nil, opens the bytes that were staged for its last write.
+	parcel func() (*pages.Parcel, error)
 	tables []string
 	cutAt  time.Time
 	index  uint64
@@ -96,7 +96,7 @@ func (b *batch) keepResults(position uint64, results []byte) {
 
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterNarrowed || b.roundEnded || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
+	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
 }
 
 // untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.
@@ -174,12 +174,20 @@ func (h *head) proposeCuts() {
 	}
 }
 
+func (b *batch) encode(before pages.Checksum) (delta []byte, after pages.Checksum, err error) {
+	var parcel *pages.Parcel
+	if b.parcel != nil {
+		if parcel, err = b.parcel(); err != nil {
+			return nil, 0, err
+		}
+		b.parcel = nil // which holds as much memory as the write
+	}
+	return new(pages.Encoder).EncodeWith(parcel, &b.base, before, b.changes)
+}
+
 // propose encodes the next batch and appends it to the log.
 func (h *head) propose(b *batch) {
-	if b.staged != nil {
-		b.base.above = append(slices.Clip(b.base.above), <-b.staged)
-	}
-	delta, after, err := new(pages.Encoder).Encode(&b.base, h.sum, b.changes)
+	delta, after, err := b.encode(h.sum)
 	b.base.base.Release()
 	b.base = layers{}
 	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Delta: delta}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -10,8 +11,8 @@ import (
 
 // A log entry holds up every commit behind it until a majority has all its bytes. So the bytes of a large write travel
 // ahead of it: its trial shows what they will be, and they are staged a chunk at a time, between other members' commits,
-// as rows of a private table. The write's own batch deletes those rows, and its delta is then mostly copies from the
-// pages that held them. Replicas can't tell any of this from other entries.
+// as a sealed parcel in rows of a private table. The write's own batch deletes those rows, and its delta gives the key
+// and is mostly copies from the parcel. Only package pages can tell any of this from other entries.
 
 const (
 	// A chunk doubles while it commits almost as soon as the quickest one did, and halves when two in a row have taken
@@ -23,6 +24,8 @@ const (
 	// Chunks have the rows with negative ids in the table of sessions, so that no strand's schema has to change.
 	insertChunk  = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
 	deleteChunks = `DELETE FROM strand_private_sessions WHERE id BETWEEN ? AND ?`
+	// A row's last bytes go in whole overflow pages if what comes before them is enough to stay in the leaf, which takes 489.
+	chunkPadding = 512
 	// rowsPerStage is more chunks than the largest write takes.
 	rowsPerStage = 1 << 20
 )
@@ -30,14 +33,14 @@ const (
 // stage is the bytes of one write, on their way ahead of it. It belongs to the head, or to a goroutine while its job is held.
 type stage struct {
 	job *job
-	// blocks are compressed. They and then open have yet to be staged.
+	key pages.ParcelKey
+	// open and then blocks have yet to be staged. Both are compressed.
 	blocks [][]byte
 	open   []byte
-	// maxBytes is how much more may be staged.
-	maxBytes int
+	// frames have been staged, and no more than maxFrames may be.
+	frames, maxFrames int
 	// The rows from firstRow up to nextRow hold bytes.
 	firstRow, nextRow int64
-	bytes             int
 	pacer
 }
 
@@ -61,17 +64,18 @@ func (p *pacer) committed(took time.Duration) {
 }
 
 // nextChunk returns nothing once all that may be staged has been.
-func (st *stage) nextChunk() (chunk []byte, err error) {
-	size := min(st.size, st.maxBytes-st.bytes)
+func (st *stage) nextChunk() []byte {
+	size := min(st.size/pages.Size, st.maxFrames-st.frames) * pages.FrameBytes
 	for len(st.open) < size && len(st.blocks) > 0 {
-		if st.open, err = pages.Decompress(st.open, st.blocks[0], pages.MaxDelta); err != nil {
-			return nil, err
-		}
+		st.open = append(st.open, st.blocks[0]...)
 		st.blocks[0], st.blocks = nil, st.blocks[1:]
 	}
-	size = min(size, len(st.open))
-	chunk, st.open = st.open[:size], st.open[size:]
-	return chunk, nil
+	if size = min(size, len(st.open)); size == 0 {
+		return nil
+	}
+	chunk := st.key.AppendFrames(make([]byte, chunkPadding, chunkPadding+st.size), st.frames, st.open[:size])
+	st.open, st.frames = st.open[:copy(st.open, st.open[size:])], st.frames+len(chunk)/pages.FrameSize
+	return chunk
 }
 
 // stages are the writes that have rows in the head.
@@ -84,11 +88,11 @@ type stages struct {
 
 // stageChunk writes a job's next chunk, and holds the job until that has committed. It reports whether there was one.
 func (h *head) stageChunk(st *stage) (bool, error) {
-	chunk, err := st.nextChunk()
-	if err != nil || len(chunk) == 0 {
-		return false, err
+	chunk := st.nextChunk()
+	if chunk == nil {
+		return false, nil
 	}
-	if st.bytes == 0 {
+	if st.firstRow == 0 {
 		h.stages.lastRow -= rowsPerStage
 		st.firstRow, st.nextRow = h.stages.lastRow, h.stages.lastRow
 		h.stages.active = append(h.stages.active, st)
@@ -96,7 +100,7 @@ func (h *head) stageChunk(st *stage) (bool, error) {
 	if err := h.writer.System(func(s engine.System) error { return s.Exec(insertChunk, st.nextRow, chunk) }); err != nil {
 		return false, err
 	}
-	st.nextRow, st.bytes = st.nextRow+1, st.bytes+len(chunk)
+	st.nextRow++
 	landed, began := h.open.whenLanded(), time.Now()
 	h.holdDuring(st.job, func() {
 		select {
@@ -124,21 +128,15 @@ func (h *head) unstage(st *stage) error {
 	return nil
 }
 
-// fetchStaged reads the pages that held a write's chunks while the write runs, since its delta will need them all.
-func (h *head) fetchStaged() {
-	base, numbers, staged := *h.pages, h.writer.DirtyPages(), make(chan pages.Changes, 1)
-	h.open.staged = staged
-	h.workers.Go(func() {
-		read := pages.Changes{Count: base.count, Pages: make(map[uint32]*pages.Page, len(numbers))}
-		for _, n := range numbers {
-			if n < base.count && base.Lend(n) == nil {
-				if page := new(pages.Page); base.Read(n, page) == nil { // else the encoder finds the error
-					read.Pages[n] = page
-				}
-			}
-		}
-		staged <- read
-	})
+// parcelOf returns what opens a write's parcel, once its chunks have been freed. That starts at once, beside the write's
+// own run, unless the program takes the memory that it would.
+func (h *head) parcelOf(st *stage) func() (*pages.Parcel, error) {
+	base, key, freed := *h.pages, st.key, h.writer.DirtyPages()
+	open := sync.OnceValues(func() (*pages.Parcel, error) { return pages.FindParcel(&base, key, freed) })
+	if st.frames*pages.Size > 2*st.job.size() {
+		h.workers.Go(func() { _, _ = open() }) // the encoder gets the result
+	}
+	return open
 }
 
 // sweepStages frees the chunks of writes that will never run, because their callers or their leaders have gone.

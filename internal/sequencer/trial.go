@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"time"
@@ -134,7 +135,8 @@ func (s *Sequencer) try(j *job, env engine.Env, inline int) {
 	}
 	if totalBytes(blocks) > inline {
 		// The write's batch changes the staged pages too, and both together must fit in one delta.
-		result.stage = &stage{job: j, blocks: blocks, maxBytes: max(MaxDirtyPages-written, 0) * pages.Size, pacer: pacer{size: firstChunk}}
+		result.stage = &stage{job: j, blocks: blocks, maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
+		rand.Read(result.stage.key[:])
 	}
 }
 
@@ -158,6 +160,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	budget, room := j.budget(), h.roomFor(env.Caps)
 	cramped := room < budget.MaxPages
 	budget.MaxPages = min(budget.MaxPages, room)
+	var parcel func() (*pages.Parcel, error)
 	if st := j.tried.stage; st != nil {
 		if h.writer.Size()+uint32(st.size/pages.Size) < budget.MaxPages {
 			if staged, err := h.stageChunk(st); staged || err != nil {
@@ -167,12 +170,13 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 		if err := h.unstage(st); err != nil {
 			return nil, err
 		}
-		if st.bytes > j.size()*2 { // else the program takes the memory that this would
-			h.fetchStaged()
-		}
+		parcel = h.parcelOf(st)
 	}
 	env.Seed, h.open.lastTried = j.tried.seed, digest(j.tx)
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
+	if outcome.Wrote {
+		h.open.parcel = parcel
+	}
 	if outcome.OutOfPages && cramped {
 		return h.refuseForRoom(j)
 	}
