@@ -64,6 +64,7 @@ It works offline, spares voters the roll call, and proves an only voter's restor
 ## An emptied device that doesn't vote
 
 It leaves its strands' names, relays and voters at two of its own relays, as a lasting record, and files only when they change. Being its own word, the record also leads across a recovery that it never signed.
+Voters were left out at first, since their leaders call on them. But an idle leader calls nobody, and a fault test failed when its last heartbeat happened to come before the kill.
 A phone that was given no relay has nowhere to ask, and no design changes that.
 
 ## Links and recoveries

@@ -214,3 +214,15 @@ func TestTicketsToManyStrandsTakeSeveralRecords(t *testing.T) {
 		c.eventually("every strand", func() bool { return len(phone.node.Strands()) == strands })
 	})
 }
+
+// Nothing is committed, so no leader has a reason to call it.
+func TestAnEmptiedVoterOfAnIdleStrandComesBackByItself(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, _ *relays) {
+		time.Sleep(time.Hour)
+		victim := c.devices[2]
+		victim.crash()
+		victim.empty()
+		victim.start()
+		c.awaitVoters(3, victim)
+	})
+}

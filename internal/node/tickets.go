@@ -10,17 +10,17 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/rendezvous"
-	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Voters call on a storage device that has lost its disk, but nobody may think to call another. So a node leaves the
-// way back to the strands that it doesn't store at its own relays, under a secret that follows from its key.
+// Nobody may think to call a device that has lost its disk, not even a voter while its strand is idle. So a node leaves
+// the way back to its strands at its own relays, under a secret that follows from its key.
 
 const (
 	// filedKey holds a digest of the tickets that the relays were last seen to have.
@@ -110,31 +110,48 @@ func (n *Node) tickets() (records [][]byte) {
 		return pages.Compress(nil, wire.Marshal(&wire.OwnTickets{Tickets: tickets}))
 	}
 	var last []*wire.OwnTicket // those of the last record
-	for _, s := range n.Strands() {
-		t := n.ticketTo(s)
-		if t == nil {
-			continue
-		}
+	for _, held := range n.worthATicket() {
+		m, voters := held.membership, council.Devices(held.membership.GetCouncil())
+		t := &wire.OwnTicket{Strand: held.id[:], Membership: &wire.Membership{
+			Name: m.GetName(), Relays: relay.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
+			Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...),
+		}}
 		if record := pack(append(last, t)...); last != nil && len(record) <= rendezvous.MaxRecord {
 			last, records[len(records)-1] = append(last, t), record
-		} else if record = pack(t); len(record) <= rendezvous.MaxRecord && len(records) < ticketRecords {
+		} else if len(records) == ticketRecords {
+			break
+		} else if record = pack(t); len(record) <= rendezvous.MaxRecord {
 			last, records = []*wire.OwnTicket{t}, append(records, record)
 		}
 	}
 	return records
 }
 
-// ticketTo returns nil for a strand of which the device is a voter, or no member.
-func (n *Node) ticketTo(s *strand.Strand) *wire.OwnTicket {
-	m := s.Membership()
-	voters := council.Devices(m.GetCouncil())
-	if m.GetJoinedAt() == 0 || m.GetRemoved() || slices.Contains(voters, n.device.Self) {
-		return nil
+type heldStrand struct {
+	id         ids.Strand
+	membership *wire.Membership
+}
+
+// worthATicket lists the strands that another device could give back, and opens none. Those in which the node votes
+// come last, since their voters call on it at the next commit anyway.
+func (n *Node) worthATicket() []heldStrand {
+	var followed, stored []heldStrand
+	for _, slot := range n.allSlots() {
+		n.mu.RLock()
+		m := slot.membership
+		n.mu.RUnlock()
+		if s := slot.strand.Load(); s != nil {
+			m = s.Membership()
+		}
+		switch voters := m.GetCouncil(); {
+		case m.GetJoinedAt() == 0 || m.GetRemoved():
+		case !council.Has(voters, n.device.Self):
+			followed = append(followed, heldStrand{slot.id, m})
+		case len(voters.GetDevices()) > 1:
+			stored = append(stored, heldStrand{slot.id, m})
+		}
 	}
-	return &wire.OwnTicket{Strand: new(s.ID())[:], Membership: &wire.Membership{
-		Name: m.GetName(), Relays: relay.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
-		Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...),
-	}}
+	return append(followed, stored...)
 }
 
 // takeBack adds the strands of a filed record that the node neither holds nor has left.
@@ -149,8 +166,17 @@ func (n *Node) takeBack(record []byte) error {
 	}
 	for _, t := range all.GetTickets() {
 		id, _ := ids.StrandFrom(t.GetStrand())
-		if _, err := n.restored(id, t.GetMembership()); err != nil {
+		if n.slotOf(id) != nil {
+			continue
+		}
+		if s, err := n.restored(id, t.GetMembership()); err != nil {
 			return err
+		} else if s != nil { // the voters answer with tickets to all that they share with this node, which may not have fitted
+			for _, voter := range council.Devices(t.GetMembership().GetCouncil()) {
+				if voter != n.device.Self {
+					n.send(voter, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+				}
+			}
 		}
 	}
 	return nil

@@ -272,7 +272,7 @@ func (x *Attendance) GetJoining() [][]byte {
 	return nil
 }
 
-// OwnTickets is the record that a node keeps at its own relays, to find the strands that it doesn't store if it loses its disk.
+// OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
 type OwnTickets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tickets       []*OwnTicket           `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
