@@ -157,12 +157,12 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 		return
 	}
 	if f.ToStorage {
-		t.vouches.add(from, to)
+		t.favours.add(from, to)
 	}
-	if f.Class == hop.Quorum && (!f.ToStorage || !t.vouches.has(to, from)) {
+	if f.Class == hop.Quorum && (!f.ToStorage || !t.favours.has(to, from)) {
 		f.Class = hop.Live
 	}
-	if s := t.shedder; s != nil && (s.sheds(f.Class, pairOf(from, to), waited) || s.isStale(waited) && !t.vouches.has(to, from)) {
+	if s := t.shedder; s != nil && (s.sheds(f.Class, pairOf(from, to), waited) || s.isStale(waited) && !t.favours.has(to, from)) {
 		t.metrics.dropped[f.Class].Inc()
 		return
 	}

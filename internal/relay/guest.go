@@ -32,7 +32,7 @@ type guest struct {
 	superseded atomic.Bool
 	// proven is set once any challenge has come back. Until then, every packet may have been a replay.
 	proven atomic.Bool
-	// storage is set once another connection has vouched for it.
+	// storage is set once another connection has called it storage.
 	storage atomic.Bool
 
 	// gone is set once the relay has forgotten the connection, for which nothing may then be held.

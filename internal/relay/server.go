@@ -71,7 +71,7 @@ type Server struct {
 	hellos   chan datagram.Packet
 	opened   openedHellos
 	registry *registry
-	vouches  *vouches
+	favours  *favours
 	board    rendezvous.Board
 	shaper   *shaper
 	meter    *meter
@@ -104,7 +104,7 @@ func Start(c Config) (*Server, error) {
 		run:        hop.NewRun(),
 		hellos:     make(chan datagram.Packet, helloQueue),
 		registry:   newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
-		vouches:    newVouches(),
+		favours:    newFavours(),
 		oldRelease: rate.Sometimes{Interval: time.Hour},
 	}
 	s.bans.dir = c.Dir
