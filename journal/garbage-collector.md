@@ -19,3 +19,9 @@ one setting. A share of one profile does not depend on the neighbours, so that i
 
 **The choice** is the ballast: an untouched 32 MB allocation. It does as well as `GOGC=400` on a small heap, but adds a constant where `GOGC=400` would let a host
 with 200 MB live grow to 1 GB. The Go package leaves the collector alone, since that belongs to the application. Setting `GOGC` or `GOMEMLIMIT` switches the ballast off.
+
+## An idle phone
+
+Of its 43 MB, 31 were pages of the program's own file, which the kernel maps in large runs and can drop at no cost. Of the other 13, only 2.2 were alive in Go's heap.
+A quiet node gave memory back only from 64 MB up, and the phones' library never did. Both now do from half of what is alive, which brought those 13 MB to 9. The lab's phone calls what the library calls.
+Telling the kernel to unmap the program's pages would lower the figure by far more, but free nothing, so it was not done.

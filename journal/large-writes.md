@@ -25,7 +25,7 @@ Size sends a program to trial as time always did. The old check in the pipeline 
 What is staged is the body of the trial's own delta, which holds exactly the bytes that the strand lacks. The second run gets the trial's seed, so `randomblob` repeats.
 If the second run differs, the delta is merely larger. SQLite reuses the freed pages, so the file grows by the write's size and under 4% more.
 
-Each chunk is one turn of the job in its member's line, so capabilities, deadlines and shares apply to it with no new code. One is in flight at a time. It doubles from 16 KiB to 1 MiB
+Each chunk is one turn of the job in its member's line, so capabilities, deadlines and shares apply to it with no new code. One is in flight at a time. It doubles from 16 KiB to 512 KiB
 while it commits within 20 ms of the quickest, and halves when two in a row are 40 ms late, but not below 64 KiB. The first version halved for each late one, down to 16 KiB,
 and on a starved machine a write of a few megabytes then took over 30 s. A new leader, or the next transaction after a caller has gone, deletes what is left.
 
@@ -38,19 +38,55 @@ Measured on a shared machine, so only roughly:
 | 10 MB queued, relay capped at 2 MB/s, 20 payments a second | none for 18 s | p99 83 ms, worst 466 ms. The write takes 27 s |
 | 10 MB without pause, loopback, 200 a second | p99 1.3 s and more | p99 109 ms |
 
-**What is left.** The second run and its encoding still stop the strand, for about 10 ms a megabyte, so one write of 60 MB costs everyone most of a second. A program that needs 4 s of processor time and
+**What is left.** The second run and its encoding still stop the strand, for about 13 ms a megabyte, so one write of 60 MB costs everyone most of a second. A program that needs 4 s of processor time and
 succeeds holds everyone for 4 s. Adopting the trial's pages would avoid that, but any payment that grows the file changes page 0 and takes the same new page numbers.
 
 ## Memory
 
 - The delta is compressed as it is spelled, 256 KiB at a time.
-- No entry is much over 1 MiB, so the copies in Raft, Pebble and the transport no longer matter.
+- No entry is much larger than a chunk, so the copies in Raft, Pebble and the transport no longer matter.
 - The collector let garbage gather in proportion to the live heap, which doubled every peak. A collection costs only what it scans, and pages hold no pointers, so the allowance now follows the scanned bytes.
 - The JSON API read a body through a decoder that doubles its buffer, and decoded each blob twice. It now reads once into a buffer of the stated length. Twenty million `{}` in 60 MB took 8 GB, so statements and values are counted.
 
 The last two together took the sending device from 254 MB to 168 for a write of 30 MB, and the leader from 271 to 197.
-That still misses four times the write plus 50 MB, at the leader and the sender. One write of 10 MB raises the leader's peak by 140 MB, of which much is two SQLite modules that each hold the value twice, and a follower's by 58.
-One of 60 MB raises the leader's by 273 and a follower's by 190, which is within it. A queued write of 32 MB took its own device to 754 MB, since Pebble copies the outbox's row several times over.
+That still missed four times the write plus 50 MB, at the leader and the sender.
+
+### The second pass
+
+Each figure is the rise in a process's peak, in MB, during one write beside 200 payments a second, with three voters, two devices and a relay on one machine of 8 cores. Rows are single runs, and each adds to the one above.
+
+| Change | Leader, 10 MB of arguments (90 allowed) | Leader, 30 MB (170) | A queued 32 MB, its device (178) | Longest wait behind 60 MB |
+|---|--:|--:|--:|--:|
+| Before | 139 | 248 | 504 | 1.30 s |
+| Shared pages of zeros; a trial frees its pages as it spells them; SQLite modules over 10 MB are closed; the outbox stores parts; no leaps over bulk; the matcher follows moved bytes | 108 | 195 | 141 | 0.93 s |
+| Little garbage beside large buffers; chunks of 512 KiB; the program is let go before encoding | 87 | 180 | 143 | 1.10 s |
+| Staged pages are saved once they pass 11 MB | 82 | 152 | | 1.06 s |
+| The same with chunks of 1 MiB | 95 | 171 | | 1.29 s |
+| Old pages are read on four cores; the journal grows in blocks | 83 | 157 | | 1.17 s |
+| Spelling on four cores | | | | 0.70 to 1.03 s |
+| The staged pages are read during the second run | | | | 0.79 to 1.03 s, against 0.83 to 0.96 without |
+| Parcels | 74 | 160 | 143 | 0.77 to 0.91 s |
+
+The second row's changes were not measured apart. Only the outbox's parts touch its third column.
+
+- **Most of a 10 MB write's cost was not the write.** The collector's 32 MB allowance filled with its buffers, on top of it. The first rule shrank the allowance as pointer-free memory grew, but a busy strand's unsaved pages are such memory too.
+  The rule now goes by what is allocated: over half in objects of more than 32 KiB. `strandlab peak` can't tell it from no rule.
+- **Less memory cost time.** What the runtime has given back must be faulted in again, and in a virtual machine that is most of the second run and of reading old pages. More cores don't help with it, and nor did reading early.
+- **Replacing a value was the worst case, and no test had it.** `DELETE` and `INSERT` of 10 MB without pause gave others a p99 of 1.3 s. The new value took the old one's pages, the staged pages were left empty, and the matcher indexed only pages that were rewritten. So all 10 MB went in one entry.
+- **A deletion took its size on every replica,** since the decoder read all the old pages first. It now keeps only those that are copied from.
+
+## Sealing what is staged
+
+A write that passes its trial can still be rejected in its place, or cancelled, and by then its bytes were in every member's pages.
+
+| Option | Why not, or why |
+|---|---|
+| Hold staged entries back from feeds | Fresh reads on phones would wait for the whole transfer |
+| Encrypt the rows, and have the delta decrypt old pages | Ciphertext doesn't compress, so text would travel at several times its size. The decrypted copy is one more in memory |
+| **Compress, then encrypt, and give the delta the result as more pages to copy from** | The old pages are only hashed, so the opened parcel takes their place in memory. Text also takes fewer pages while it waits |
+
+SQLite decides where a row's bytes go, but its overflow pages are filled from the row's end. With 512 bytes in front, each frame of 4,092 has a page to itself. The leader finds those by a tag.
+The delta lists them, rather than having each replica search: any member can see the tag, and a forged frame must not make two replicas differ.
 
 ## Twelve at once
 

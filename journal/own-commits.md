@@ -21,3 +21,5 @@ Answering anyway after a second was considered: a crash would then hide the comm
 Writing the number to a file with no sync was considered too. It survives a killed process, but telling that from a power cut needs a boot id, which each system gives differently and which a lost volume doesn't change.
 
 The doubt ends with any read index, which covers every earlier commit. The first stale read asks for one in the background and doesn't wait, so that a server's idle strands stay asleep and an offline read stays instant.
+
+The two syncs did not show in `tallyfield --scale 0.04` on one overloaded machine of 8 cores. The cold p99 was 474 and 757 ms with them, and 476 and 833 without, in alternate runs. That is too noisy to rule out a few milliseconds.

@@ -57,3 +57,11 @@ The table could have lived in Pebble, saving one sync. It doesn't, so that a str
 Pebble ends the process if its log can't be written. The usual remedy, a ballast file, would cost megabytes for each of thousands of nodes and works only once.
 Instead its file system waits and tries again, rewriting the unsynced bytes after a failed sync. Opened on a full disk, Pebble retried its first flush for ever at full speed,
 so the store opens it read-only, and proves that there is room before opening it for writing.
+
+## Reads within a quarter of a plain file's time
+
+On 2 GB a point read took 1.29 times a plain file's and a scan 1.57. Both pay a system call for each page, and we add a hash and a copy.
+
+Mapping the file would save the call, but 2 GB would then count as a phone's memory, and a bad sector would be a signal. Instead a connection that has read four pages in a row reads up to 16 at once,
+as far as they lie together in the file, and checks each against its hash. That alone brought a scan to 0.77 in one run. A point read was 1.19 in that run with nothing changed for it, so its miss was partly noise.
+A lone query then lost its `BEGIN` and `ROLLBACK`, and a read of a state that is already safe its timer. Together they took one on a tiny strand from 10.1 to 7.2 µs, on a busy machine.
