@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -90,6 +91,9 @@ func (m *machine) start(ctx context.Context, t ticket) error {
 	ctx, kill := context.WithCancel(ctx)
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Env = append(os.Environ(), ticketVariable+"="+string(encoded))
+	if m.Layout.Spread() && t.ID.Role != Relay {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", m.shareOfCores()))
+	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, rig.Tethered()
 	if err := cmd.Start(); err != nil {
 		kill()
@@ -105,6 +109,13 @@ func (m *machine) start(ctx context.Context, t ticket) error {
 		m.running.Go(func() { m.awaitCap(ctx, t.ID, host) })
 	}
 	return nil
+}
+
+// shareOfCores is what a container's limit would give each part. With a thread for every core, one part's garbage
+// collection takes the whole machine from the others.
+func (m *machine) shareOfCores() int {
+	parts := len(slices.DeleteFunc(m.Layout.Parts(roles...), func(id PartID) bool { return !m.Layout.runsHere(id) }))
+	return max((runtime.NumCPU()+parts-1)/parts, 2)
 }
 
 // place gives a part its host, if there is a lab, and its address.

@@ -3,7 +3,7 @@ package rig
 import "fmt"
 
 // maxDetails bounds how many violations are described. All are counted.
-const maxDetails = 20
+const maxDetails = 200
 
 // Verdict is the part of a scenario's result that says whether every answer was right.
 type Verdict struct {
