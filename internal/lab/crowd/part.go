@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -274,6 +275,8 @@ func (p *Part) openNodes(ctx context.Context) error {
 	if p.ID.Role == Storage {
 		config, count = strandline.Config{RelayedOnly: !p.Layout.DirectStorage, Relays: p.Relays}, p.Plan.Servers
 		collector.TuneForNode() // as the command does
+	} else if p.Layout.Spread() {
+		debug.SetGCPercent(200) // each collection holds up hundreds of devices, where a real one's would hold up itself
 	}
 	if !p.Layout.Spread() && !p.Layout.inLab() {
 		config.Listen = "127.0.0.1:0"
