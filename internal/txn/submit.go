@@ -186,6 +186,7 @@ func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
 		s.HeedRemoval(s.Membership(), why.Err()) // until it has joined, a device sends only its redemption
 	case answer.Verdict != nil:
 		s.feed.Wrote(answer.Index)
+		s.feed.Yield()
 		if why == nil {
 			s.Own.Note(answer.Index)
 		}
