@@ -12,7 +12,7 @@ import (
 // A doze lasts between dozeFor and twice that.
 const dozeFor = 10 * time.Second
 
-// Doze is the time after a device wakes in which a strand that nobody reads fetches nothing. A device often wakes only
+// Doze is a time, as after a device wakes, in which a strand that nobody reads fetches nothing. A device often wakes only
 // to make a write, which needs no copy, and a busy strand's backlog can be far larger than that write.
 // The zero Doze is over. It is safe for concurrent use.
 type Doze struct {

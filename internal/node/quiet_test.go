@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -295,6 +296,41 @@ func TestAPhoneThatWakesOnlyToPayLeavesItsCopyUnfinishedUntilItReads(t *testing.
 		began := time.Now()
 		if phone.wantCount(strand.Fresh, 1); time.Since(began) > 1500*time.Millisecond {
 			c.Fatal("the read waited", time.Since(began))
+		}
+	})
+}
+
+func TestAnUnreadFeedMakesWayForPaymentsThatQueue(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		for _, reads := range []bool{false, true} {
+			phone, leader := c.devices[3], c.leader()
+			var delay, fed atomic.Int64
+			c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+				if len(envelopeOf(message).GetFeed().GetEntries()) > 0 {
+					fed.Add(1)
+				}
+				return oneWay + time.Duration(delay.Load()), false
+			})
+			pay := func(length time.Duration) (messages int64) {
+				fed.Store(0)
+				for began := time.Now(); time.Since(began) < length; phone.mustExec(increment) {
+					if reads {
+						_, _ = phone.count(strand.Stale)
+					}
+				}
+				return fed.Load()
+			}
+			time.Sleep(time.Minute)
+			calm := pay(3 * time.Second)
+			delay.Store(int64(60 * time.Millisecond))
+			pay(2 * time.Second)
+			if queued := pay(5 * time.Second); calm == 0 || (queued > 0) != reads {
+				c.Fatalf("a phone that reads (%v) was fed %d times in calm, and %d behind a queue", reads, calm, queued)
+			}
+			delay.Store(0)
+			if time.Sleep(25 * time.Second); phone.strand().Status().Position != leader.strand().Status().Position {
+				c.Fatal("the phone did not catch up afterwards")
+			}
 		}
 	})
 }
