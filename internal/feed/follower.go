@@ -80,6 +80,8 @@ type Follower struct {
 	anticipated anticipation
 	failures    int
 	paused      bool
+	// yielded says that the source has been asked for news alone.
+	yielded bool
 }
 
 // NewFollower starts following.
@@ -217,7 +219,7 @@ func (f *Follower) Pause(paused bool) {
 	if f.paused && !paused {
 		f.interest = interest{read: f.read}
 	}
-	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
+	f.paused, f.yielded, f.source, f.asked, f.failures = paused, false, ids.Device{}, time.Time{}, 0
 	f.dropAnticipation()
 	f.mu.Unlock()
 	if paused { // or else the source would search every relay for this device
@@ -368,6 +370,9 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	if f.paused {
 		f.timer.Stop()
 		return wait
+	}
+	if f.yielded {
+		return f.planYielded(now)
 	}
 	watched, due := f.Replica.Watched(), f.nextCheck()
 	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && now.Before(due) && !watched {

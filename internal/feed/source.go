@@ -189,6 +189,14 @@ type turn struct {
 	now     time.Time
 }
 
+// newsAgeMs returns the age of the latest commit, or nil if it is no longer news.
+func (t turn) newsAgeMs() *uint32 {
+	if age := t.now.Sub(t.horizon.advanced); age < newsFor {
+		return new(uint32(age.Milliseconds()))
+	}
+	return nil
+}
+
 // push sends the next message to each subscriber that is due one.
 func (s *Source) push() {
 	s.pushing.Lock()
@@ -274,6 +282,9 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 	}
 	if s.Paths.Unsent(device, link.Steady) >= messageBytes {
 		return nextSlot(s.born, t.now, readerPace)
+	}
+	if sub.newsOnly {
+		return s.serveNews(device, sub, t)
 	}
 	// A storage device's log is for others too.
 	merges := sub.leaps && sub.pace > readerPace && !t.Roster.Devices[device].Storage
@@ -367,8 +378,8 @@ func (s *Source) seal(feed *wire.Feed, t turn) *message {
 	if m.bytes > largeEntry {
 		return nil
 	}
-	if age := t.now.Sub(t.horizon.advanced); age < newsFor && m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
-		feed.NewsAgeMs = new(uint32(age.Milliseconds()))
+	if m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
+		feed.NewsAgeMs = t.newsAgeMs()
 	}
 	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
 	return m

@@ -19,6 +19,8 @@ type subscriber struct {
 	wanted    uint64
 	// leaps says that it takes one entry in place of a run.
 	leaps bool
+	// newsOnly says that it wants no entries for now.
+	newsOnly bool
 	// owed is set when the subscriber should hear something even if there is nothing new.
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
@@ -39,7 +41,7 @@ func (sub *subscriber) follow(m *wire.Follow) {
 	}
 	// It may have got further than this source has brought it.
 	sub.number, sub.sent, sub.pace, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), pace, max(sub.wanted, m.GetWanted())
-	sub.owed, sub.leaps = sub.owed || m.GetAsk(), m.GetLeaps()
+	sub.owed, sub.leaps, sub.newsOnly = sub.owed || m.GetAsk(), m.GetLeaps(), m.GetNewsOnly()
 }
 
 // dueAt is when the subscriber may be sent the entry after those that it has.

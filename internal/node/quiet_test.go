@@ -126,7 +126,7 @@ func TestAMomentAwakeCostsAnUnusedStrandNothing(t *testing.T) {
 		if sent := c.overhear(nil, func() { phone.node.Resume(); time.Sleep(4 * time.Second) }); len(sent) > 0 {
 			c.Fatal("waking sent", sent)
 		}
-		if time.Sleep(7 * time.Second); phone.strand().Status().Position != position {
+		if time.Sleep(17 * time.Second); phone.strand().Status().Position != position {
 			c.Fatal("a device that stays awake must catch up unasked")
 		}
 
@@ -223,7 +223,7 @@ func TestAPhoneThatWakesOnlyToPayIsFedWhenItReads(t *testing.T) {
 		phone.wantCount(strand.Fresh, 0)
 		for i, then := range []func(){
 			func() {},
-			func() { time.Sleep(11 * time.Second); c.isolate(phone) },
+			func() { time.Sleep(21 * time.Second); c.isolate(phone) },
 		} {
 			phone.node.Suspend()
 			c.devices[0].mustExec(increment)

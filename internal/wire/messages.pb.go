@@ -1523,7 +1523,9 @@ type Follow struct {
 	// Rises with each Follow that a node sends, from a random start.
 	Number uint64 `protobuf:"fixed64,9,opt,name=number,proto3" json:"number,omitempty"`
 	// The subscriber stores no log for others, so one leap may stand for a run of entries.
-	Leaps         bool `protobuf:"varint,10,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	Leaps bool `protobuf:"varint,10,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	// The subscriber wants news without entries, until it restarts the feed.
+	NewsOnly      bool `protobuf:"varint,11,opt,name=news_only,json=newsOnly,proto3" json:"news_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1612,13 @@ func (x *Follow) GetNumber() uint64 {
 func (x *Follow) GetLeaps() bool {
 	if x != nil {
 		return x.Leaps
+	}
+	return false
+}
+
+func (x *Follow) GetNewsOnly() bool {
+	if x != nil {
+		return x.NewsOnly
 	}
 	return false
 }
@@ -3044,7 +3053,7 @@ const file_messages_proto_rawDesc = "" +
 	"\rTransactionId\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xc1\x01\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xde\x01\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
@@ -3054,7 +3063,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x03ask\x18\b \x01(\bR\x03ask\x12\x16\n" +
 	"\x06number\x18\t \x01(\x06R\x06number\x12\x14\n" +
 	"\x05leaps\x18\n" +
-	" \x01(\bR\x05leaps\"\xf7\x01\n" +
+	" \x01(\bR\x05leaps\x12\x1b\n" +
+	"\tnews_only\x18\v \x01(\bR\bnewsOnly\"\xf7\x01\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12$\n" +
