@@ -86,6 +86,7 @@ At 16 Mbit they are 0.7 to 1.4, no better than before: shares even out over abou
 Still weak: a transfer's slow start fills the buffer once, for a round trip or two. And three flows under 10 ms of jitter that reorders use only 42% of the link, where they used 52% and delayed the echo by 145 ms.
 
 The new growth was first applied to urgent windows too. After an overload had shrunk them below a packet, 1% of messages then missed their second for a long while. No test had a window that small, and `relay-cost` found it.
+The change also hid a quorum's smallest window, of 16 packets, from the rule that blames the path for a delay. Between busy servers it then stayed at 16, and carried 76 messages of 500.
 
 ## Replies
 

@@ -95,7 +95,8 @@ func (s *sender) maySend(now time.Time) bool {
 	if s.probing {
 		return true
 	}
-	if s.quorum {
+	if s.window.floor = 0; s.quorum {
+		s.window.floor = quorumWindow
 		s.window.resize(max(s.window.size, quorumWindow))
 	}
 	if s.bytes >= s.window.limit() && s.spare == 0 {

@@ -393,3 +393,23 @@ func TestWindowBelowAPacketRecoversOnceTheQueueHasGone(t *testing.T) {
 		}
 	}
 }
+
+// On a server that is short of processor time, other traffic makes every round trip long.
+func TestQuorumSpeedsUpUnderADelayThatItDoesNotCause(t *testing.T) {
+	p := connect(1)
+	p.a.Quorum, p.b.Quorum = true, true
+	offer := func(period time.Duration) (delivered int) {
+		p.b.got = nil
+		for range period / (10 * time.Millisecond) {
+			p.send(p.a, link.Message{Lane: link.Steady, Data: make([]byte, 2000)})
+			p.run(10 * time.Millisecond)
+		}
+		return len(p.b.got)
+	}
+	offer(time.Second)
+	p.delay = 300 * time.Millisecond
+	offer(15 * time.Second)
+	if got := offer(5 * time.Second); got < 490 {
+		t.Errorf("%d messages of 500 got through", got)
+	}
+}

@@ -38,6 +38,8 @@ var channelLimits = [channels]struct {
 type window struct {
 	channel Channel
 	size    int
+	// floor is a size that the sender keeps the window at or above, or zero.
+	floor int
 	// slowStart doubles the size in each round trip, until the first sign of a queue.
 	slowStart bool
 	// base is the path's round trip with no queue, and recent the latest samples.
@@ -179,7 +181,7 @@ func (w *window) growth(noQueue bool, calm int) int {
 func (w *window) judgeStanding(now time.Time) {
 	queue := w.roundMin - w.base
 	switch {
-	case w.size > channelLimits[w.channel].minWindow || !w.used:
+	case w.size > max(channelLimits[w.channel].minWindow, w.floor) || !w.used:
 		if w.pinnedSince = (time.Time{}); queue < w.standing/2 {
 			w.standing -= w.standing / 32
 		}
