@@ -251,14 +251,18 @@ func (f *fault) searchDisk(m *machine, canary []byte) error {
 }
 
 // writeCanary commits bytes that no compression can disguise, so that they can be found on any disk that they reach.
+// Each part is a small write, since a large one's bytes lie sealed in the log.
 func (f *fault) writeCanary() []byte {
-	canary := f.noise(256 << 10)
+	const part = 32 << 10
+	canary := f.noise(8 * part)
 	db := f.admin().client.DB(f.strand, client.Fresh)
-	f.await(f.ctx, check.Converges, "a canary to commit", func(ctx context.Context) error {
-		_, err := db.Batch(ctx, "", client.SQL(`CREATE TABLE IF NOT EXISTS canary(id INT PRIMARY KEY, bytes BLOB)`),
-			client.SQL(`REPLACE INTO canary VALUES(1, ?)`, canary))
-		return err
-	})
+	for at := 0; at < len(canary) && !f.stopped(); at += part {
+		f.await(f.ctx, check.Converges, "a canary to commit", func(ctx context.Context) error {
+			_, err := db.Batch(ctx, "", client.SQL(`CREATE TABLE IF NOT EXISTS canary(id INT PRIMARY KEY, bytes BLOB)`),
+				client.SQL(`REPLACE INTO canary VALUES(?, ?)`, at, canary[at:at+part]))
+			return err
+		})
+	}
 	return canary
 }
 
