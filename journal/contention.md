@@ -143,3 +143,30 @@ unless the rounds are slow: `rowid` on three cores, beside a compiler, had 0.499
 
 **`payer` on mobile is bound by the link.** A round's entry is 30 to 40 kB, and at 1% loss the congestion window takes two or three round trips to deliver it: it came 85 ms or more after the verdicts.
 More winners make larger entries and longer rounds, which went from 335 to 375 ms. Only a congestion controller that tolerates loss would change that, and quic-go's can't be replaced.
+
+## Shortening the winner's turn
+
+Where all devices want one value, the rate is *N* / (*F* + *cN*). *N* is a device's backlog, which 5 s of patience holds to about 46. A trace on 32 quiet cores gave the fixed part *F* as 112 ms:
+31 for the chain to arrive, 2 to run it, 75 to commit and answer, and 4 for the next device to apply the round. Its floor is 100. So 300 a second needs a link in *c* = 0.9 ms.
+A link of `both` took 1.2 ms, which is two requests over HTTP. Over half of it is the client and the kernel.
+
+| Attempt | Virtual clock, 1 ms a request | `hammer --via optimistic` |
+|---|---|---|
+| Before | `rowid` 214, and 224 by default | `rowid` 231–271, `both` 250–273 |
+| Line up at the statement that conflicts, not at the first | 251; 228 | |
+| One that can't move into its place stays on its old snapshot | 306; 272 | |
+| A fresh chain doesn't linger for retries that can't come in time (all three are `bf18d9a`) | 279 by default | `rowid` 287, `both` 261, in single runs |
+| A link's pages come from its own run, not from a second (`ad44635`) | | `both` 279, with a link of 1.1 ms |
+
+Lining up late leaves one request inside the place, where there were two. It can't help `both`, whose first statement is the contended one.
+At first it gained little. A payment whose guard no longer held in the chain went on alone, from the present state, and overtook its own device's chain. It took the first row id, and the whole chain lost.
+
+Weighed and not built:
+
+- **Handing the round to the next device before it has committed.** With the quorum's 40 ms taken out of the simulation, `both` went from 295 to 381 at 0.6 ms a request, and from 230 to 244 at 1 ms.
+  It is the one change that would clear 300, but it shows a transaction other members' uncommitted writes, and we promise that it sees only its own device's.
+- **Compressing chains, again.** About one round in twenty has a chain too large for the first flight, and loses 60 ms. That is 2%.
+- **Running inserts side by side, with ids set aside.** Guards would no longer see the payments before them, and each that then failed would doom the rest.
+
+We also looked for a way of running a transaction that could go. Both kinds of line now share one rule for where a transaction joins. `Optimistic()` differs from `Chained()` only in its free rollback and committed reads, which are released promises.
+Without speculation row ids fall to 9 a second, and without sessions on voters a far-behind phone can't pay.

@@ -37,3 +37,32 @@ at two copies. A leader that is read now sends one round of heartbeats a minute.
 | `read-without-quorum`: the leader's answer alone ends a read | 12 of 100 seeds of the simulation, as `fresh_read` and `no_quorum` |
 | `read-of-an-earlier-round`: a read uses a round that was already on its way | 34 of 100, as `fresh_read`, and as `stale_works` where the low index made a replica think that it had diverged |
 | A follower in a later term counts towards the old leader | **None of 100.** The simulation's deposed leaders are cut off from devices too. A transcript catches it, and `TestAFreshReadOutvotesALeaderThatWasReplacedInItsSleep` did in 3 runs of 10 |
+
+## Waiting for the feed
+
+A read index is of use only once the replica has reached it. Two waits hid there, both found on the virtual clock, where only the network takes time.
+
+**In a busy strand** a follower learns of a commit 20 ms after the leader, and then feeds at its own pace. So 23% of guarded payments on the default URL took over 190 ms.
+We had blamed guards that flip, which are 0.1%. A device whose fresh transactions wait twice in 2 s now follows the leader (`bf18d9a`).
+
+| `guarded`, 40 devices, 400 a second | p50 | p95 | p99 |
+|---|--:|--:|--:|
+| Fed by any voter | 174 ms | 197 | 200 |
+| By the leader | 170 | 174 | 178 |
+
+The leader then sends three times as much. Feeding such a device only when its probe comes would save its processor, but each burst would overflow a session's window. That was not built.
+
+**After waking** a phone subscribed only once a majority had answered, which is a second round trip. It now subscribes to its last leader as it probes, and holds what comes until the majority has vouched for that voter (`af6cc88`).
+Entries in the probe's answer would have done the same, as a second way to carry them. `Update` also replays what it read on those entries before it sends anything.
+
+| One missed credit, a raw balance and a payment | Before | After |
+|---|--:|--:|
+| Fresh | 220 ms | Under 175 |
+| `Update` | 332 | Under 175 |
+
+A new process knows no leader, and still takes the extra round trip if it has missed anything.
+
+## An answer that replaced a later one
+
+A trace of `hammer` on a saturated machine showed a few reads that waited 1.5 s on a link with no loss. The leader's answers wait for its replica, each on a goroutine, and a newer answer replaces an older one in the send queue.
+We infer that an older one came second, and replaced the newer. The device then waited out its pause before asking again. The queue now keeps the one with the later deadline (`1898f06`).

@@ -94,3 +94,18 @@ Three runs on 32 cores then answered every payment, with a p99 of 200 to 249 ms.
 - **Sending a commit by two paths.** On mobile, batches have a p99 of about 270 ms, under their 340, and what guarded payments miss by is flips.
 
 Skipping the device's sync before `Update` runs was tried. The host's stalls hid any gain in two pairs of runs, and it was dropped.
+
+## Where the slowest wait
+
+A trace of `hammer --fee --shape guarded` on 32 quiet cores gave these medians, in ms.
+
+| | Read index | Feed | Sync and begin | Commit | Whole | p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| Go | | | 0.7 | 107.2 | 108.3 | 116.5 |
+| The default URL | 62.4 | 0 | 0.8 | 108.5 | 174.1 | 185.2 |
+
+Of the commit's 7 ms over its floor, 2 to 3 are the wait for the batch to be cut and 2 to 3 the quorum's hand-offs. Through Go, 22 of 4,758 payments took over 120 ms, and all of them were a no that turned into a yes.
+The sync before showing is too small to be worth a weaker promise. So both targets hold if under 0.5% of payments meet a stall of the machine.
+That is a thin margin. The same runs gave 134 and 218 ms just after a build, with its files still to be written back, and more when the host withheld processor time or another run shared the disk.
+
+On the mobile profile, with [echoes](lossy-links.md), the default URL had a p99 of 425 ms in one such run. Nearly all of its tail is a lost packet of the feed, which holds a tenth of payments up by 60 to 125 ms.

@@ -106,3 +106,17 @@ Two things stood out. Three alternating runs on a quiet machine, in ms:
 | After (`5d9031c`) | 139–212 | 112–230 | 144–224 | A full cache takes a statement only when it comes again |
 
 Such a script is still several times slower than one with parameters, because passing 50 ms sends it to a trial, so that it runs up to three times.
+
+## A phone that wakes and pays
+
+One process in four strands, on loopback, resumed, paid and was suspended 200 times, with pauses of 20 ms. This is its own processor time on an 8-core virtual machine.
+
+| Each waking | Time | Thread wake-ups | Allocated |
+|---|--:|--:|--:|
+| With no payment | 2.3 ms | 20 | 9 kB |
+| A one-shot payment | 5.7 ms | 50 | 35 kB |
+| A guarded one | 9.9 ms | 114 | 105 kB |
+
+The cost is about 0.1 ms for each thread that is woken, and hardly depends on the work. In the one-shot's profile, packets take 29%, the scheduler 18%, the two syncs that record [own commits](own-commits.md) about a quarter, and rousing strands 8%.
+In a full-size `tallyfield`, where many devices share a process and its threads, the payer's own part is under a tenth of the devices' time: 2% for the payment, 3% for those records and 2% for waking. The feed, its packets and the collector are most of the rest.
+So nothing was changed on the phone's side.

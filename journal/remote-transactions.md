@@ -66,3 +66,28 @@ In a fault run of 30 minutes a phone's fresh read failed with `conflict`. The re
 
 A local snapshot that expired was reported as `internal`, and has the same code now. Making it a kind of conflict would have kept applications' retry loops working,
 but "a read never conflicts" is easier to rely on. Keeping the snapshot on a second voter would hide the failure, at twice the cost of every remote read.
+
+## A middling gap was the slowest
+
+`strandlab cold behind --behind 0 --rate 1 --phones 30` wakes phones that have missed under 200 entries. They did worse than those a gigabyte behind. These are single runs on 8 cores, over all three interfaces.
+
+| Step | p50 | p99 |
+|---|---|---|
+| Subscribing at once, and waiting a commit's time for the entries | 336–342 ms | 391–466 |
+| Going to a voter if they don't come with the read index | 328 | 351–362 |
+| And small statements take the urgent lane (`39e21b5`) | 246–249 | 251–255 |
+| The same with `--phones 4`, where the entries fit the first flight | 196–199 | 200–274 |
+
+The entries needed three round trips of a new window. The second step gained little because the voter's answer travelled in the feed's lane, behind those very entries.
+A gap now counts as long from 48 entries, not 256. The last row misses 160 ms because 10 kB arrives 10 to 20 ms after the read index, probably through pacing.
+
+## What bounds a write that is sent alone
+
+Its reply must say whether it succeeded, and on the default URL that may rest only on fresh data, which only a voter has. So each costs a round trip, and three such writes make a payment of about 425 ms. We found no way round that, and built none of these:
+
+| Option | Why not |
+|---|---|
+| Say that it succeeded, as `Update` does | A client that doesn't run again would be told something false |
+| Run it on the old replica | The same, whenever the balance has changed |
+| Send the pages that the query read along with its answer | The insert needs leaves of three indexes that nobody can foresee |
+| Send the first query with the probe | It saves 70 ms once, which leaves 355, and every woken phone would have the leader run SQL |
