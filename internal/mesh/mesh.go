@@ -64,6 +64,7 @@ type Mesh struct {
 	relays    *relayconn.Set
 	hub       bool
 	peers     peerTable
+	uplink    uplink
 	schedule  schedule
 	calls     handshakes
 	records   records

@@ -199,6 +199,13 @@ func (w *window) judgeStanding(now time.Time) {
 // only be a whole number of them, and lets them out in bursts, which live traffic then waits behind.
 func (w *window) isPaced() bool { return w.channel == Bulk && !w.slowStart }
 
+// PauseBulk takes some time from what the bulk lane's pace has earned.
+func (s *Session) PauseBulk(d time.Duration) {
+	if out := s.senders[Bulk]; out != nil && out.window.isPaced() {
+		out.window.creditAt = out.window.creditAt.Add(d)
+	}
+}
+
 // limit is how many bytes may be in flight.
 func (w *window) limit() int {
 	if w.isPaced() {
