@@ -54,6 +54,7 @@ type window struct {
 	// A round ends when a packet that was sent after its start is acknowledged.
 	roundStart  time.Time
 	roundMin    time.Duration
+	lastQueue   time.Duration // in the round before
 	acked, lost int
 	// lossyRounds counts down from the latest round with a loss.
 	lossyRounds int
@@ -129,11 +130,15 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 
 // queueIn is how much of a round trip is a queue that this flow may have caused.
 func (w *window) queueIn(trip time.Duration) time.Duration {
-	return trip - w.base - w.standing - 2*w.jitter
+	// The queue that bulk allows covers a little jitter already. Allowing for that again would double the queue on busy machines.
+	return trip - w.base - w.standing - max(2*w.jitter-timing.BulkQueue, 0)
 }
 
 func (w *window) endRound(now time.Time) {
 	limits, queue := channelLimits[w.channel], w.queueIn(w.roundMin)
+	if w.isPaced() { // It grows slowly, and so can wait a round to see that the queue was no passing burst.
+		queue, w.lastQueue = min(queue, max(w.lastQueue, limits.queue)), queue
+	}
 	calm, draining, arrived := 0, false, float64(w.acked)/float64(w.acked+w.lost)
 	switch {
 	case w.lost > 0 && queue > limits.queue/2 && w.size < limits.firstWindow:
