@@ -88,6 +88,17 @@ Still weak: a transfer's slow start fills the buffer once, for a round trip or t
 The new growth was first applied to urgent windows too. After an overload had shrunk them below a packet, 1% of messages then missed their second for a long while. No test had a window that small, and `relay-cost` found it.
 The change also hid a quorum's smallest window, of 16 packets, from the rule that blames the path for a delay. Between busy servers it then stayed at 16, and carried 76 messages of 500.
 
+**Busy machines.** Fault runs on loopback then copied at 1.2 MB/s. A round trip there is 0.2 ms, so every wait for a processor looked like a queue, and halved the window. Two real sockets on two crowded cores didn't show it (47 MB/s), but delays that come in spells did, on the virtual clock.
+
+| Spells of 20 ms, with a mean delay of 3 ms each way | MB/s of 10 | Echo's added p95 on a real bottleneck, 10 Mbit and 2 ms |
+|---|---|---|
+| Before bulk was paced | 2.7 | |
+| Paced | 1.0 | 6 ms |
+| Faster growth on short paths | 8.5 | 30 ms |
+| **No path counts as shorter than 6 ms** | 6.5 | 9 ms |
+
+The last was kept, with 8 ms. It changes nothing on a longer path.
+
 ## Replies
 
 A question, its answer and the answer's acknowledgement were three packets. But the answer carries the question's acknowledgement, so if it is lost the asker times out and says so, and no sooner than the answerer could have.

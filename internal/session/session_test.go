@@ -34,6 +34,7 @@ type end struct {
 	limits  Limits
 	got     []link.Message
 	packets int
+	lastDue time.Time
 	free    time.Time // when its link has sent all that it holds
 }
 
@@ -55,6 +56,8 @@ type path struct {
 	steadyLoss      float64 // as at a relay that drops feeds
 	rate            int     // bytes a second, behind a queue of 100 ms
 	longestQueue    time.Duration
+	// inOrder keeps a packet from overtaking when the delay falls.
+	inOrder bool
 }
 
 func connect(seed uint64) *path {
@@ -85,6 +88,10 @@ func (p *path) carry(from, to *end, packet []byte) {
 	}
 	for again := p.random.Float64() >= p.loss; again; again = p.random.Float64() < p.duplicate {
 		f := flying{p.now.Add(wait + p.delay + time.Duration(p.random.Float64()*float64(p.jitter))), to, slices.Clone(packet)}
+		if p.inOrder && f.due.Before(from.lastDue) {
+			f.due = from.lastDue
+		}
+		from.lastDue = f.due
 		i, _ := slices.BinarySearchFunc(p.flying, f.due.Add(1), func(f flying, at time.Time) int { return f.due.Compare(at) })
 		p.flying = slices.Insert(p.flying, i, f)
 	}
@@ -411,5 +418,25 @@ func TestQuorumSpeedsUpUnderADelayThatItDoesNotCause(t *testing.T) {
 	offer(15 * time.Second)
 	if got := offer(5 * time.Second); got < 490 {
 		t.Errorf("%d messages of 500 got through", got)
+	}
+}
+
+// On busy machines packets wait for a processor, in spells, whatever a transfer does.
+func TestBulkOnAShortPathIsNotHeldDownByBusyMachines(t *testing.T) {
+	for _, c := range []struct{ spell, meanDelay time.Duration }{{5 * time.Millisecond, 2 * time.Millisecond}, {20 * time.Millisecond, 3 * time.Millisecond}, {100 * time.Millisecond, 3 * time.Millisecond}} {
+		const seconds, piece, rate = 10, 32 << 10, 10e6
+		p, data := connect(1), make([]byte, piece)
+		p.rate, p.inOrder = rate, true
+		for range int(seconds*rate) / piece {
+			p.send(p.a, link.Message{Lane: link.Bulk, Data: data})
+		}
+		for range seconds * time.Second / c.spell {
+			p.delay = 100*time.Microsecond + time.Duration(p.random.ExpFloat64()*float64(c.meanDelay))
+			p.run(c.spell)
+		}
+		speed := len(p.b.got) * piece / seconds
+		if t.Logf("%+v: %d bytes a second", c, speed); speed < rate/2 {
+			t.Fail()
+		}
 	}
 }

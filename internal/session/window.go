@@ -131,7 +131,7 @@ func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
 // queueIn is how much of a round trip is a queue that this flow may have caused.
 func (w *window) queueIn(trip time.Duration) time.Duration {
 	// The queue that bulk allows covers a little jitter already. Allowing for that again would double the queue on busy machines.
-	return trip - w.base - w.standing - max(2*w.jitter-timing.BulkQueue, 0)
+	return trip - max(w.base, timing.HostDelay) - w.standing - max(2*w.jitter-timing.BulkQueue, 0)
 }
 
 func (w *window) endRound(now time.Time) {

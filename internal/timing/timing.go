@@ -26,6 +26,8 @@ const (
 	UrgentQueue = 50 * time.Millisecond
 	SteadyQueue = 25 * time.Millisecond
 	BulkQueue   = 3 * time.Millisecond
+	// HostDelay is what busy machines add to a round trip by themselves. On a shorter path, so much is not taken for a queue.
+	HostDelay = 8 * time.Millisecond
 	// StandingDelay is how long a delay must survive the smallest window to be taken for the path's own.
 	StandingDelay = time.Second
 
