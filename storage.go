@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
@@ -134,6 +136,9 @@ func recoveryOf(r strand.Recovery, err error) (Recovery, error) {
 	}
 	warning := fmt.Sprintf("Any commit after position %d is lost, even if it was acknowledged, and that includes removals and redeemed invitations: check the members. "+
 		"A queued write among them may commit again. This device is now the only storage device: add more, and replace unused invitations.", r.Adopted)
+	if len(r.Unheard) > 0 {
+		warning += fmt.Sprintf(" These storage devices did not answer: %s.", strings.Join(convert(r.Unheard, ids.Device.Short), ", "))
+	}
 	if r.Unvouched != "" {
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
 	}

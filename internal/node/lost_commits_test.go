@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,5 +99,24 @@ func TestAVoterThatGoesBackToAnEarlierHistoryVotesThere(t *testing.T) {
 		leader := c.leader()
 		leader.crash()
 		exAdmin.eventually("a commit", func() bool { _, err := exAdmin.exec("UPDATE t SET pad = 1"); return err == nil })
+	})
+}
+
+func TestARecoveryWaitsForAVoterThatIsBrieflyOutOfReach(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, survivor := c.join("admin"), c.devices[2]
+		admin.awaitFresh(0)
+		c.isolate(admin)
+		survivor.mustExec(increment)
+		survivor.wantCount(strand.Fresh, 1)
+		c.devices[0].crash()
+		c.devices[1].crash()
+		time.AfterFunc(13*time.Second, func() { c.net.SetFate(healthy) })
+		recovery, err := admin.strand().Recover(c.Context())
+		c.must(err)
+		admin.wantCount(strand.Fresh, 1)
+		if len(recovery.Unheard) != 2 || slices.Contains(recovery.Unheard, survivor.id) {
+			c.Fatal("the recovery never heard", recovery.Unheard)
+		}
 	})
 }

@@ -23,6 +23,8 @@ type Result struct {
 	// Unvouched names the other member whose replica was adopted, unless that was a storage device's.
 	// Nothing is left to check its pages against, so the name is from the roster as it was before.
 	Unvouched string
+	// Unheard are the voters that gave no answer. Any commits that only they held are lost.
+	Unheard []ids.Device
 }
 
 // Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
@@ -89,10 +91,11 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	if err := s.adoptStored(ctx, draft, answers); err != nil {
 		return Result{}, err
 	}
+	unheard := s.unheard(answers)
 	if err := s.startHistory(ctx, draft); err != nil {
 		return Result{}, err
 	}
-	return Result{Adopted: draft.Position, Position: s.Replica.State().Position, Unvouched: unvouched}, nil
+	return Result{Adopted: draft.Position, Position: s.Replica.State().Position, Unvouched: unvouched, Unheard: unheard}, nil
 }
 
 func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {

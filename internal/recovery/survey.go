@@ -65,20 +65,16 @@ func (s Survivor) holders() []ids.Device {
 	return slices.DeleteFunc(list, func(d ids.Device) bool { return d == s.Self })
 }
 
-// survey lists the devices that answer, the furthest first, and equals in the order given.
-func (s Survivor) survey(ctx context.Context, devices []ids.Device) []progress {
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
-	defer cancel()
+// survey lists the devices that answer, the furthest first, and equals in the order given. A voter may hold commits
+// that nobody else does, so until a deadline it is asked again, unless its relays say that it is gone.
+func (s Survivor) survey(ctx context.Context, devices []ids.Device, deadline time.Time) []progress {
 	answers := make([]progress, len(devices))
 	var asking sync.WaitGroup
 	for i, d := range devices {
 		asking.Go(func() {
-			call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
-			reply, _ := s.Call(ctx, d, call) // silence counts as 0
-			if reply.GetHistory() == call.GetHistory() {
-				answers[i] = progress{d, reply.GetIndex(), nil}
-			} else if move, ok := s.later(reply.GetCouncils()); ok {
-				answers[i] = progress{d, reply.GetIndex(), &move}
+			for silent := true; silent; {
+				answers[i], silent = s.askProgress(ctx, d)
+				silent = silent && council.Has(s.Voters.Voters(), d) && !s.Network.Path(d).Offline && time.Now().Before(deadline) && ctx.Err() == nil
 			}
 		})
 	}
@@ -89,12 +85,33 @@ func (s Survivor) survey(ctx context.Context, devices []ids.Device) []progress {
 	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 })
 }
 
+// askProgress gives the index 0 for a device that has nothing to offer, or is silent.
+func (s Survivor) askProgress(ctx context.Context, d ids.Device) (p progress, silent bool) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
+	reply, _ := s.Call(ctx, d, call) // a refusal offers nothing
+	if reply.GetHistory() == call.GetHistory() {
+		p = progress{d, reply.GetIndex(), nil}
+	} else if move, ok := s.later(reply.GetCouncils()); ok {
+		p = progress{d, reply.GetIndex(), &move}
+	}
+	return p, reply == nil && ctx.Err() != nil
+}
+
+// unheard lists the other voters that have offered nothing.
+func (s Survivor) unheard(answers []progress) []ids.Device {
+	return slices.DeleteFunc(council.Devices(s.Voters.Voters()), func(d ids.Device) bool {
+		return d == s.Self || slices.ContainsFunc(answers, func(a progress) bool { return a.device == d })
+	})
+}
+
 // adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
 // It names the member whose replica it copied, if that is another member and the device doesn't store the strand.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
-	for {
+	for deadline := time.Now().Add(timing.Pursuit - timing.Answer); ; {
 		asked := s.holders()
-		answers = s.survey(ctx, asked)
+		answers = s.survey(ctx, asked, deadline)
 		state := s.Replica.State()
 		if len(answers) > 0 && answers[0].move != nil {
 			if err := s.Leave(*answers[0].move); err != nil {
