@@ -1,0 +1,36 @@
+# Named durations
+
+**The problem.** The product had 252 named durations in 31 packages, and only the transport's and Raft's had a test of how they relate. The first release's collapse under
+load came from three that were in conflict. The aim was under 126. **It was missed: there are COUNT.**
+
+They are counted with the type checker: every constant of type `time.Duration`, local and derived ones too, outside tests, the lab and the examples, as built for Linux.
+
+## What was done
+
+Each was listed with its comment and its uses, and sorted by the question that it answers. Where several packages had answered the same question, the answer moved to `timing/base.go`.
+
+| Question | Constants | Now |
+|---|---|---|
+| How long does a running peer get to answer? | 8, of 2 or 3 s | `Answer` |
+| How soon is a failure tried again? | 15, from 100 ms to a minute | `FirstRetry`, and three limits that depend on who waits |
+| How long may a queue be, and a refused caller stay away? | 8, in the API, the courier and the leader | `QueueTarget`, two multiples of it, and `StayAway` |
+| How long does a caller wait? | 13 | `Search`, `Patience`, and two multiples of that |
+| How long is a sign of use or load believed? | 6 | `InUse`, `LoadMemory` |
+| How often is something polled, swept or reported? | 12 | `Poll`, `Progress`, `Sweep`, `Rarely` |
+
+The two steps removed 26 and 21 names, net. Other work at the same time added the difference. Six values moved, none by more than a factor of 2.5.
+Tests in twelve packages now hold over 70 relations, each with its reason. All held when they were written.
+
+One was merged wrongly, and found on reading the change again: a leader's reminder to its followers was a minute, as the pace of a repeated log line is, and had been given that name.
+Equal values are no evidence of equal meaning.
+
+## Why not 126
+
+| Way | Gives | Why not |
+|---|---|---|
+| Write derived values at their uses, as `Search*3/2` | About 20 fewer | The name is where the reason is written, and what a test can refer to |
+| A ladder of general values, such as Short, Medium and Long | Under 50 | Tuning the feed would then change catch-up. The count would fall, and the number of decisions would not |
+| Remove mechanisms | The only real gain | Those with the most are catch-up's admission (24), the feed's paces (15) and contention (10). Each meets a measured target, and no simpler design was built that does |
+
+About a tenth of those left are no timers, but stated limits and lifetimes, such as a key's 30 days. A better measure of the risk is how many durations can act on one
+payment, and whether a test orders them. No mechanism was removed for the sake of this count.
