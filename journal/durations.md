@@ -1,7 +1,7 @@
 # Named durations
 
-**The problem.** The product had 252 named durations in 31 packages, and only the transport's and Raft's had a test of how they relate. The first release's collapse under
-load came from three that were in conflict. The aim was under 126. **It was missed: there are COUNT.**
+**The problem.** The product had 252 named durations in 31 packages, and only the transport's and Raft's had a test of how they relate. One of the first release's
+faults came from three that were in conflict. The aim was under 126. **It was missed: there are 231,** of which 208 have a value of their own (236 before), and the rest are derived.
 
 They are counted with the type checker: every constant of type `time.Duration`, local and derived ones too, outside tests, the lab and the examples, as built for Linux.
 
@@ -12,13 +12,13 @@ Each was listed with its comment and its uses, and sorted by the question that i
 | Question | Constants | Now |
 |---|---|---|
 | How long does a running peer get to answer? | 8, of 2 or 3 s | `Answer` |
-| How soon is a failure tried again? | 15, from 100 ms to a minute | `FirstRetry`, and three limits that depend on who waits |
+| How soon is a failure tried again? | 17, from 100 ms to a minute | `FirstRetry`, and three limits that depend on who waits |
 | How long may a queue be, and a refused caller stay away? | 8, in the API, the courier and the leader | `QueueTarget`, two multiples of it, and `StayAway` |
-| How long does a caller wait? | 13 | `Search`, `Patience`, and two multiples of that |
+| How long does a caller wait? | 12 | `Search`, `Patience`, and two multiples of that |
 | How long is a sign of use or load believed? | 6 | `InUse`, `LoadMemory` |
 | How often is something polled, swept or reported? | 12 | `Poll`, `Progress`, `Sweep`, `Rarely` |
 
-The two steps removed 26 and 21 names, net. Other work at the same time added the difference. Six values moved, none by more than a factor of 2.5.
+The two steps removed 26 and 21 names, net. Other work at the same time added the difference. Eight values moved, none by more than a factor of 2.5.
 Tests in twelve packages now hold over 70 relations, each with its reason. All held when they were written.
 
 One was merged wrongly, and found on reading the change again: a leader's reminder to its followers was a minute, as the pace of a repeated log line is, and had been given that name.
