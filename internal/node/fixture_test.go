@@ -6,7 +6,6 @@ import (
 	"flag"
 	"io"
 	"io/fs"
-	"os"
 	"path"
 	"path/filepath"
 	"testing"
@@ -29,11 +28,16 @@ var fixtureRoles = []string{"leader", "follower-1", "follower-2", "device"}
 // TestFoldersOfEveryReleaseOpenWhole starts the folders that each release left after a power cut.
 // Add a fixture whenever a format changes, and never rewrite one.
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
+	testFixtures(t, "testdata", 3, 1, (*cluster).writeFixture, (*cluster).checkFixture)
+}
+
+// testFixtures checks every fixture in a folder, or with the flag writes a new one from a strand of so many devices.
+func testFixtures(t *testing.T, dir string, voters, others int, write, check func(c *cluster, file string)) {
 	if *newFixture != "" {
-		run(t, 3, 1, func(c *cluster) { c.writeFixture(filepath.Join("testdata", *newFixture+".zip")) })
+		run(t, voters, others, func(c *cluster) { write(c, filepath.Join(dir, *newFixture+".zip")) })
 		return
 	}
-	fixtures, err := filepath.Glob("testdata/*.zip")
+	fixtures, err := filepath.Glob(dir + "/*.zip")
 	if len(fixtures) == 0 {
 		t.Fatal("no fixtures:", err)
 	}
@@ -41,7 +45,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			c := &cluster{T: t, net: simnet.New(healthy)}
 			defer c.stop()
-			c.checkFixture(file)
+			check(c, file)
 		})
 	}
 }
@@ -59,8 +63,7 @@ func (c *cluster) writeFixture(file string) {
 	c.isolate(phone)
 	phone.queue(increment)
 
-	out, err := os.Create(file)
-	c.must(err)
+	out := c.createFixture(file)
 	archive := zip.NewWriter(out)
 	for i, d := range c.devices {
 		d.crash()
