@@ -25,3 +25,4 @@ with 200 MB live grow to 1 GB. The Go package leaves the collector alone, since 
 Of its 43 MB, 31 were pages of the program's own file, which the kernel maps in large runs and can drop at no cost. Of the other 13, only 2.2 were alive in Go's heap.
 A quiet node gave memory back only from 64 MB up, and the phones' library never did. Both now do from half of what is alive, which brought those 13 MB to 9. The lab's phone calls what the library calls.
 Telling the kernel to unmap the program's pages would lower the figure by far more, but free nothing, so it was not done.
+At efb1551, `strandlab idle-phone` with seeds 7101 to 7103 gave 40, 40 and **41** MB, against a target of 40.

@@ -75,6 +75,18 @@ The second row's changes were not measured apart. Only the outbox's parts touch 
 - **Replacing a value was the worst case, and no test had it.** `DELETE` and `INSERT` of 10 MB without pause gave others a p99 of 1.3 s. The new value took the old one's pages, the staged pages were left empty, and the matcher indexed only pages that were rewritten. So all 10 MB went in one entry.
 - **A deletion took its size on every replica,** since the decoder read all the old pages first. It now keeps only those that are copied from.
 
+The worst of three runs at efb1551, with new random bytes in each:
+
+| One write | Allowed | Leader | Follower | Sender | Another device | Others' longest wait |
+|---|--:|--:|--:|--:|--:|--:|
+| 10 MB of arguments | 90 | 85 | 42 | 61 | 53 | 121 ms |
+| 30 MB of arguments | 170 | 167 | 122 | 148 | 130 | 486 ms |
+| 32 MB, queued | 178 | 176 | 125 | 144 | 135 | 509 ms |
+| 60 MB made by SQL | 290 | 197 | 205 | 208 | 204 | 998 ms |
+
+Beside 400 payments a second, 10 MB values without pause left the others a p99 of 162 ms, replacing such a value 235, and doomed writes of 450 MB 33. There was no election.
+These are all within their targets, but several only just. The command's collector settings are part of that, and an application in Go has its own.
+
 ## Sealing what is staged
 
 A write that passes its trial can still be rejected in its place, or cancelled, and by then its bytes were in every member's pages.

@@ -65,3 +65,6 @@ On 2 GB a point read took 1.29 times a plain file's and a scan 1.57. Both pay a 
 Mapping the file would save the call, but 2 GB would then count as a phone's memory, and a bad sector would be a signal. Instead a connection that has read four pages in a row reads up to 16 at once,
 as far as they lie together in the file, and checks each against its hash. That alone brought a scan to 0.77 in one run. A point read was 1.19 in that run with nothing changed for it, so its miss was partly noise.
 A lone query then lost its `BEGIN` and `ROLLBACK`, and a read of a state that is already safe its timer. Together they took one on a tiny strand from 10.1 to 7.2 µs, on a busy machine.
+
+At efb1551, `strandlab sizes --megabytes 2000` with seeds 7101 to 7103 gave scans of 0.68, 0.70 and 0.78, and point reads of **1.39, 1.28** and 1.00. So point reads still miss, and the shorter path did not show on 2 GB.
+Ours took 27 to 30 µs and the plain file's 22 to 27. Our guess, not measured, is the page table: 600 reads touch most of its 4,000 leaves for the first time, and each costs a read of its own.
