@@ -375,7 +375,10 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		return f.planYielded(now)
 	}
 	watched, due := f.Replica.Watched(), f.nextCheck()
-	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && now.Before(due) && !watched {
+	if !now.Before(due) {
+		f.Doze.End() // a device that has slept long may need a copy, which shouldn't wait either
+	}
+	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && !watched {
 		f.timer.Reset(doze)
 		return wait
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -24,6 +25,8 @@ type steadyClock struct {
 	mu sync.Mutex
 	// reached is its time at the monotonic instant at.
 	reached, at time.Time
+	// timed are the strands with an invitation that may have to expire by it.
+	timed map[ids.Strand]struct{}
 }
 
 // peek leaves the clock as it is, so that a jump ahead which nothing has gone by is forgotten when it is undone.
@@ -48,10 +51,27 @@ func (w *Witness) SteadyTime() time.Time {
 	return now
 }
 
-// KeepTime saves the steady clock now and then, until ctx ends. Each turn first waits for awake to return.
+// Times says whether a strand that this node stores has an open invitation.
+func (w *Witness) Times(strand ids.Strand, open bool) {
+	c := w.clock
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if delete(c.timed, strand); open {
+		c.timed[strand] = struct{}{}
+	}
+}
+
+func (c *steadyClock) isNeeded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.timed) > 0
+}
+
+// KeepTime saves the steady clock now and then while an invitation is open, until ctx ends. Each turn first waits for awake to return.
 func (w *Witness) KeepTime(ctx context.Context, awake func(context.Context) error) {
 	for task.Sleep(ctx, saveClockEvery) && awake(ctx) == nil {
-		if batch := w.disk.NewBatch(); !w.disk.Full() {
+		if w.clock.isNeeded() && !w.disk.Full() {
+			batch := w.disk.NewBatch()
 			w.clock.save(batch)
 			_ = batch.Commit(true) // the next turn tries again
 		}

@@ -93,7 +93,7 @@ func Open(o Options) (*Witness, error) {
 	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage), w.load(clockKey, clock)); err != nil {
 		return nil, err
 	}
-	w.clock = &steadyClock{wall: o.Now, reached: task.Later(o.Now().Round(0), time.UnixMilli(clock.GetTimeMs())), at: time.Now()}
+	w.clock = &steadyClock{wall: o.Now, reached: task.Later(o.Now().Round(0), time.UnixMilli(clock.GetTimeMs())), at: time.Now(), timed: map[ids.Strand]struct{}{}}
 	lineage.Runs = append(lineage.Runs[max(len(lineage.Runs)-maxRuns, 0):], &wire.Stamp{Run: w.run, StartedFrom: own.GetCounter()})
 	w.startedFrom, w.firstSalt = own.GetCounter(), own.GetDisk()
 	w.salt.Store(own.GetDisk())
