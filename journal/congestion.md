@@ -26,6 +26,10 @@ At 12,000 payments a second nothing was answered, and nothing afterwards at 6,00
 Each device now has **one budget** for all three: 16 at once, one a second, and a tenth of one for each acknowledgement. A relay whose socket has a standing queue drops phones' packets unread and keeps storage's.
 In the same run each relay was also given a core that served no interrupts, so the gains can't be told apart: 84% were answered at 12,000, in place of 47%, and 91% afterwards, in place of none.
 
+**The budget had a livelock.** After an overload in `relay-cost`, about 1% of devices never recovered. A device had missed a ping, so its relay was suspect, so its session held its resends and probed in their place.
+The probes took each second's one retry before the next ping could, and their echoes kept the session from giving up. A relay that has been heard since the last ping is now pinged again whatever the budget says.
+We first blamed small windows, which were a second cause. Printing one stuck device's state, on the virtual clock, showed this one.
+
 ## Two servers behind a flooded relay
 
 A test has 64 phones push 30 kB each through a relay whose uplink carries 250 kB/s, and which hasn't been told so. Two hubs must pass 20 kB within a second. The old relay could order its own sending. This one can't.

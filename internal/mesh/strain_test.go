@@ -173,3 +173,34 @@ func TestFirstFilingFollowsTheProofOfAddress(t *testing.T) {
 		}
 	})
 }
+
+// Probes of a silent session and repeated pings draw on one budget, and resends wait while the relay is suspect.
+func TestDevicesThatSpentTheirRetriesRecoverOnceTheRelayDoes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const count = 300
+		addresses, names := []string{startOwnRelay(t).Address()}, numberedNames(count)
+		var devices []*device
+		for i, name := range names {
+			devices = append(devices, startDevice(t, name, relayedOnly).join(addresses, false, names[i^1]).awaitHomes(t, 1))
+		}
+		talk := func(seconds int) {
+			for n := range seconds * 3 * count {
+				i := n % count
+				devices[i].Send(devices[i^1].id, link.Message{Lane: link.Urgent, Data: make([]byte, 400), Deadline: time.Now().Add(time.Second)})
+				time.Sleep(time.Second / (3 * count))
+			}
+		}
+		talk(1)
+		worldOf(t).SetLink(ownHost, packetnet.Link{Loss: 0.25, Delay: 50 * time.Millisecond})
+		talk(5)
+		worldOf(t).SetLink(ownHost, packetnet.Link{})
+		talk(6)
+		for i, d := range devices {
+			before := len(devices[i^1].inbox)
+			d.Send(devices[i^1].id, link.Message{Lane: link.Urgent})
+			if time.Sleep(5 * time.Millisecond); len(devices[i^1].inbox) == before {
+				t.Errorf("device %d is still stuck", i)
+			}
+		}
+	})
+}

@@ -223,7 +223,9 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 		if at := c.pingAt.Add(c.pingGap()); now.Before(at) {
 			return at
 		}
-		if c.pings < pingsToFail && !c.set.Retries.Spend(now) {
+		// A relay that has been heard since is asked again regardless. Otherwise sessions that probe because it is suspect
+		// could take every retry, and it would stay suspect for good.
+		if c.pings < pingsToFail && !c.set.Retries.Spend(now) && !c.heardAt.After(c.pingAt) {
 			return now.Add(timing.MaxResendGap)
 		}
 		c.missed(now)
