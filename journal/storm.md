@@ -197,3 +197,45 @@ Changing the credit didn't cure the first: we added +2, +4, -1 and -2 to its tar
 The mesh keeps a queue and a window for each peer. At these 4 Mbit/s, three peers with backlogs of 1:9:17 each got 27–38% of the link, so both tests now give each phone its own queue, with the same limits. They failed 0 of 840 and 0 of 900 runs,
 and still fail with a fourth seat, trials that always pass, a credit of 4, or a reversed queue. Favouring the shortest transfer and unseating a starved one were not tried.
 The mesh is not always that even: at 16 Mbit/s the first of three peers, a second ahead and with the smallest backlog, took 57–58%. No catch-up test models that.
+
+## Small copies behind large ones
+
+After a restart at full size, some small copies waited for minutes. The cause was found by reading, and shown on the virtual clock; it has not been measured apart at full size.
+A transfer counted as short if those *in the seats* were four times longer. So beside gigabyte copies, 200 MB ones could take all 48 short seats from a 2 MB one.
+And while middling copies were seated, another middling one stood in the long queue, behind every gigabyte.
+
+**A transfer now shares seats and a queue only with those within a factor of four** (f0e02cb). That replaced two rooms, two queues and the right to rejoin: a log that follows its pages is simply another size.
+Strict shortest-first was not built, since a stream of small copies would starve the large. Nor was a budget of bytes for middling copies, since the trial already seats 100 of them in 9.5 s.
+
+## Where the bandwidth went, once more
+
+These runs are **scaled down** to one machine of 8 cores, with the full caps of 100 Mbit/s. Each row is one run unless it gives two. The first table has 500 phones 100 MB behind, for 60 s, beside 300 payments a second.
+
+| Version | Spare used | In finished phones | Busy p99 ratio |
+|---|---|---|---|
+| As it was | 51%, 52% | 39%, 40% | 1.39, 1.47 |
+| One queue, and bulk paced by rate (9f1438f) | 67% | 45% | 1.49 |
+| And the donor numbers its transfers' relays (daee84d) | 79%, 79% | 70%, 70% | 1.63, 1.52 |
+
+We expected to be tuning the window again. A log of each flow's rate showed six of nine flows at 14 Mbit/s each, which adds up to one relay, while two donors ran at half speed. Flows that had been apart fell to that rate together,
+so we take it that a stall had sent them back to the server's first relay: they were spread only once. Even without stalls, a hash leaves collisions to chance.
+If each donor puts its three transfers on three relays, no relay gets more than a third of each. That also met the share in finished phones, so nothing needs to favour the leading transfer.
+
+With the links full, the median payment took 16 ms longer. Scheduling alone gave each sample 2 to 3 ms of jitter, and the window allowed twice that on top of its 3 ms, at each of three uplinks.
+These runs have 120 phones, for 30 or 40 s. They give what storage sent after the first ten seconds, of 300 Mbit/s.
+
+| Allowance for jitter *j* | Bulk pauses for live bytes | Payments a second | Mbit/s | Busy p99 ratio |
+|---|---|---|---|---|
+| 2*j* | No | 300 | 282 | 1.41 |
+| 2*j* | Yes | 300 | 270, 269 | 1.67, 1.41 |
+| *j*/2 | No; yes | 300 | 252; 267 | 1.24; 1.21 |
+| 2*j* − 3 ms | No; yes | 300 | 254; 244 | 1.21; 1.22 |
+| The same, and a cut of 2%, not 5% | Yes | 300 | 260 | 1.30 |
+| 2*j* − 5 ms, and a cut only after two late rounds | Yes | 300 | 260 | 1.22 |
+| The same with a target of 2 ms, and a cut of 3% | Yes | 300 | 250 | 1.20 |
+| 2*j* − 3 ms, two late rounds | No | 733 | 267, 271 | 1.47, 1.66 |
+| **The same** (da9374d) | **Yes** (8bc9e4e) | 733 | 261, 273 | 1.34, 1.31 |
+
+At 300 payments a second the pause showed no gain, and we nearly dropped it. At the target's rate the feed's bursts are larger, and one then drains only through the room that bulk leaves. On the virtual clock, with a tenth of the link in bursts,
+the pause took bulk from 72% of the link to 81%, and the wait of one echo in ten from 28 ms to 7. Its first form starved bulk wherever live traffic was the greater part, so it now acts only where bulk is.
+The smaller allowance alone took three flows on 16 Mbit/s just under 80% of the link. Waiting for a second late round gives 86%.
