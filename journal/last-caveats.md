@@ -71,3 +71,12 @@ A phone that was given no relay has nowhere to ask, and no design changes that.
 
 Naming every admin in a link would let any former one capture the joiner, which can't appeal to voters that don't know it. Naming only the link's maker is safe: its removal cancels the link, so there was no true history to join.
 It adds 55 characters, and only to links made by an admin that doesn't vote.
+
+## What the fault runs then found
+
+| Finding | Now |
+|---|---|
+| A read that overlapped a device's second join was rightly told "removed", and the device believed that for good | Only a request made after the join counts |
+| An original that gave way to its clone refused stale reads | Its own disk never went back, so it keeps them |
+| `recover` asked each device once, for 3 s, and lost seven commits that a running voter held | It asks a silent voter for 15 s, and names those that it never heard. A voter whose clone has just died can be out of reach for longer |
+| Two inquiries in a row held a read for over 30 s | No request is held for over 25 s |

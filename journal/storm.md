@@ -239,3 +239,20 @@ These runs have 120 phones, for 30 or 40 s. They give what storage sent after th
 At 300 payments a second the pause showed no gain, and we nearly dropped it. At the target's rate the feed's bursts are larger, and one then drains only through the room that bulk leaves. On the virtual clock, with a tenth of the link in bursts,
 the pause took bulk from 72% of the link to 81%, and the wait of one echo in ten from 28 ms to 7. Its first form starved bulk wherever live traffic was the greater part, so it now acts only where bulk is.
 The smaller allowance alone took three flows on 16 Mbit/s just under 80% of the link. Waiting for a second late round gives 86%.
+
+### Three new seeds
+
+`strandlab storm --phones 500 --behind-mb 150 --queued 8 --window 90s --calm 15s --warmup 8s --seed N`, at 2c2d4b5 on 8 cores. The busy strands take the target's 733 payments a second, and gap and window keep the target's ratio.
+
+| | Target | Seed 71 | 72 | 73 |
+|---|---|---|---|---|
+| Busy rate | 99% | 100% | 100% | 100% |
+| Busy p99 ratio | 1.25 | **1.34** | **1.41** | 1.23 |
+| Spare used | 80% | **64%** | **70%** | **70%** |
+| In finished phones | 50% | 53% | **48%** | 65% |
+| Can pay; outbox settled | 3 s; 60 s | 0.3 s | 0.4 s | 0.4 s |
+| Violations | | 0 | 0 | 0 |
+
+**It still misses.** Meanwhile a woken phone had been made to doze for 10 to 20 s before it copies, so storage sent no pages in the first ten seconds. That is over a ninth of this window, and a sixtieth of the target's.
+Leaving those ten out gives 72 to 79% by arithmetic. The rest is the trade in the table above: on this machine, 5 points more of the link cost about 0.2 in the ratio. Its cores also carry the lab's links, and we couldn't tell how much of the jitter is theirs.
+Nothing was run at full size. Next to try: ending the doze when the application holds the node awake, and a gentler start for a transfer that joins a full link.

@@ -152,13 +152,16 @@ func (m *machine) measureDelay() {
 	m.delay = min(m.delay, timing.Search/2)
 }
 
+// longestExpecting is how long a request is held for new voters. It covers one inquiry into a recovery, but not a run of them.
+const longestExpecting = timing.Call - timing.Patience
+
 // searchEnds returns when a search for a quorum that began at a time is given up.
 func (m *machine) searchEnds(began time.Time) time.Time {
 	end := began.Add(timing.Search)
 	if m.crowded {
 		end = end.Add(crowdPatience)
 	}
-	return task.Later(end, m.expecting.Add(answerLife))
+	return task.Later(end, task.Earlier(m.expecting.Add(answerLife), began.Add(longestExpecting)))
 }
 
 func (m *machine) noQuorum(now time.Time) error {

@@ -109,7 +109,7 @@ func (s Survivor) unheard(answers []progress) []ids.Device {
 // adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
 // It names the member whose replica it copied, if that is another member and the device doesn't store the strand.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
-	for deadline := time.Now().Add(timing.Pursuit - timing.Answer); ; {
+	for deadline := time.Now().Add(timing.Pursuit - timing.Answer/2); ; { // the last question leaves before then
 		asked := s.holders()
 		answers = s.survey(ctx, asked, deadline)
 		state := s.Replica.State()

@@ -169,7 +169,9 @@ func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
 // CatchUp returns once the replica holds every commit acknowledged before the call.
 func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
 	began, disk := time.Now(), r.Device.Witness.Disk()
-	index, err := r.readIndex(ctx)
+	asking, cancel := context.WithDeadlineCause(ctx, began.Add(longestRequest), replica.ErrCopying)
+	defer cancel()
+	index, err := r.readIndex(asking)
 	if err == nil {
 		err = r.finishWaiting(ctx, began, index)
 	}
