@@ -1,7 +1,7 @@
 # Named durations
 
 **The problem.** The product had 252 named durations in 31 packages, and only the transport's and Raft's had a test of how they relate. One of the first release's
-faults came from three that were in conflict. The aim was under 126. **It was missed: there are 231,** of which 208 have a value of their own (236 before), and the rest are derived.
+faults came from three that were in conflict. The aim was under 126. **It was missed: there are 232,** of which 208 have a value of their own (236 before), and the rest are derived.
 
 They are counted with the type checker: every constant of type `time.Duration`, local and derived ones too, outside tests, the lab and the examples, as built for Linux.
 
