@@ -29,6 +29,7 @@ In the same run each relay was also given a core that served no interrupts, so t
 **The budget had a livelock.** After an overload in `relay-cost`, about 1% of devices never recovered. A device had missed a ping, so its relay was suspect, so its session held its resends and probed in their place.
 The probes took each second's one retry before the next ping could, and their echoes kept the session from giving up. A relay that has been heard since the last ping is now pinged again whatever the budget says.
 We first blamed small windows, which were a second cause. Printing one stuck device's state, on the virtual clock, showed this one.
+A fault run then found the same starvation with a silent relay: a device with only TCP never dialled again. So a ping also goes once it has waited 2 s for the budget.
 
 ## Two servers behind a flooded relay
 

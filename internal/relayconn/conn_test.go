@@ -83,3 +83,21 @@ func TestRelaysPacketIsNewsOnceAndOnlyInItsRun(t *testing.T) {
 		}
 	}
 }
+
+// Only pings find that a relay has failed, dial it again, and find that it is back.
+func TestSilentRelayIsStillPingedWhileSessionsTakeEveryRetry(t *testing.T) {
+	s, now := newSet(), time.Now()
+	s.SetNeeds([]Need{{Relays: []relay.Address{addressOf(1)}, Count: 1}}, false, false)
+	c, pings := s.Conn(addressOf(1)), 0
+	for range 300 {
+		for s.Retries.Spend(now) {
+		}
+		s.Tend(now)
+		pings += s.Waiting()
+		s.Take()
+		now = now.Add(100 * time.Millisecond)
+	}
+	if c.Failures() < 2 || pings > 16 {
+		t.Errorf("in 30 s it sent %d pings, and the relay failed %d times", pings, c.Failures())
+	}
+}

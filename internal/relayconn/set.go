@@ -223,9 +223,7 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 		if at := c.pingAt.Add(c.pingGap()); now.Before(at) {
 			return at
 		}
-		// A relay that has been heard since is asked again regardless. Otherwise sessions that probe because it is suspect
-		// could take every retry, and it would stay suspect for good.
-		if c.pings < pingsToFail && !c.set.Retries.Spend(now) && !c.heardAt.After(c.pingAt) {
+		if c.pings < pingsToFail && !c.mayPingAgain(now) {
 			return now.Add(timing.MaxResendGap)
 		}
 		c.missed(now)
@@ -255,12 +253,18 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	if now.Before(pingAt) {
 		return timing.Earlier(pingAt, closeAt)
 	}
-	if c.active && (c.down || !c.confirmed) && !c.set.Retries.Spend(now) {
+	if c.active && (c.down || !c.confirmed) && !c.mayPingAgain(now) {
 		return now.Add(timing.MaxResendGap)
 	}
 	c.testUDP()
 	c.ping(now)
 	return time.Time{}
+}
+
+// mayPingAgain goes by the budget, but not for long. Sessions that are stalled on this relay could take every retry, and
+// only pings clear its name, or find that it has failed and must be dialled again.
+func (c *Conn) mayPingAgain(now time.Time) bool {
+	return c.set.Retries.Spend(now) || c.pings > 0 && c.heardAt.After(c.pingAt) || now.Sub(c.pingAt) >= 2*timing.MaxResendGap
 }
 
 // closeAt is when the connection will have been unused for too long, or the zero time if it is to stay.
