@@ -255,4 +255,5 @@ The smaller allowance alone took three flows on 16 Mbit/s just under 80% of the 
 
 **It still misses.** Meanwhile a woken phone had been made to doze for 10 to 20 s before it copies, so storage sent no pages in the first ten seconds. That is over a ninth of this window, and a sixtieth of the target's.
 Leaving those ten out gives 72 to 79% by arithmetic. The rest is the trade in the table above: on this machine, 5 points more of the link cost about 0.2 in the ratio. Its cores also carry the lab's links, and we couldn't tell how much of the jitter is theirs.
+The first table's flags, at the same commit, gave ratios of 1.22, 1.41 and 1.45, spare of 65%, 67% and 63%, and 54%, 60% and 40% in finished phones (seeds 74 to 76). So the single runs by which the allowance was chosen were on the lucky side.
 Nothing was run at full size. Next to try: ending the doze when the application holds the node awake, and a gentler start for a transfer that joins a full link.
