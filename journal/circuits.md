@@ -63,6 +63,27 @@ The table gives the highest rate at which 99% arrived, from trials of 2 s. Each 
 **The bound.** At 110,000 a second, 66% of the core sends, 12% receives and 21% is ours. Half of the messages go to phones, each in a send of its own, which on loopback also runs the receiver's side of the kernel and wakes its thread.
 With no cost of our own, the core would so carry about a quarter more than it does. Going further means leaving the socket API, as AF_XDP does, which needs root and suitable drivers on a volunteer's machine.
 
+**Where it ended.** These are `relay-cost --trial 3s` on three seeds. The rates tried are a ladder, so a figure is a rung.
+
+| | To and from servers | Between devices | Wakings | Delivered at five times the load |
+|---|---|---|---|---|
+| 32 cores, at 3305914 | 157,500; 118,100; 157,500 | 87,500; 87,500; 96,300 | 23,600 or more in all | 157%; 161%; 136% |
+| 8 cores, at d9c2446 | 100,700; 101,000; 100,600 | 74,900; **none**; 74,700 | 16,900; 15,200; 22,800 | 101%; none; 102% |
+| coturn 4.6.1 on those 8 cores, in turns with that | 60,000; 75,000; 75,000, and 83,000 at most when overloaded | | | |
+| The same 8 cores before these changes, two runs | 89,900; 82,300 | 60,000; 54,900 | 20,100; 13,500 | 97%; 131% |
+
+So the relay carries 1.3 to 1.7 times what coturn does, and not twice. Coturn had a lighter load: one-way messages to 16 sockets, with no sealing or acknowledgements.
+The run with no rate between devices is how [the budget's livelock](congestion.md#a-collapse-at-twice-the-peak) was found.
+
+**Against the first release,** in turns on 8 cores, at d9c2446. Each cell has three seeds.
+
+| | ae54dc6 | Now |
+|---|---|---|
+| `hammer --fee --duration 10s`, p99 in ms | 123; 123; 123 | 110; 111; 110 |
+| `sizes --chores join --megabytes 300`, MB/s | 243; 238; 237 | 289; 301; 319 |
+| `peak --duration 5s`, 40 clients | 9,794; 8,246; 9,866 | **7,896; 6,040; 7,822** |
+| The same, 256 clients | 15,126; 13,444; 15,101 | **13,463**; 14,533; **14,203** |
+
 **In the whole network** the transport is a small part of a payment's bytes. At a twenty-fifth of full size, before the feed was slowed, servers sent 38 packets for each payment, of which 31 were feeds and pages and 2 acknowledgements. Headers were about a tenth of the bytes.
 
 ## Wrong guesses
