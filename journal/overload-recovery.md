@@ -89,6 +89,7 @@ A relay that is so far behind that it leaves phones' packets unread now also ans
 | All of the above, and the cheaper feed: two phases of each | 406 and 512, 2 s | 330 and 522, 18 s |
 | The same in later runs, with the machine's load average at 100 to 2,000 | | 60 and 0 |
 
-**Ten times still doesn't recover in time there.** The messages to each fellow voter queued by the thousand, for 10 s: their round trip was 1 to 2 s, and their window its least, 16 packets.
+**Ten times didn't recover in time there.** The messages to each fellow voter queued by the thousand, for 10 s: their round trip was 1 to 2 s, and their window its least, 16 packets.
 Part of that round trip was the voter's wait for the socket behind 400 to 1,300 phones, so voters now have a line of their own. The one run with that was among the worst, on a machine that was thrashing, so its gain is not shown.
-A least window of 128 packets kept that queue near 200 messages in one such run. It was not kept, since on a narrow link it would be a second's queue, but it is the next thing to try on separate machines.
+A least window of 128 packets kept that queue near 200 messages in one such run. It was not kept, since on a narrow link it would be a second's queue.
+The window turned out to have stopped growing under a delay that it didn't cause, which afb210e mends. This rig was not run again.
