@@ -52,6 +52,8 @@ These are single runs of `strandlab overload --bottlenecks device --capacity 180
 | The same, with 2 more | 36%, 36% | 99% | 2.0 | Over 6 s |
 | The same, with a third of one | 16%, 8% | 55% | 1.6 | Over 8 s |
 
+We kept 4 more, which on three seeds gave [38 to 48% at both loads](overload-recovery.md#where-it-stands). With the profiler on and the host busy, one run still fell to a tenth.
+
 The second row collapsed through its backlog. It took 2,000 connections a second from a queue of 4,096, so each was 2 s old, and four starts in five went to clients that had left.
 The last shows that leaving refusals to the last moment doesn't pay: some then come too late, and each of those costs a connection.
 

@@ -48,6 +48,6 @@ A temporary build printed the last 40 events of each search that failed. That sh
 | Answers older than 1.5 s were not counted, which is why it said 0 and not 3 | A voter that has answered its latest probe counts |
 
 Our first test on the virtual clock passed on the old code: with 20 ms links, 300 elections are over before any search needs a second round. It fails once Raft is held up for 1.5 s.
-The audit passed with all but the second cure.
+The audit passed with all but the second cure, and again with all four at bc456ef, both on the strands of seed 1.
 
 Reading for more of the kind found one. The network says whether a lane to a peer is empty, and between two busy servers it never is, so a lost probe was never repeated. It now is, if the lane is flowing.

@@ -93,3 +93,34 @@ A relay that is so far behind that it leaves phones' packets unread now also ans
 Part of that round trip was the voter's wait for the socket behind 400 to 1,300 phones, so voters now have a line of their own. The one run with that was among the worst, on a machine that was thrashing, so its gain is not shown.
 A least window of 128 packets kept that queue near 200 messages in one such run. It was not kept, since on a narrow link it would be a second's queue.
 The window turned out to have stopped growing under a delay that it didn't cause, which afb210e mends. This rig was not run again.
+
+## Where it stands
+
+`strandlab overload --bottlenecks NAME --seed N`, with every change above. Seed 141 is at 0a6709a, and 142 and 143 at 2c2d4b5: the four bottlenecks ran side by side, on 8 cores each of one 32-core machine.
+Seeds from 151 are at a473afb, alone on an 8-core machine. No run had an election. Bold is a miss.
+
+| Bottleneck | Seed | Capacity | Goodput at 2 and 10 times | Refused in 500 ms | Recovery | Memory | Quiet strand |
+|---|--:|--:|---|--:|--:|--:|--:|
+| Leader | 141 | 1,660 | **71%**, 79% | 97% | **Over 15 s** | 1.4 | 100% |
+| | 142† | 1,193 | **89%**, 83% | 98% | **9 s** | 1.7 | **51%** |
+| | 143 | 1,049 | 111%, 116% | 97% | 0.5 s | 1.4 | 100% |
+| Relay | 141‡ | 8,232 | 106%, **9%** | **2%** | **5.75 s** | 1.8 | **28%** |
+| | 151 | 6,362 | 95%, **20%** | **12%** | **7.5 s** | 1.5 | **35%** |
+| | 152 | 6,127 | 97%, **25%** | **23%** | **10 s** | 1.4 | **29%** |
+| Relay, `--slowdown 32` | 142†‡ | 2,952 | **78%, 52%** | **94.6%** | **Over 15 s** | 1.3 | 100% |
+| | 143 | 2,101 | 111%, 120% | 97% | 2.75 s | 1.4 | 100% |
+| Link | 141 | 1,416 | 92%, 96% | 99% | 0.75 s | 1.4 | 100% |
+| | 142† | 1,407 | 91%, 95% | 99% | 0.75 s | 1.3 | 100% |
+| | 143 | 1,400 | 92%, 98% | 99% | **Over 15 s** | 1.5 | 100% |
+| Device | 141 | 1,696 | **38%, 48%** | **1%** | **6 s** | 1.3 | 100% |
+| | 142† | 1,597 | **40%, 41%** | **1%** | **6 s** | 1.2 | 100% |
+| | 143 | 1,643 | **48%, 40%** | **1%** | **5.5 s** | 1.3 | 100% |
+
+† The host withheld some processor time. ‡ Our time limit cut the audit off. Every other audit was clean.
+
+- **The relay has outgrown the rig.** It carries eight to eleven times what it did, so ten times that is 180,000 to 250,000 tries a second from one process, and we believe that it is that process which collapses.
+  That is still a real limit: a program that floods an embedded node with goroutines is held back by nothing until it reaches the commit client. The scenario needs its load from several processes, or a slower relay.
+- **The leader does about 1,050 to 1,300 a second in every pulse,** and the search for its capacity gives anything from 1,050 to 1,660. It runs first, on a small ledger, so we think that it finds a rate that the grown ledger can't keep.
+  In the two late recoveries a collection or a stall took one second's p99 to 300 or 400 ms, long after refusals had ended. We didn't find why the quiet strand suffered once.
+- **The link's one miss** has no trace, and its cause is not known.
+- **The device's** is [arithmetic](api-admission.md#a-gate-before-package-http).
