@@ -215,3 +215,18 @@ func TestQueriesSentWithACommitReadTheTransactionsSnapshot(t *testing.T) {
 		t.Errorf("the commit of a read gave %+v, %v; want %v again", reply, err, before)
 	}
 }
+
+// A voter's answer to such a read could be newer than the copy.
+func TestAReadThatAFetchOvertakesIsAnsweredByTheCopy(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		must(0, device.DropCopy(b.Context()))
+		time.AfterFunc(time.Millisecond, func() { must(0, device.FetchCopy()) })
+		first := must(device.Query(b.Context(), strandline.SQL("SELECT n FROM flag")))
+		if first.Remote {
+			b.Fatal("a voter answered")
+		}
+		if next := must(device.Query(b.Context(), strandline.SQL("SELECT n FROM flag"), strandline.Stale())); next.Position < first.Position {
+			b.Errorf("position %d followed %d", next.Position, first.Position)
+		}
+	})
+}

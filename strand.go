@@ -93,7 +93,10 @@ func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option
 
 func (s *Strand) read(ctx context.Context, statements []Statement, o options) (Reply, error) {
 	if o.remote || !o.stale && s.strand().KeepsNoCopy() {
-		return s.readRemotely(ctx, statements)
+		// A copy that was begun meanwhile may be older than this answer, and the next read of it would go back.
+		if reply, err := s.readRemotely(ctx, statements); o.remote || s.strand().KeepsNoCopy() {
+			return reply, err
+		}
 	}
 	var results []*Result
 	stamp, err := s.View(ctx, func(tx *Tx) (err error) {
