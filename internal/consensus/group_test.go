@@ -28,6 +28,8 @@ type member struct {
 	heard  sync.Map // times, by device
 	// behind says that the group has halted in order to copy pages.
 	behind atomic.Bool
+	// blocked says that messages reach the node, but not the group.
+	blocked atomic.Bool
 }
 
 // memoryLog starts after entry 1.
@@ -143,8 +145,9 @@ func (m *member) Post(out Message) {
 		if other.device == to {
 			m.sent.Add(1)
 			time.AfterFunc(time.Millisecond+time.Duration(m.queue.Load()), func() {
-				other.hear(m.device)
-				other.group.Receive(m.device, p)
+				if other.hear(m.device); !other.blocked.Load() {
+					other.group.Receive(m.device, p)
+				}
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -29,6 +30,8 @@ type leadership struct {
 	// heir is the voter that was last asked to take over, at handedOver.
 	heir       uint64
 	handedOver time.Time
+	// heirless is since when a leader whose disk doesn't answer has found nobody to ask.
+	heirless time.Time
 	// rival is a voter that has been much better connected than this leader since rivalSince.
 	rival      uint64
 	rivalSince time.Time
@@ -113,7 +116,9 @@ func (g *Group) lookAsLeader() {
 		g.stepDown()
 		return
 	}
-	g.checkFitness()
+	if g.checkFitness(); !g.isLeader() {
+		return
+	}
 	g.maybeBeginTenure()
 	g.arrangeSeats()
 	g.callMembers()
@@ -255,12 +260,18 @@ func (g *Group) checkFitness() {
 	}
 	hung := !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline)
 	stuck := g.applying.lasted(g.Applied, g.commit) > missedQuestions*overdue
-	if hung || stuck || g.abandoned > 1 || g.Host.DiskFull() {
-		if g.handOver() {
+	heirless := g.heirless
+	if g.heirless = (time.Time{}); hung || stuck || g.abandoned > 1 || g.Host.DiskFull() {
+		switch {
+		case g.handOver():
 			g.abandoned = 0
-		} else {
-			g.lookIn(overdue / 4)
+		case !heirless.IsZero() && time.Since(heirless) >= 2*overdue:
+			// The disk may be holding up the members' answers too, and they would keep a leader that goes on calling them.
+			g.stepDown()
+		case hung || stuck:
+			g.heirless = cmp.Or(heirless, time.Now())
 		}
+		g.lookIn(overdue / 4)
 	}
 	if !g.appendDeadline.IsZero() || g.Applied < g.commit {
 		g.lookIn(beat)

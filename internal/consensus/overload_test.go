@@ -151,3 +151,19 @@ func TestALeaderThatIsHeardOnlyNowAndThenHoldsNoElectionUp(t *testing.T) {
 		})
 	}
 }
+
+// A hung disk can also block the strand's inbox. The leader then hears no heir, while its heartbeats keep its followers.
+func TestALeaderWithAHungDiskThatHearsNoHeirStepsDown(t *testing.T) {
+	runTrio(t, func(t *testing.T, c *trio) {
+		leader := c.members[0]
+		leader.hung.Store(true)
+		leader.blocked.Store(true)
+		if _, err := leader.group.Propose(leader.tenure(), []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+		c.pass(hungAfter+4*overdue, c.wakeAll, c.members...)
+		if now := c.leader(); now == nil || now == leader {
+			t.Error("nobody has taken over")
+		}
+	})
+}
