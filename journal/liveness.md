@@ -63,7 +63,7 @@ A lost message is now sent again after a second if its receiver is otherwise hea
 
 Testing it turned up a fault of another kind. A voter that is rolled back unseen can vote twice in a term, and then two logs agree in every index and term but not in content. Raft can't see that, so each append now names the leader's checksum.
 
-## Three faults that new seeds found
+## Four faults that new seeds found
 
 Each was one seed in a thousand or so of `strandlab sim`, and now has a test that failed before its fix.
 
@@ -72,3 +72,4 @@ Each was one seed in a thousand or so of `strandlab sim`, and now has a test tha
 | No election for 19 s, with three of four voters healthy | A former leader could send but not hear. It was judged dead between its pings, which restarted each follower's count of unanswered questions, so some follower was always waiting for it | The count stands through such gaps |
 | Payments were refused for a full disk while the others had room | A resting leader looks at its disk only when a probe wakes it, and a device that has just heard from it sends none | A refusal wakes it. The first payments may still be refused, until the handover a quarter of a second later |
 | An idle strand never fell silent | A leader that was removed while cut off kept calling a member, which ignores a device with no seat | After five idle minutes of that, it probes the other voters |
+| A leader with a hung disk kept the lead | No answer reached its group, as when the strand's inbox waits for the disk. So it saw no heir, and its calls kept the followers loyal. We did not find what the inbox was waiting in | With a hung disk and no heir for 2 s, it steps down |
