@@ -104,14 +104,17 @@ Seeds from 151 are at a473afb, alone on an 8-core machine. No run had an electio
 | Leader | 141 | 1,660 | **71%**, 79% | 97% | **Over 15 s** | 1.4 | 100% |
 | | 142† | 1,193 | **89%**, 83% | 98% | **9 s** | 1.7 | **51%** |
 | | 143 | 1,049 | 111%, 116% | 97% | 0.5 s | 1.4 | 100% |
+| | 151 | 1,151 | **59%**, 75% | **94%** | **7.25 s** | 1.5 | **16%** |
 | Relay | 141‡ | 8,232 | 106%, **9%** | **2%** | **5.75 s** | 1.8 | **28%** |
 | | 151 | 6,362 | 95%, **20%** | **12%** | **7.5 s** | 1.5 | **35%** |
 | | 152 | 6,127 | 97%, **25%** | **23%** | **10 s** | 1.4 | **29%** |
+| | 153 | 8,036 | 93%, **13%** | **7%** | **7.75 s** | 1.2 | **31%** |
 | Relay, `--slowdown 32` | 142†‡ | 2,952 | **78%, 52%** | **94.6%** | **Over 15 s** | 1.3 | 100% |
 | | 143 | 2,101 | 111%, 120% | 97% | 2.75 s | 1.4 | 100% |
 | Link | 141 | 1,416 | 92%, 96% | 99% | 0.75 s | 1.4 | 100% |
 | | 142† | 1,407 | 91%, 95% | 99% | 0.75 s | 1.3 | 100% |
 | | 143 | 1,400 | 92%, 98% | 99% | **Over 15 s** | 1.5 | 100% |
+| | 151 | 1,395 | 92%, 97% | 99% | 0.75 s | 1.5 | 100% |
 | Device | 141 | 1,696 | **38%, 48%** | **1%** | **6 s** | 1.3 | 100% |
 | | 142† | 1,597 | **40%, 41%** | **1%** | **6 s** | 1.2 | 100% |
 | | 143 | 1,643 | **48%, 40%** | **1%** | **5.5 s** | 1.3 | 100% |
@@ -120,7 +123,9 @@ Seeds from 151 are at a473afb, alone on an 8-core machine. No run had an electio
 
 - **The relay has outgrown the rig.** It carries eight to eleven times what it did, so ten times that is 180,000 to 250,000 tries a second from one process, and we believe that it is that process which collapses.
   That is still a real limit: a program that floods an embedded node with goroutines is held back by nothing until it reaches the commit client. The scenario needs its load from several processes, or a slower relay.
-- **The leader does about 1,050 to 1,300 a second in every pulse,** and the search for its capacity gives anything from 1,050 to 1,660. It runs first, on a small ledger, so we think that it finds a rate that the grown ledger can't keep.
-  In the two late recoveries a collection or a stall took one second's p99 to 300 or 400 ms, long after refusals had ended. We didn't find why the quiet strand suffered once.
+- **The leader does from 700 to 1,300 a second in a pulse,** and the search for its capacity gives anything from 1,050 to 1,660. It runs first, on a small ledger, so we think that it finds a rate that the grown ledger can't keep.
+  In the late recoveries single seconds had a p99 of 300 to 400 ms, long after refusals had ended.
+- **The quiet strand starved at the leader in two runs of four, and we don't know why.** In seed 151 it did so through the whole first pulse, and not at all in the second. Five runs up to bc456ef had 98 to 100%, so it may be new.
+  We would look first at its wait for a core, which is charged by the wall clock, and at its Raft messages, which share one session with the busy strand's.
 - **The link's one miss** has no trace, and its cause is not known.
 - **The device's** is [arithmetic](api-admission.md#a-gate-before-package-http).
