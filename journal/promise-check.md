@@ -100,10 +100,70 @@ No wrong answer came of it, but two processes with one seat can vote twice. The 
 
 On six real machines at 3b5563d, with 26 power cuts, partitions and pauses, 303,196 requests showed no violation.
 
-Three runs of 30 minutes followed, at 3b5563d. None lost a commit or gave wrong data, but two had one violation each, and both are open.
+Three runs of 30 minutes followed, at 3b5563d. None lost a commit or gave wrong data, but two had one violation each. Both have since been fixed: see [invitations](invitations.md#commands-that-are-interrupted) and [remote transactions](remote-transactions.md#a-read-that-conflicted).
 
 | Seed | Requests | Faults | Violation |
 |---|--:|--:|---|
 | 90210 | 2,924,916 | 570 | `converges`: adding a host failed for 90 s, with "the name "host-…" is taken in this strand". Our guess is a repeat of an attempt that had partly committed |
 | 90211 | 2,577,675 | 547 | None |
 | 90212 | 2,976,372 | 573 | `answered`: a phone's fresh read failed with `conflict`, which no fault explains |
+
+## With the later faults
+
+These ran on two machines of 8 cores, two to four at a time on each, at load averages of 20 to 80. The product changed all the while. A `+` means that the rig was ahead of that commit.
+A run stops early when something fails to mend. *Aimed* runs had only a few kinds of fault, through `--only`.
+
+| Commit | Seed and flags | Minutes | Requests | Faults | Violations |
+|---|---|--:|--:|--:|---|
+| 01a2edf | 41001, `--rate 2000` | 18 of 30 | 1,188,158 | 323 | The host's name was taken, as in 90210 |
+| 01a2edf | 41002, `--relayed --profile mobile --rate 800` | 30 | 715,124 | 428 | None |
+| 01a2edf | 41003, `--relayed --storage 5 --profile broadband --rate 1500` | 30 | 1,019,971 | 442 | None |
+| 89be290+ | 41011, aimed at `restore` and `evict` | 1.5 | 34,931 | 3 | A |
+| 89be290+ | 41012, aimed at `ex-admin`, bans and caps | 1.5 | 42,759 | 9 | None |
+| 89be290+ | 41013, aimed at quotas and successors | 1.5 | 30,768 | 2 | None |
+| 89be290+ | 41014, `--rate 1000 --relayed --skip evict` | 30 | 1,081,391 | 626 | None |
+| a6fac8f+ | 41015, aimed at `recover-with-key`, `evict` and others | 2 | 57,501 | 15 | A |
+| a6fac8f+ | 41016, the same without `evict` | 2.5 | 47,747 | 55 | B |
+| 818860f+ | 41021, `--rate 1500 --skip evict` | 30 | 1,674,279 | 645 | B |
+| 3afb8be+ | 41022, aimed at clones and rollbacks | 3 | 83,942 | 50 | None |
+| 33bbd39+ | 41023, aimed at results, disks and `evict` | 4 | 97,606 | 79 | B |
+| bf18d9a+ | 41024, `--rate 1000 --relayed --profile broadband` | 9 of 30 | 306,277 | 207 | C |
+| bf18d9a+ | 41025, `--rate 1200 --storage 5` | 7 of 30 | 358,245 | 183 | C |
+| 82d8192+ | 41026, aimed at touched and emptied disks | 3 | 62,641 | 78 | None |
+| ccca0d0+ | 1, as in CI | 1 | 70,446 | 36 | None |
+| 0bd280f | 42001, `--network` over both machines, with two voters killed once | 2 | 149,904 | | None |
+| 0bd280f+ | 41027, `--rate 1200 --storage 5 --relayed` | 6 of 30 | | | B, D, and the rig's own: it didn't expect the founder to stop voting beside three hosts |
+| 0bd280f+ | 41028, `--rate 800 --relayed --profile mobile --skip evict` | 30 | 683,097 | 631 | D, E |
+| e79357a+ | 41029, aimed at large writes | 5 | 144,020 | 155 | None |
+| 592b76b+ | 41030, `--rate 1500` | 30 | 1,759,110 | 583 | B, D, F |
+| 592b76b+ | 41031, as 41027 | 0.5 | | | Void: stopped, to take the rig's fix |
+| af6cc88+ | 41032, as 41027 | 26 of 30 | 1,374,174 | 475 | B, F, G, H |
+| af6cc88+ | 41033, aimed at phones and surges, on the mobile profile | 6 | 108,335 | 153 | None |
+| 10ced23 | 41034, aimed at clones, recoveries and hosts | 12 | 403,960 | 257 | None |
+LATER
+| | Breach | Cause | State |
+|---|---|---|---|
+| A | `converges`: a host that had evicted a strand unheard was "added" again, and never got it | `hosts add` didn't ask a host that still had a seat | Fixed |
+| B | `converges`, in `calm`: a read blamed a slow disk | Its caller's own deadline had ended the wait | Fixed |
+| C | `converges`: a removed device that joined again stayed removed | A read sent before the join was answered after it, and believed | Fixed |
+| D | `stale_works`: the original of a cloned disk refused stale reads | Giving way to its clone counted as being restored | Fixed |
+| E | `snapshot`: **`recover` lost seven positions that had been read,** though a running voter had stored them | Inferred from the logs: a clone had just held that voter's places at the relays, and the survey asks only once | STATE_E |
+| F | `converges`: copies of 120 to 140 MB took over 90 s on loopback links | On a short path, waiting for a core was taken for a queue | Fixed |
+| G | `monotonic`: a read on a new copy was one position behind a fresh read made with no copy | The copy needn't reach what a voter has shown the device | STATE_G |
+| H | `answered`: a fresh read waited over 30 s | The device was two recoveries behind, and checked each in turn | STATE_H |
+
+A, C, D and E needed the new faults, and B the new check. F showed only after 25 minutes, when the strand had grown.
+
+| Commit | Simulated seeds | Failed | Cause |
+|---|---|---|---|
+| a6fac8f | 400 from 600,001 | None | |
+| b779301 | 1,500 from 601,001 | 2 | A deaf former leader held off every election. A resting leader with a full disk kept the lead. Both fixed |
+| 78b7ad4 | 1,200 from 603,001 | 4 | Three: a read error left a doubt unrecorded, so it got no verdict. One: a leader that was removed while cut off called its laggard for ever. Both fixed |
+| 82d8192 | 1,000 from 605,001 | 7 | The same two |
+| e79357a | 1,000 from 607,001 | 2 | Results were lost to a read error, now fixed, and to a leader that had copied pages, now a stated limit |
+| 4347013, dd86322, 10ced23 | 900 each from 609,001, 611,001 and 613,001 | None | |
+
+CI plays 320 seeds, so it would have missed most of these.
+
+Two checks changed, and a second reader judged each. The one for lost results was first narrowed to keyed writes, which that reader refused, since it hid the read error too. It now excuses a loss only while a voter may have copied pages.
+The canary became eight small writes when large ones began to lie sealed in the log: the control in `TestRemovalOutlastsCompactionAndNewVoters` had started to fail, about one time in eight.
