@@ -132,7 +132,7 @@ A run stops early when something fails to mend. *Aimed* runs had only a few kind
 | 82d8192+ | 41026, aimed at touched and emptied disks | 3 | 62,641 | 78 | None |
 | ccca0d0+ | 1, as in CI | 1 | 70,446 | 36 | None |
 | 0bd280f | 42001, `--network` over both machines, with two voters killed once | 2 | 149,904 | | None |
-| 0bd280f+ | 41027, `--rate 1200 --storage 5 --relayed` | 6 of 30 | | | B, D, and the rig's own: it didn't expect the founder to stop voting beside three hosts |
+| 0bd280f+ | 41027, `--rate 1200 --storage 5 --relayed` | 6 of 30 | 410,448 | 176 | B, D, and the rig's own: it didn't expect the founder to stop voting beside three hosts |
 | 0bd280f+ | 41028, `--rate 800 --relayed --profile mobile --skip evict` | 30 | 683,097 | 631 | D, E |
 | e79357a+ | 41029, aimed at large writes | 5 | 144,020 | 155 | None |
 | 592b76b+ | 41030, `--rate 1500` | 30 | 1,759,110 | 583 | B, D, F |
@@ -140,19 +140,30 @@ A run stops early when something fails to mend. *Aimed* runs had only a few kind
 | af6cc88+ | 41032, as 41027 | 26 of 30 | 1,374,174 | 475 | B, F, G, H |
 | af6cc88+ | 41033, aimed at phones and surges, on the mobile profile | 6 | 108,335 | 153 | None |
 | 10ced23 | 41034, aimed at clones, recoveries and hosts | 12 | 403,960 | 257 | None |
-LATER
+| 10ced23 | 41035, `--rate 1200 --relayed --profile broadband` | 16 | 544,598 | 347 | None |
+| 2c2d4b5 | 41036, as 41027 | 6 | | | Void: stopped for a newer commit |
+| a473afb | 43001, `--rate 1500` | 11 of 30 | 695,457 | 318 | J, K |
+| a473afb | 43002, `--rate 800 --relayed --profile mobile` | 3 of 30 | 168,133 | 143 | I |
+| 314fcdc | 43004, as 43002 | 5 | | | Void: stopped for the fix of I |
+
+Four runs of 30 minutes had not ended when this was written: 43003 (as 41027) at a473afb, and 43005 (as 43002), 43006 (as 43001) and 43007 (`--rate 1000 --relayed --profile broadband`) at 00c3875.
+**No run of 30 minutes with all of the faults has yet been clean.**
+
 | | Breach | Cause | State |
 |---|---|---|---|
 | A | `converges`: a host that had evicted a strand unheard was "added" again, and never got it | `hosts add` didn't ask a host that still had a seat | Fixed |
 | B | `converges`, in `calm`: a read blamed a slow disk | Its caller's own deadline had ended the wait | Fixed |
 | C | `converges`: a removed device that joined again stayed removed | A read sent before the join was answered after it, and believed | Fixed |
 | D | `stale_works`: the original of a cloned disk refused stale reads | Giving way to its clone counted as being restored | Fixed |
-| E | `snapshot`: **`recover` lost seven positions that had been read,** though a running voter had stored them | Inferred from the logs: a clone had just held that voter's places at the relays, and the survey asks only once | STATE_E |
+| E | `snapshot`: **`recover` lost seven positions that had been read,** though a running voter had stored them | Inferred from the logs: a clone had just held that voter's places at the relays, and the survey asks only once | It now asks for 15 s, and names the voters that it never heard. One that is out of reach for longer is a stated limit |
 | F | `converges`: copies of 120 to 140 MB took over 90 s on loopback links | On a short path, waiting for a core was taken for a queue | Fixed |
-| G | `monotonic`: a read on a new copy was one position behind a fresh read made with no copy | The copy needn't reach what a voter has shown the device | STATE_G |
-| H | `answered`: a fresh read waited over 30 s | The device was two recoveries behind, and checked each in turn | STATE_H |
+| G | `monotonic`: a read on a new copy was one position behind a fresh read made with no copy | The copy needn't reach what a voter has shown the device | Fixed |
+| H | `answered`: a fresh read waited over 30 s | The device was two recoveries behind, and checked each in turn | Fixed |
+| I | `converges`: a device with only TCP was cut off for good after both relays restarted | Its sessions' probes took every retry, so it never sent the ping that dials again | Fixed |
+| J | `converges`: a former voter took 90.5 s to accept a recovery | It must run for 12 s to do so, and was killed, paused or cut off eight times meanwhile | **Open.** It mended by itself. Either the check should outlast a restart, or the fault asks too much |
+| K | `serializable`: a queued write was rejected for a balance that the true history never had | Inferred: a former admin's history judged it. A device that goes back sends its commits again, but not its rejections | **Open.** Either those should be sent again too, or the manual should say that they aren't |
 
-A, C, D and E needed the new faults, and B the new check. F showed only after 25 minutes, when the strand had grown.
+A, C, D, E, J and K needed the new faults, I a node with only TCP, and B the new check. F showed only after 25 minutes, when the strand had grown.
 
 | Commit | Simulated seeds | Failed | Cause |
 |---|---|---|---|
@@ -162,8 +173,10 @@ A, C, D and E needed the new faults, and B the new check. F showed only after 25
 | 82d8192 | 1,000 from 605,001 | 7 | The same two |
 | e79357a | 1,000 from 607,001 | 2 | Results were lost to a read error, now fixed, and to a leader that had copied pages, now a stated limit |
 | 4347013, dd86322, 10ced23 | 900 each from 609,001, 611,001 and 613,001 | None | |
+| a473afb | 600 from 700,001 | None | |
+| 7263c08 | 300 from 701,001 | None | |
 
-CI plays 320 seeds, so it would have missed most of these.
+CI plays 320 seeds, so it would have missed most of these. At a473afb its seed 230 failed, on an election that never came.
 
 Two checks changed, and a second reader judged each. The one for lost results was first narrowed to keyed writes, which that reader refused, since it hid the read error too. It now excuses a loss only while a voter may have copied pages.
 The canary became eight small writes when large ones began to lie sealed in the log: the control in `TestRemovalOutlastsCompactionAndNewVoters` had started to fail, about one time in eight.
