@@ -104,7 +104,7 @@ A trace of `hammer --fee --shape guarded` on 32 quiet cores gave these medians, 
 | Go | | | 0.7 | 107.2 | 108.3 | 116.5 |
 | The default URL | 62.4 | 0 | 0.8 | 108.5 | 174.1 | 185.2 |
 
-Of the commit's 7 ms over its floor, 2 to 3 are the wait for the batch to be cut and 2 to 3 the quorum's hand-offs. Through Go, 22 of 4,758 payments took over 120 ms, and all of them were a no that turned into a yes.
+Of the commit's 7 ms over its floor, 2 to 3 are the wait for the batch to be cut and 2 to 3 the quorum's hand-offs. Through Go, 22 of 4,758 payments took over 120 ms, and all of them had a guard that flipped, nearly always from no to yes.
 The sync before showing is too small to be worth a weaker promise. So both targets hold if under 0.5% of payments meet a stall of the machine.
 That is a thin margin. The same runs gave 134 and 218 ms just after a build, with its files still to be written back, and more when the host withheld processor time or another run shared the disk.
 
