@@ -33,3 +33,12 @@ The mobile tail is a lost handshake packet, which quic-go sends again after 200 
 
 **Calling the sleeping was the expensive case.** In a large run a quarter of a server's processor time went on devices that had gone offline: about 25 calls for one message, each with a new handshake.
 Since dbcf002 the first round asks three relays, later ones ask one, and a flight that a relay turned down is used again. That is about seven calls and one handshake.
+
+## On the present transport
+
+`strandlab cold` on 8 cores, as the p99 in ms of three seeds. The mobile runs had `--behind 20 --phones 10`, and the others `--phones 40`. [Echoes](lossy-links.md) took the mobile figures from 457 and 512.
+
+| | Commit and seeds | Asleep | Voters at rest for 2 minutes | Far behind, the worst interface | The slowest join |
+|---|---|---|---|---|---|
+| Broadband | `4274e74`, 1521–1523 | 176, 176, 176 | 177, 178, 176 | 253, 262, 272 | 811, 827, 374 |
+| Mobile | `39e21b5`, 1511–1513 | 297, 305, 321 | 296, 298, 296 | 424, 431, 432 | 1,056, 754, 1,347 |

@@ -170,3 +170,15 @@ Weighed and not built:
 
 We also looked for a way of running a transaction that could go. Both kinds of line now share one rule for where a transaction joins. `Optimistic()` differs from `Chained()` only in its free rollback and committed reads, which are released promises.
 Without speculation row ids fall to 9 a second, and without sessions on voters a far-behind phone can't pay.
+
+### Results
+
+Not lingering at first applied to short chains too. That cost `payer` on the default URL about a tenth with 8 devices (40 to 45 a second on the virtual clock, against 43 to 50), and made its test fail now and then. It now applies only to long chains.
+The `payer` figures below are from before that.
+
+| `hammer` | Machine | Commit and seeds | Commits a second | Target |
+|---|---|---|---|---|
+| `rowid`, `/optimistic/`, 15 s | 16 of 32 cores | `f649b52`, 1511–1513 | 291, 307, 294. The worst share was **0.47**, 0.69, 0.61 | 280; 0.5 |
+| `both`, the same | | | **263, 281, 278** | 300 |
+| `payer`, the default URL | 8 cores, saturated in bursts | `4274e74`, 1521–1523 | **192**, 204, 208. One run on 32 quiet cores, at `bf18d9a`, gave 244 | 200 |
+| `rowid`, the same | | | **182, 193**, 210. We got no run on 32 quiet cores | 200 |

@@ -109,3 +109,7 @@ The sync before showing is too small to be worth a weaker promise. So both targe
 That is a thin margin. The same runs gave 134 and 218 ms just after a build, with its files still to be written back, and more when the host withheld processor time or another run shared the disk.
 
 On the mobile profile, with [echoes](lossy-links.md), the default URL had a p99 of 425 ms in one such run. Nearly all of its tail is a lost packet of the feed, which holds a tenth of payments up by 60 to 125 ms.
+
+No three seeds met the broadband targets. At `f649b52`, with seeds 1511 to 1513, Go's p99 was 151, 165 and 151 ms, and the default URL's 368, 232 and 183. The host withheld 5 to 25 s of processor time in five of those runs.
+The third Go run lost only 0.6 s, and we don't know why it missed: the virtual clock still gave 110 ms. Side by side on a quieter host the two gave 143 to 172 and 210 to 274.
+On the mobile profile Go had 281, 283 and 298 ms, on 8 cores at `4274e74` with seeds 1521 to 1523. The default URL had 460 in one run that lost 55 s.

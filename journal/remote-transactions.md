@@ -91,3 +91,8 @@ Its reply must say whether it succeeded, and on the default URL that may rest on
 | Run it on the old replica | The same, whenever the balance has changed |
 | Send the pages that the query read along with its answer | The insert needs leaves of three indexes that nobody can foresee |
 | Send the first query with the probe | It saves 70 ms once, which leaves 355, and every woken phone would have the leader run SQL |
+
+## A position that went back after fetching a copy
+
+A fault run had a fresh read run on a voter at 42044, while `FetchCopy` fixed the copy's floor at 42043. The next stale read went back by one. A floor raised by each such read could have left the new copy unreadable in an outage.
+So a read that finds, once it is answered, that a copy has been asked for now reads that copy. A transaction that is already open on a voter is not covered, and is stamped remote.

@@ -224,7 +224,7 @@ func (g *Gate[T]) linger(admitted int) time.Duration {
 	switch away := max(time.Until(g.retriesDue), 0); {
 	case g.turn && len(g.waiting) == 0 && admitted <= shortChain*growth:
 		return min(away+lingerTime, maxBuildTime)
-	case away > 0 && admitted > 0:
+	case away > 0 && admitted > shortChain*growth:
 		return 0
 	default:
 		return lingerTime
