@@ -102,3 +102,16 @@ Every flush spans all strands' logs, so an entry is written many times. With 2,5
 | All three | 36 | 6,400 |
 
 That is 5% of a payment, and the best would save 3%. None was kept. Larger blocks lose more of an outbox to one bad sector, and a later compaction leaves trimmed entries on a phone's disk for longer.
+
+## Where it ended
+
+01a2edf against a473afb, which also has that round's changes to the feed and the network. Every audit was clean.
+
+| Servers' ms for a payment | Seeds | Before | After |
+|---|---|---|---|
+| Cold payments, side by side | 721 to 723 | 7.36, 7.62, 7.23 | 6.30, 6.68, 6.23 |
+| The mix, in turns, with `--phases steady --phase 20s` | 711 to 713 | 6.19, 5.48‡, 5.95 | 5.83, 5.60, 5.54 |
+
+‡ That run answered only 93%.
+
+The machine was slower at that hour: twenty minutes earlier, 3c86b70 had cost 4.6 to 6.1 ms for a cold payment, also 12 to 15% less than 01a2edf beside it.
