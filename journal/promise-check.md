@@ -145,8 +145,9 @@ A run stops early when something fails to mend. *Aimed* runs had only a few kind
 | a473afb | 43001, `--rate 1500` | 11 of 30 | 695,457 | 318 | J, K |
 | a473afb | 43002, `--rate 800 --relayed --profile mobile` | 3 of 30 | 168,133 | 143 | I |
 | 314fcdc | 43004, as 43002 | 5 | | | Void: stopped for the fix of I |
+| 00c3875 | 43005, 43006 and 43007 | 5 | | | Void: stopped for the last fixes |
 
-Four runs of 30 minutes had not ended when this was written: 43003 (as 41027) at a473afb, and 43005 (as 43002), 43006 (as 43001) and 43007 (`--rate 1000 --relayed --profile broadband`) at 00c3875.
+Four runs of 30 minutes had not ended when this was written: 43003 (as 41027) at a473afb, and 44001 (as 43001), 44002 (as 43002) and 44003 (`--rate 1000 --relayed --profile broadband`) at 5dca554.
 **No run of 30 minutes with all of the faults has yet been clean.**
 
 | | Breach | Cause | State |
@@ -174,9 +175,9 @@ A, C, D, E, J and K needed the new faults, I a node with only TCP, and B the new
 | e79357a | 1,000 from 607,001 | 2 | Results were lost to a read error, now fixed, and to a leader that had copied pages, now a stated limit |
 | 4347013, dd86322, 10ced23 | 900 each from 609,001, 611,001 and 613,001 | None | |
 | a473afb | 600 from 700,001 | None | |
-| 7263c08 | 300 from 701,001 | None | |
+| 7263c08, 5dca554 | 300 each from 701,001 and 702,001 | None | |
 
-CI plays 320 seeds, so it would have missed most of these. At a473afb its seed 230 failed, on an election that never came.
+CI plays 320 seeds, so it would have missed most of these. At a473afb its seed 230 failed, where a leader with a hung disk found no heir. That is fixed.
 
 Two checks changed, and a second reader judged each. The one for lost results was first narrowed to keyed writes, which that reader refused, since it hid the read error too. It now excuses a loss only while a voter may have copied pages.
 The canary became eight small writes when large ones began to lie sealed in the log: the control in `TestRemovalOutlastsCompactionAndNewVoters` had started to fail, about one time in eight.
