@@ -83,6 +83,10 @@ The run with no rate between devices is how [the budget's livelock](congestion.m
 | `sizes --chores join --megabytes 300`, MB/s | 243; 238; 237 | 289; 301; 319 |
 | `peak --duration 5s`, 40 clients | 9,794; 8,246; 9,866 | **7,896; 6,040; 7,822** |
 | The same, 256 clients | 15,126; 13,444; 15,101 | **13,463**; 14,533; **14,203** |
+| 40 clients again, at 00c3875, with the new one first | 11,412; 9,458; 12,038 | 11,554; 9,461; **9,450** |
+
+We took the gap in `peak` for a regression, and a search of the commits seemed to find it twice: 4012281 gave 6,900 and 7,200. In another order the same program gave 12,100 twice.
+So this machine swings by more than the gap, and `peak` is not shown to be either worse or level.
 
 **In the whole network** the transport is a small part of a payment's bytes. At a twenty-fifth of full size, before the feed was slowed, servers sent 38 packets for each payment, of which 31 were feeds and pages and 2 acknowledgements. Headers were about a tenth of the bytes.
 
