@@ -31,8 +31,8 @@ func TestGuard(t *testing.T) {
 	}
 }
 
+// It runs alone, since a process that another test is starting holds the server's sockets open for a moment.
 func TestRestart(t *testing.T) {
-	t.Parallel()
 	d, ctx := startBank(t), t.Context()
 	token := d.Token()
 	if mode := must(os.Stat(filepath.Join(d.dir, jsonapi.TokenFile))).Mode(); runtime.GOOS != "windows" && mode != 0o600 {
