@@ -41,3 +41,21 @@ Three runs of each commit in turns, on 32 cores, with a new seed for each pair.
 The first pair had a quiet host, and 16 cores for each `hammer`. PostgreSQL made 1,360 to 1,373 interactive commits a second beside it.
 The second had 8 cores for each, and a host that withheld up to 198 s of processor time in a run. Its quiet runs are ae54dc6's first and 276196c's second.
 So one strand is about as fast as at ae54dc6, and a guarded payment on few cores may be a tenth slower.
+
+## With shared leaps and the split strand
+
+Three runs of each in turns, on 32 cores, with seeds 8101 to 8103.
+
+| | Baseline | a5117c4 |
+|---|---|---|
+| Guarded p99, ms | 252, 249, 251 | 118, 117, 114 |
+| `peak`, 40 clients | 10,374, 9,800, 10,805 | 10,074, 9,927, 10,011 |
+| 256 clients | 17,185, 14,780, 15,070 | 17,110, 16,876, 15,166 |
+| Interactive, 40 clients | 1,133, 1,035, 1,079 | 3,187, 2,627, 2,996 |
+| PostgreSQL 15 beside that | | 1,288, 1,475, 1,188 |
+| Guarded p99 on the default URL: broadband; mobile | | 198, 189, 190; 440, 431, 446 |
+| `/optimistic/`: `both`; `rowid` | | 269, 275, 274; 278, 291, 306 |
+| The default URL: `payer`; `rowid` | | 250, 244, 242; 267, 261, 264 |
+
+So one-shot payments are no quicker than at the baseline. Against ae54dc6, `peak` with 40 clients lost three pairs of three on one 8-core machine, by a fifth, and won four of six on another run there,
+in which the host's withheld time decided most pairs: 5,245, 5,325, 6,101, 11,146, 9,195 and 8,554, against 2,566, 7,081, 4,435, 6,590, 7,999 and 8,804. That comparison is not settled.
