@@ -147,8 +147,20 @@ A run stops early when something fails to mend. *Aimed* runs had only a few kind
 | 314fcdc | 43004, as 43002 | 5 | | | Void: stopped for the fix of I |
 | 00c3875 | 43005, 43006 and 43007 | 5 | | | Void: stopped for the last fixes |
 
-Four runs of 30 minutes had not ended when this was written: 43003 (as 41027) at a473afb, and 44001 (as 43001), 44002 (as 43002) and 44003 (`--rate 1000 --relayed --profile broadband`) at 5dca554.
-**No run of 30 minutes with all of the faults has yet been clean.**
+The last runs had all of the faults, and were to last 30 minutes. **Two of eight were clean.** A seed that appears twice had other flags.
+
+| Commit | Seed and flags | Requests | Faults | Breaches |
+|---|---|--:|--:|---|
+| a473afb | 43003, as 41027 | 1,233,864 | 527 | L |
+| 5dca554 | 44001, as 43001 | 1,855,017 | 809 | None |
+| 5dca554 | 44002, as 43002 | 734,070 | 624 | None |
+| 5dca554 | 44003, `--rate 1000 --relayed --profile broadband` | 700,153 | 571 | K, M |
+| e607119 | 44001 | 2,526,435 | 796 | O, 76 times |
+| e607119 | 44002, `--relayed --profile broadband` | 1,597,548 | 709 | K |
+| e607119 | 44003, `--relayed --profile mobile` | 1,036,262 | 546 | M, N |
+| e607119 | 44004, `--storage 5` | 2,800,319 | 770 | O, 1,407 times |
+
+On six real machines at e607119, with 20 power cuts of a machine, 5 partitions and 2 pauses, 390,285 requests showed no violation. In the seven runs that timed them, failovers took 768 to 805 ms.
 
 | | Breach | Cause | State |
 |---|---|---|---|
@@ -162,7 +174,11 @@ Four runs of 30 minutes had not ended when this was written: 43003 (as 41027) at
 | H | `answered`: a fresh read waited over 30 s | The device was two recoveries behind, and checked each in turn | Fixed |
 | I | `converges`: a device with only TCP was cut off for good after both relays restarted | Its sessions' probes took every retry, so it never sent the ping that dials again | Fixed |
 | J | `converges`: a former voter took 90.5 s to accept a recovery | It must run for 12 s to do so, and was killed, paused or cut off eight times meanwhile | **Open.** It mended by itself. Either the check should outlast a restart, or the fault asks too much |
-| K | `serializable`: a queued write was rejected for a balance that the true history never had | Inferred: a former admin's history judged it. A device that goes back sends its commits again, but not its rejections | **Open.** Either those should be sent again too, or the manual should say that they aren't |
+| K | `serializable`: a queued write was rejected for a balance that the true history never had | Inferred: a former admin's history judged it. A device that goes back sends its commits again, but not its rejections | **Open.** The manual now says that such a rejection stands, since a payer may have acted on it. The check still counts it. That the two later cases have this cause is inferred from their form |
+| L | `converges`: a storage device stayed `catching_up` for over four minutes, with no copy running | Not found. It had only TCP, as in I, and had been emptied, restored and cloned within 30 s | **Open** |
+| M | `converges`: after `recover-with-key`, a storage device answered `no_quorum` for 90 s. That side strand could then not be audited | Not found. Both runs had seed 44003 | **Open** |
+| N | `stale_works`: a device refused one stale read, as "restored or copied" | Not found | **Open** |
+| O | `no_quorum`: with no majority, a phone's payments were refused as `overloaded` | Not traced. We suspect the refusal of a standing line before numbering. None of those that we read was sent | **Open** |
 
 A, C, D, E, J and K needed the new faults, I a node with only TCP, and B the new check. F showed only after 25 minutes, when the strand had grown.
 
