@@ -160,7 +160,7 @@ The last runs had all of the faults, and were to last 30 minutes. **Two of eight
 | e607119 | 44003, `--relayed --profile mobile` | 1,036,262 | 546 | M, N |
 | e607119 | 44004, `--storage 5` | 2,800,319 | 770 | O, 1,407 times |
 
-On six real machines at e607119, with 20 power cuts of a machine, 5 partitions and 2 pauses, 390,285 requests showed no violation. In the seven runs that timed them, failovers took 768 to 805 ms.
+On six real machines at e607119, under a plan of 19 power cuts, 5 partitions and 2 pauses, 390,285 requests showed no violation. In the seven runs that timed them, failovers took 768 to 805 ms.
 
 | | Breach | Cause | State |
 |---|---|---|---|
