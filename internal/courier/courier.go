@@ -281,6 +281,11 @@ func (c *Courier) Switch(next *wire.Council) {
 	c.step(func(m *machine, _ time.Time) { m.switchTo(next) })
 }
 
+// Retire has an incarnation's transactions sent with no floor from now on, so that no leader forgets its verdicts.
+func (c *Courier) Retire(incarnation uint64) {
+	c.step(func(m *machine, _ time.Time) { m.retired = append(m.retired, incarnation) })
+}
+
 // Forget drops what is known of the leader, after the device has slept or changed networks.
 func (c *Courier) Forget() { c.step(func(m *machine, _ time.Time) { m.forget() }) }
 

@@ -219,6 +219,9 @@ func (m *machine) send(now time.Time, d *delivery) {
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
 		JoinedAt: m.joinedAt(), DeadlineMs: m.clocks.deadlineMs(d.deadline),
 	}
+	if slices.Contains(m.retired, s.GetIncarnation()) {
+		out.Floor = 0
+	}
 	size := 0
 	for i := range d.parcels {
 		if p := &d.parcels[i]; p.pending() {

@@ -74,6 +74,8 @@ type machine struct {
 	rounds
 	deliveries
 	queries []*query
+	// retired has an incarnation for each history that the device has left in this run.
+	retired []uint64
 
 	// delay is the round trip to the leader and to a majority, as the network last gave it.
 	delay time.Duration

@@ -367,6 +367,9 @@ func (o *Outbox) Get(id string) (Write, error) {
 
 func describe(w *wire.QueuedWrite) Write {
 	tx, verdict := w.GetTransaction(), w.GetVerdict()
+	if awaitsVerdict(w) {
+		verdict = nil
+	}
 	write := Write{
 		ID: idOf(w).String(), State: Queued, Position: verdict.GetPosition(), Reason: verdict.GetFailure().Err(),
 		Program: tx.GetProgram(), Key: tx.GetKey(), QueuedAt: time.UnixMilli(w.GetQueuedMs()),
@@ -406,7 +409,7 @@ func (o *Outbox) Drain(ctx context.Context) error {
 // whether a copy has already committed, so the write stays queued until the leader has been asked.
 func (o *Outbox) Cancel(ctx context.Context, id string) error {
 	err := o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
-		if w.GetVerdict() == nil {
+		if awaitsVerdict(w) {
 			o.recall()
 			w.Transaction.Cancel = true
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))

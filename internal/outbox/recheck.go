@@ -3,11 +3,14 @@ package outbox
 import (
 	"slices"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Recheck sends again the writes that committed after a position, because the strand has gone on with a history that may
-// lack them. Their ids make that safe: each turns out to be there, commits now, or is rejected with a reason.
+// Recheck withdraws the verdicts that may not hold on the history with which the strand goes on, and asks for them again.
+// A write that committed after a position is sent again, which its id makes safe: it turns out to be there, commits now,
+// or is rejected with a reason. A rejected one may have been made good by other means, so it is sent as a cancellation:
+// it turns out to have committed on that history, or else never will.
 //
 // They must go before any later write, whose message would tell the leader that their verdicts are known. So nothing
 // is sent until resume is called, which the caller does once the new history's voters are the ones to be asked.
@@ -27,7 +30,7 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	var again []uint64
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		v := w.GetVerdict()
-		if v != nil && v.GetFailure() == nil && !w.GetRecheck() && (v.GetPosition() > after || v.GetPosition() == 0) {
+		if !awaitsVerdict(w) && (v.GetFailure() != nil || v.GetPosition() > after || v.GetPosition() == 0) {
 			w.Recheck = true
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 			again = append(again, ordinal)
@@ -45,14 +48,26 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	})
 	o.waiting = slices.Concat(o.waiting, again)
 	slices.Sort(o.waiting)
+	o.changed.Broadcast()
 	return resume, nil
 }
 
-// awaitsVerdict reports whether a write has yet to be sent. One that is being rechecked shows its old verdict meanwhile.
+// awaitsVerdict reports whether a write has yet to be sent. One that is being rechecked shows as queued meanwhile.
 func awaitsVerdict(w *wire.QueuedWrite) bool { return w.GetVerdict() == nil || w.GetRecheck() }
+
+// goesAsCancellation reports whether a write that awaits its verdict must not run.
+func goesAsCancellation(w *wire.QueuedWrite) bool {
+	return w.GetTransaction().GetCancel() || w.GetVerdict().GetFailure() != nil
+}
+
+// errLeftBehind replaces the reason for a rejection on another history, which needn't be true of this one.
+var errLeftBehind = failure.New(failure.Rejected, "it was rejected on a history that the strand has left, and so was cancelled on this one")
 
 // setVerdict keeps the position of a write that the leader knows to have committed, but no longer where.
 func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
+	if goesAsCancellation(w) && !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled" {
+		v = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
+	}
 	if w.GetVerdict() == nil || v.GetFailure() != nil || v.GetPosition() != 0 {
 		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure()}
 	}

@@ -128,8 +128,8 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 			return nil, nil, err
 		}
 		tx := w.GetTransaction()
-		if tx.GetCancel() {
-			tx.Program = nil
+		if goesAsCancellation(w) {
+			tx.Cancel, tx.Program = true, nil
 		}
 		if bytes += len(tx.GetProgram()); m == nil {
 			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered(), Backlog: opening}

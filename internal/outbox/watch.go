@@ -60,7 +60,7 @@ func (o *Outbox) follow(id string) (Write, <-chan struct{}, error) {
 	ordinal, w, err := o.find(id)
 	if err != nil {
 		return Write{}, nil, err
-	} else if w.GetVerdict() != nil {
+	} else if !awaitsVerdict(w) {
 		err = o.loadParts(ordinal, w)
 		return describe(w), nil, err
 	}

@@ -101,11 +101,8 @@ func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
 	asking.Wait()
 	for i, h := range hearings {
 		switch h.ruling {
-		case disputed:
-			_ = a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays})
-			return
-		case removed:
-			_ = a.Remember(func(m *wire.Membership) { m.Removed, m.OpenAppeals = true, nil })
+		case disputed, removed:
+			_ = a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays, Removed: h.ruling == removed})
 			return
 		case followed:
 			_ = a.Remember(func(m *wire.Membership) {

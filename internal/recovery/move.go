@@ -24,6 +24,8 @@ type Move struct {
 	Steps []*wire.Council
 	// Relays, if set, are where To's voters were found.
 	Relays []string
+	// Removed says that the device is no member there, and goes only to settle its outbox.
+	Removed bool
 }
 
 // Abandons reports whether a replica holds commits that the move leaves behind.
@@ -45,12 +47,13 @@ func (m Move) Abandons(s *replica.State) bool {
 func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now time.Time) {
 	to.Council, to.Adopted, to.AdoptedTerm = m.To, 0, 0
 	if len(m.Steps) == 0 {
-		// Whatever was believed after the device left this history went with it, a removal included.
+		// Whatever was believed after the device left this history went with it.
 		if i := slices.IndexFunc(to.GetOpenAppeals(), isAbout(m.To)); i >= 0 {
 			to.OpenAppeals = to.GetOpenAppeals()[:i]
 		}
-		to.Removed = false
 	}
+	// A removal holds on one history. If it holds on the next too, the voters there will say so.
+	to.Removed = m.Removed
 	if len(m.Relays) > 0 {
 		to.Relays = m.Relays
 	}

@@ -124,7 +124,7 @@ func TestOnlyAMajorityOfTheFormerVotersUndoesARecovery(t *testing.T) {
 		"two have followed":          {replies: map[byte]*wire.Reply{1: follows, 2: follows}},
 		"two dispute":                {replies: map[byte]*wire.Reply{1: disputes, 3: disputes}, backTo: former, open: 1},
 		"their heir disputes":        {replies: map[byte]*wire.Reply{1: {Councils: []*wire.Council{heirs}}, 4: disputes}, backTo: heirs, open: 1},
-		"two have removed the asker": {replies: map[byte]*wire.Reply{1: {Disputed: true, Removed: true}, 2: {Disputed: true, Removed: true}}, removed: true},
+		"two have removed the asker": {replies: map[byte]*wire.Reply{1: {Disputed: true, Removed: true}, 2: {Disputed: true, Removed: true}}, backTo: former, open: 1, removed: true},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -137,9 +137,12 @@ func TestOnlyAMajorityOfTheFormerVotersUndoesARecovery(t *testing.T) {
 				Strand: strand, Self: device(5), Network: emptyNetwork{}, Voters: voters{current: believed}, Now: time.Now,
 				State: func() *replica.State { return state }, Membership: func() *wire.Membership { return m },
 				Remember: func(change func(*wire.Membership)) error { change(m); return nil },
-				Move:     func(_ context.Context, move recovery.Move) error { backTo = move.To; return nil },
-				Go:       func(_ *atomic.Bool, job func(context.Context)) { jobs.Go(func() { job(ctx) }) },
-				Awake:    func(ctx context.Context) error { return ctx.Err() },
+				Move: func(_ context.Context, move recovery.Move) error {
+					backTo, m.Removed = move.To, move.Removed
+					return nil
+				},
+				Go:    func(_ *atomic.Bool, job func(context.Context)) { jobs.Go(func() { job(ctx) }) },
+				Awake: func(ctx context.Context) error { return ctx.Err() },
 				Call: func(_ context.Context, to ids.Device, _ *wire.Call) (*wire.Reply, error) {
 					for n, reply := range c.replies {
 						if device(n) == to {

@@ -21,13 +21,15 @@ import (
 // histories moves the device from one history of the strand to another, and saves what it has to abandon.
 type histories struct {
 	*local.Strand
-	roles   *roles
-	circle  *circle
-	copier  *follow.Copier
-	reader  *txn.Reader
-	outbox  *outbox.Outbox
-	arbiter *recovery.Arbiter
-	copies  recovery.Copies
+	roles  *roles
+	circle *circle
+	copier *follow.Copier
+	reader *txn.Reader
+	outbox *outbox.Outbox
+	// submitter is the outbox's owner.
+	submitter *txn.Submitter
+	arbiter   *recovery.Arbiter
+	copies    recovery.Copies
 
 	reporting atomic.Bool
 }
@@ -79,6 +81,18 @@ func (h *histories) moveExclusively(m recovery.Move) error {
 	return h.enter(m, h.KnownState())
 }
 
+// enterOwn finishes a recovery that this device has installed, if a crash or an error has kept it from moving there.
+// The caller holds the role lock.
+func (h *histories) enterOwn() error {
+	state, known := h.Replica.State(), h.Courier.Voters()
+	if state.Diverged || state.History() == h.History() || council.Compare(state.Council(), known) < 0 {
+		return nil
+	}
+	before := *state
+	before.Position = 0 // how much the replica held of the old history is no longer known
+	return h.enter(recovery.Move{From: known, To: state.Council(), Steps: council.SinceRecovery(state.Config.GetCouncils())}, &before)
+}
+
 // enter finishes a move, given the replica's last state on the old history.
 func (h *histories) enter(m recovery.Move, state *replica.State) error {
 	shared := state.Position
@@ -96,6 +110,7 @@ func (h *histories) enter(m recovery.Move, state *replica.State) error {
 		return err
 	}
 	h.ForgetIndexes()
+	h.submitter.Renumber()
 	h.Courier.Switch(m.To)
 	h.Log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
 	h.Courier.Probe(wire.Probe_EXPECTANT)
@@ -136,7 +151,7 @@ func (h *histories) leave(ctx context.Context) error {
 		h.ForgetIndexes()
 		defer h.reportLosses()
 		return h.Remember(func(m *wire.Membership) {
-			m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = path, 0, 0
+			m.AbandonedCopy, m.Acknowledged, m.VerifiedDisk = wire.Text(path), 0, 0
 			m.FloorTerm, m.FloorIndex = 0, 0 // the log that it stood for is one that the strand has gone on without
 		})
 	})

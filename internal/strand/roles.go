@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/local"
@@ -17,6 +18,8 @@ type roles struct {
 	*local.Strand
 	feed *follow.Feed
 	seat *voting.Seat
+	// enterOwn is [histories.enterOwn].
+	enterOwn func() error
 	// lock is held by whoever replaces the pages or changes who applies entries. It guards the two below.
 	lock task.LongLock
 	// playing is the role that was last called for. following says that the feed runs, which drop ends in any role.
@@ -31,6 +34,12 @@ type roles struct {
 func (r *roles) take() (beganVoting bool) {
 	r.seat.Inherit(r.drop)
 	r.seat.StopIfHalted()
+	if err := r.enterOwn(); err != nil {
+		r.Log.Error("the recovery that this device made can't be finished yet", "error", err)
+		time.AfterFunc(timing.BackgroundRetry, r.Changed)
+		r.drop()
+		return false
+	}
 	if state := r.Replica.State(); !state.Diverged {
 		r.Courier.Adopt(state.Council())
 	}

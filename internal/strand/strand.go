@@ -114,9 +114,9 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.circle = newCircle(l, d)
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
-		copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID},
+		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID},
 	}
-	s.histories.arbiter = s.histories.newArbiter()
+	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
 	s.admission = &Admission{Strand: l, submitter: s.submitter, histories: s.histories, circle: s.circle}
 	s.admission.joiner = s.admission.newJoiner()
 	s.router = &Router{

@@ -31,14 +31,28 @@ func (n *numbering) number(txs ...*wire.Transaction) (*wire.Submit, error) {
 	}
 	if n.last.Sequence+uint64(len(txs))-n.floor >= sequencer.MaxWindow {
 		// One slow transaction pins the leader's window. It can keep that one, while the others start afresh.
-		n.last, n.floor = outbox.ID{Incarnation: ids.Nonce()}, 1
-		clear(n.open)
+		n.renew()
 	}
 	for _, tx := range txs {
 		n.last.Sequence++
 		tx.Sequence, n.open[n.last.Sequence] = n.last.Sequence, struct{}{}
 	}
 	return &wire.Submit{Incarnation: n.last.Incarnation, Floor: n.floor, Transactions: txs}, nil
+}
+
+// renew starts another incarnation. The caller holds n.mu.
+func (n *numbering) renew() {
+	n.last, n.floor = outbox.ID{Incarnation: ids.Nonce()}, 1
+	clear(n.open)
+}
+
+// Renumber readies the device's direct transactions for another history. Their floor has passed the doubts that were
+// settled on this one, and would make the next leader forget whether those committed there, before the outbox has asked.
+func (s *Submitter) Renumber() {
+	s.direct.mu.Lock()
+	defer s.direct.mu.Unlock()
+	s.Courier.Retire(s.direct.last.Incarnation)
+	s.direct.renew()
 }
 
 func (n *numbering) release(id outbox.ID) {
