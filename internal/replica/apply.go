@@ -44,7 +44,7 @@ func (r *Replica) takePrepared(b *wire.Batch) (pages.Changes, bool) {
 	return p.changes, true
 }
 
-// Apply advances through committed entries that are already in the log. If it fails, the replica is damaged.
+// Apply advances through committed entries that are already in the log. It keeps those before a failure.
 func (r *Replica) Apply(entries []*raftpb.Entry) error {
 	if r.State().Damaged {
 		return errDamaged
@@ -154,16 +154,16 @@ func union(names, more []string) []string {
 func (r *Replica) effectOf(s *step, e *raftpb.Entry) (next effect, err error) {
 	batch, err := batchOf(e)
 	if err != nil {
-		return next, err
+		return next, damage(err)
 	}
 	if !follows(e, batch, s.state.Index) {
-		return next, fmt.Errorf("it doesn't follow entry %d", s.state.Index)
+		return next, damage(fmt.Errorf("it doesn't follow entry %d", s.state.Index))
 	}
 	next = effect{state: s.state, changes: pages.Changes{Count: s.Count()}}
 	next.state.Index, next.state.Term = e.GetIndex(), e.GetTerm()
 	switch {
 	case e.GetType() == raftpb.EntryConfChange:
-		err = changeSeats(&next.state, e.GetData())
+		err = damage(changeSeats(&next.state, e.GetData()))
 	case batch != nil:
 		err = r.applyBatch(&next, &s.Overlay, batch)
 	}
@@ -210,7 +210,9 @@ func (r *Replica) applyBatch(next *effect, before pages.Source, batch *wire.Batc
 func decodeBatch(before pages.Source, batch *wire.Batch) (pages.Changes, error) {
 	changes, sum, err := pages.Decode(before, pages.Checksum(batch.GetBefore()), batch.GetDelta())
 	if err == nil && uint64(sum) != batch.GetAfter() {
-		err = errors.New("the pages differ from the leader's")
+		err = damage(errors.New("the pages differ from the leader's"))
+	} else if errors.Is(err, pages.ErrBadDelta) {
+		err = damage(err)
 	}
 	return changes, err
 }

@@ -202,6 +202,14 @@ func (r *Replica) Replaced() error {
 	if r.MustAbandon() {
 		return errDiverged // it was found during the copy, and the log still belongs to the old pages
 	}
+	err := r.adoptPages()
+	if err != nil {
+		r.withdraw(err) // its state describes the old pages, and nothing may be applied to the new ones under it
+	}
+	return err
+}
+
+func (r *Replica) adoptPages() error {
 	if r.log.State().GetDivergence() != wire.LogState_NONE {
 		head := r.pages.Head()
 		defer head.Release()

@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,6 +35,8 @@ type Log struct {
 	state   *wire.LogState // replaced, never changed
 	tail    []*raftpb.Entry
 	cached  int
+	// storedCommit is the commit index as last written. Opening raises the state's without a write.
+	storedCommit atomic.Uint64
 }
 
 func logStateKey(strand ids.Strand) []byte { return append([]byte{'h'}, strand[:]...) }
@@ -47,6 +51,7 @@ func openLog(disk *store.Store, strand ids.Strand) (*Log, error) {
 	if err == nil && saved != nil {
 		err = wire.Unmarshal(saved, l.state)
 	}
+	l.storedCommit.Store(l.state.GetCommit())
 	return l, err
 }
 
@@ -67,6 +72,7 @@ func (l *Log) update(added []*raftpb.Entry, change func(*wire.LogState, *store.B
 	if err := batch.Commit(false); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
+	l.storedCommit.Store(next.GetCommit())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(added) > 0 && added[0].GetIndex() != l.state.GetLastIndex()+1 || len(added) == 0 && next.GetLastIndex() != l.state.GetLastIndex() {
@@ -121,7 +127,7 @@ func (l *Log) AppendCommitted(entries []*raftpb.Entry) error {
 	hard := &raftpb.HardState{Commit: entries[len(entries)-1].Index}
 	for ; len(entries) > 0 && entries[0].GetIndex() <= l.State().GetLastIndex(); entries = entries[1:] {
 		held, err := l.Entries(entries[0].GetIndex(), entries[0].GetIndex()+1, 0)
-		if store.MayPass(err) {
+		if err != nil && !isAbsent(err) {
 			return err
 		}
 		if err != nil || !sameEntry(held[0], entries[0]) {
@@ -129,6 +135,11 @@ func (l *Log) AppendCommitted(entries []*raftpb.Entry) error {
 		}
 	}
 	return l.Append(entries, hard)
+}
+
+// isAbsent tells an entry that the log doesn't have from one that could not be read.
+func isAbsent(err error) bool {
+	return errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable)
 }
 
 // sameEntry compares a stored entry with one from a feed, which leaves the results out.
@@ -152,13 +163,31 @@ func (l *Log) restartAt(index, term uint64) error {
 	if s := l.State(); index > s.GetBaseIndex() && index <= s.GetLeaptTo() {
 		return nil // the pages were saved before the last leap, or at its end
 	}
-	if have, err := l.Term(index); err == nil && have == term {
-		if l.State().GetCommit() >= index {
-			return nil
-		}
-		return l.Append(nil, &raftpb.HardState{Commit: &index})
+	switch have, err := l.Term(index); {
+	case err != nil && !isAbsent(err):
+		return fmt.Errorf("read the log: %w", err)
+	case err != nil || have != term:
+		return l.update(nil, func(s *wire.LogState, batch *store.Batch) { l.empty(s, batch, index, term) })
 	}
-	return l.update(nil, func(s *wire.LogState, batch *store.Batch) { l.empty(s, batch, index, term) })
+	// The pages say as much, so nothing is written, and the replica opens on a full disk too.
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	next := proto.CloneOf(l.State())
+	next.Commit = max(next.GetCommit(), index)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.state = next
+	return nil
+}
+
+// secure makes sure that a restart will replay the log up to index.
+func (l *Log) secure(index uint64) error {
+	if l.storedCommit.Load() < index {
+		if err := l.Append(nil, &raftpb.HardState{Commit: &index}); err != nil {
+			return err
+		}
+	}
+	return l.Sync()
 }
 
 func (l *Log) empty(s *wire.LogState, batch *store.Batch, index, term uint64) {
@@ -228,7 +257,7 @@ func (l *Log) scan(lo, hi uint64, each func(*raftpb.Entry) bool) error {
 	if err != nil {
 		return err
 	}
-	return damaged
+	return damage(damaged)
 }
 
 // Entries returns entries from lo up to hi, at least one and otherwise at most maxBytes, with [raft.Storage]'s errors.
@@ -262,7 +291,7 @@ func (l *Log) toApply(after, last uint64) (entries []*raftpb.Entry, err error) {
 		return size < tailBytes
 	})
 	if err == nil && len(entries) == 0 {
-		err = raft.ErrUnavailable
+		err = damage(fmt.Errorf("the log lacks entry %d", after+1))
 	}
 	return entries, err
 }
@@ -273,7 +302,7 @@ func (l *Log) fromTail(lo, hi uint64, take func(*raftpb.Entry) bool) (done bool,
 	switch {
 	case lo <= l.state.GetBaseIndex():
 		return false, raft.ErrCompacted
-	case hi > l.state.GetLastIndex()+1:
+	case hi > l.state.GetLastIndex()+1 || lo > hi: // which a sum that wraps can give
 		return false, raft.ErrUnavailable
 	case len(l.tail) == 0 || lo < l.tail[0].GetIndex():
 		return lo >= hi, nil

@@ -124,6 +124,8 @@ type Replica struct {
 	restTimer    *time.Timer
 	awake, used  atomic.Bool
 	checkpointed atomic.Uint64
+	// logKept is the log's size in bytes when it was last trimmed.
+	logKept atomic.Uint64
 	habits
 }
 
@@ -141,7 +143,9 @@ func Open(o Options) (*Replica, error) {
 		return nil, fmt.Errorf("open the pages: %w", err)
 	}
 	r.state.Store(new(State))
-	if err := r.reload(); err != nil && (!r.State().Damaged || store.MayPass(err)) {
+	if err := r.reload(); err != nil && (!r.State().Damaged || !errors.Is(err, store.ErrDamaged)) {
+		r.upkeep.Close()
+		r.securing.Close()
 		r.restTimer.Stop()
 		return nil, err
 	}
@@ -164,7 +168,7 @@ func (r *Replica) reload() error {
 		return r.reloadAbandoned(next, head)
 	}
 	if next.Index < r.log.State().GetBaseIndex() {
-		return r.Damage(errors.New("the pages are older than the log"))
+		return r.Damage(damage(errors.New("the pages are older than the log")))
 	}
 	if next.Index == 0 {
 		return nil
@@ -181,7 +185,7 @@ func (r *Replica) reload() error {
 	// Readers wait until the replay is over, or they could see a position lower than one already shown.
 	commit := r.log.State().GetCommit()
 	next.Damaged = next.Index < commit
-	r.checkpointed.Store(next.Index)
+	r.checkpointed.Store(r.pages.Saved().Index) // an open that failed may have left the head ahead of it
 	r.tables = []string{engine.AnyTable}
 	r.begin(next)
 	for r.State().Index < commit {
@@ -206,7 +210,12 @@ func (r *Replica) reload() error {
 
 // reloadAbandoned reads only the roster, by which the device finds its voters. The log may not belong to these pages.
 func (r *Replica) reloadAbandoned(next *State, head pages.Source) error {
-	next.Damaged = wire.Unmarshal(next.Meta, next.Config) != nil || r.loadRoster(next, head, nil) != nil
+	if next.Damaged = next.Index == 0 || wire.Unmarshal(next.Meta, next.Config) != nil; !next.Damaged {
+		err := r.loadRoster(next, head, nil)
+		if next.Damaged = errors.Is(err, store.ErrDamaged); err != nil && !next.Damaged {
+			return err
+		}
+	}
 	r.begin(next)
 	return nil
 }
@@ -244,12 +253,25 @@ func (r *Replica) base(s *State, src pages.Source) engine.Base {
 	return engine.Base{Strand: r.Strand, Epoch: s.lineage.id, Index: s.Index, Pages: src}
 }
 
-// Damage takes the replica out of service until its pages are replaced, and returns cause.
-// An error that may pass, such as a lack of file descriptors, is no damage: whoever met it tries again.
-func (r *Replica) Damage(cause error) error {
-	if store.MayPass(cause) {
-		return cause
+// damage marks an error as proof that the pages or the log are not as they should be. It passes nil through.
+func damage(proof error) error {
+	if proof == nil {
+		return nil
 	}
+	return fmt.Errorf("%w: %w", store.ErrDamaged, proof)
+}
+
+// Damage takes the replica out of service if cause is [store.ErrDamaged], and returns cause.
+// No other error, such as a lack of memory or descriptors, says anything of the data: whoever met it tries again.
+func (r *Replica) Damage(cause error) error {
+	if errors.Is(cause, store.ErrDamaged) {
+		r.withdraw(cause)
+	}
+	return cause
+}
+
+// withdraw takes the replica out of service until its pages are replaced.
+func (r *Replica) withdraw(cause error) {
 	r.mu.Lock()
 	next := *r.State()
 	first := !next.Damaged
@@ -261,7 +283,6 @@ func (r *Replica) Damage(cause error) error {
 	}
 	r.advanced.Broadcast()
 	r.Changed()
-	return cause
 }
 
 // State returns what has been applied.

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"context"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "context"
 
 // Show returns the newest snapshot that a restart is sure to reach, so that positions never move backwards.
 // It waits for the disk to make index safe, but if ctx ends first it returns what is safe already.
@@ -67,10 +63,5 @@ func (r *Replica) sync(index uint64) error {
 	if index <= r.checkpointed.Load() {
 		return nil
 	}
-	if r.log.State().GetCommit() < index {
-		if err := r.log.Append(nil, &raftpb.HardState{Commit: &index}); err != nil {
-			return err
-		}
-	}
-	return r.log.Sync()
+	return r.log.secure(index)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A checkpoint is due when either much memory or much replay has built up.
+	// A checkpoint is due when much memory, replay or log has built up.
 	checkpointBytes   = 32 << 20
 	checkpointEntries = 20_000
 	// restAfter is how long an unused replica keeps its memory, files and SQLite connections.
@@ -49,7 +49,8 @@ func (r *Replica) Lighten() {
 }
 
 func (r *Replica) checkpointDue() bool {
-	return r.heavy.Load() || r.pages.Dirty() > checkpointBytes || r.State().Index > r.checkpointed.Load()+checkpointEntries
+	return r.heavy.Load() || r.pages.Dirty() > checkpointBytes || r.State().Index > r.checkpointed.Load()+checkpointEntries ||
+		r.log.State().GetBytes() > r.logKept.Load()+checkpointBytes
 }
 
 func (r *Replica) tidy() {
@@ -59,7 +60,8 @@ func (r *Replica) tidy() {
 		r.restTimer.Reset(time.Until(r.lastUsed.Add(recurEvery)))
 		return
 	}
-	if resting || r.checkpointDue() {
+	// On a full disk the log may be what has filled it, and retries would keep the replica from ever resting.
+	if resting || r.checkpointDue() || r.Full() {
 		if err := r.checkpoint(); err != nil {
 			r.Logger.Warn("checkpoint failed; the log keeps the commits", "error", err)
 			resting = false
@@ -116,6 +118,7 @@ func (r *Replica) checkpoint() error {
 
 // trimLog drops the entries up to a checkpoint that no peer is likely to need.
 func (r *Replica) trimLog(checkpointed uint64) error {
+	defer func() { r.logKept.Store(r.log.State().GetBytes()) }()
 	keep, pinned := r.KeepLog()
 	if !keep {
 		return r.log.trim(checkpointed, 0)

@@ -3,14 +3,14 @@ package store
 // completeFile is a file rather than a key, because it must be removable from a full disk.
 const completeFile = "complete"
 
-// Complete reports whether the folder has [Store.MarkComplete]'s mark.
+// Complete reports whether the folder may have [Store.MarkComplete]'s mark.
 func (s *Store) Complete() bool { return s.complete.Load() }
 
 // MarkComplete records that the key-value space holds all that its users must not forget.
 func (s *Store) MarkComplete() error {
-	err := s.folder.write(completeFile, nil)
-	s.complete.Store(s.folder.has(completeFile))
-	return err
+	// A write that fails may leave the file, which must then be removed like any other.
+	s.complete.Store(true)
+	return s.folder.write(completeFile, nil)
 }
 
 // MarkIncomplete records that something could not be written there. It works on a full disk.

@@ -19,9 +19,13 @@ func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
 func (f folder) sub(name string) folder { return folder{f.fs, f.path(name)} }
 
-func (f folder) has(name string) bool {
+// has reports whether a file exists. An error says neither.
+func (f folder) has(name string) (bool, error) {
 	_, err := f.fs.Stat(f.path(name))
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // make creates the folder and its missing parents, for their owner alone.

@@ -24,8 +24,8 @@ type keyValues struct {
 	rebuilt bool
 
 	mu       sync.Mutex
-	unused   sync.Cond // users fell to 0
-	db       *pebble.DB
+	unused   sync.Cond  // users fell to 0
+	db       *pebble.DB // nil if it could not be reopened
 	users    int
 	readOnly bool
 	closed   bool
@@ -39,10 +39,14 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 		return nil, err
 	}
 	var err error
-	if kv.seal.lastStop, err = takeLastStop(f); err != nil {
+	if kv.seal.lastStop, err = readLastStop(f); err != nil {
 		return nil, err
 	}
-	if err = ErrDamaged; !f.has(damageFlag) {
+	flagged, err := f.has(damageFlag)
+	if err != nil {
+		return nil, err
+	}
+	if err = ErrDamaged; !flagged {
 		err = kv.open()
 	}
 	if errors.Is(err, ErrDamaged) {
@@ -57,19 +61,21 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 // open checks Pebble while it is read-only, because opening it for writing deletes whatever a damaged manifest
 // has forgotten. It stays read-only for as long as the disk is full.
 func (kv *keyValues) open() error {
-	err := pebble.ErrDBDoesNotExist
-	if kv.folder.has(pebbleFolder) {
+	there, err := kv.folder.has(pebbleFolder)
+	if there {
 		err = kv.openAs(true)
 	}
-	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		if last, _ := readPulse(kv.folder); last.commits > 0 {
+	if !there && err == nil || errors.Is(err, pebble.ErrDBDoesNotExist) {
+		if last, err := readPulse(kv.folder); err != nil {
+			return err
+		} else if last.commits > 0 {
 			return fmt.Errorf("%w: the key-value space is missing", ErrDamaged)
 		}
 		return kv.openAs(false)
 	} else if err != nil {
 		return err
 	}
-	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && !kv.closed {
+	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
 		kv.log.Warn("the disk is full; writes will wait for space")
 		if err := kv.syncLogs(); err != nil { // reads must go on even so
 			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
@@ -130,13 +136,13 @@ func (kv *keyValues) openAs(readOnly bool) error {
 	if kv.seal.id == 0 {
 		err = kv.check(db)
 	}
-	if kv.fs.running.Store(true); err == nil && !readOnly {
-		err = kv.seal.arm(db, kv.syncs.committed.Load())
+	if err == nil && !readOnly {
+		err = cmp.Or(kv.seal.arm(db, kv.syncs.committed.Load()), kv.fs.err())
 	}
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
-	kv.db, kv.readOnly, kv.closed = db, readOnly, false
+	kv.db, kv.readOnly = db, readOnly
 	return nil
 }
 
@@ -144,7 +150,10 @@ func (kv *keyValues) check(db *pebble.DB) error {
 	if err := verify(db); err != nil {
 		return classify(err)
 	}
-	sealed := kv.folder.has(sealFile)
+	sealed, err := kv.folder.has(sealFile)
+	if err != nil {
+		return err
+	}
 	commits, broken, err := kv.seal.check(db)
 	if broken != "" && sealed {
 		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have vouched for it", "reason", broken)
@@ -161,9 +170,9 @@ func (kv *keyValues) DiskID() uint64 { return kv.seal.id }
 // reading runs use with the database, which stays open until it returns. Calls may nest.
 func (kv *keyValues) reading(use func(*pebble.DB) error) error {
 	kv.mu.Lock()
-	if kv.closed {
+	if err := kv.ensureOpen(); err != nil {
 		kv.mu.Unlock()
-		return ErrClosed
+		return err
 	}
 	kv.users++
 	db := kv.db
@@ -176,6 +185,17 @@ func (kv *keyValues) reading(use func(*pebble.DB) error) error {
 		}
 	}()
 	return use(db)
+}
+
+// ensureOpen opens the database for reading, if an attempt to make it writable has left it shut. The caller holds kv.mu.
+func (kv *keyValues) ensureOpen() error {
+	switch {
+	case kv.closed:
+		return ErrClosed
+	case kv.db == nil:
+		return kv.openAs(true)
+	}
+	return nil
 }
 
 // writing is like reading, but first waits until the database is writable.
@@ -209,11 +229,15 @@ func (kv *keyValues) writable() error {
 	if !kv.readOnly || kv.closed {
 		return nil
 	}
-	err := errors.Join(kv.db.Close(), kv.openAs(false))
-	if kv.readOnly && kv.openAs(true) != nil {
-		kv.db, kv.closed = nil, true
+	if kv.db != nil {
+		_ = kv.db.Close() // it has written nothing
+		kv.db = nil
 	}
-	return err
+	err := kv.openAs(false)
+	if err != nil {
+		return errors.Join(err, kv.ensureOpen())
+	}
+	return nil
 }
 
 func (kv *keyValues) close() error {

@@ -43,7 +43,9 @@ func openPages(s *Store, strand ids.Strand) (*Pages, error) {
 	p := &Pages{store: s, limits: defaultLimits, file: slotFile{folder: s.folder.sub(pagesFolder), name: strand.String(), unreadable: &s.unreadable}}
 	p.root.file = &p.file
 	p.saved = state{head: p.emptyTable(), staged: p.emptyTable()}
-	if p.file.folder.has(p.file.name) {
+	if there, err := p.file.folder.has(p.file.name); err != nil {
+		return nil, err
+	} else if there {
 		saved, err := p.root.load()
 		switch err = errors.Join(err, p.file.release(false)); {
 		case errors.Is(err, ErrDamaged):
@@ -74,6 +76,13 @@ func (p *Pages) Count() uint32 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.head.count
+}
+
+// Saved returns the mark of the state that a restart would find. The head may be ahead of it.
+func (p *Pages) Saved() Mark {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	return p.saved.mark
 }
 
 // Advance applies changes in memory, and takes their pages. Added pages that weren't written are zero.

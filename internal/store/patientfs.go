@@ -1,52 +1,76 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 )
 
-// patientFS is the file system as Pebble sees it. Pebble can't survive a failed write to its write-ahead log,
-// so here a write that fails waits and is tried again. Reads go on meanwhile.
+// patientFS is the file system as Pebble sees it. Pebble can't survive a failed write to its write-ahead log or its
+// manifest, so here a write that fails waits and is tried again. Reads go on meanwhile.
 type patientFS struct {
 	vfs.FS
 	health *health
 	// vouch is told what each sync of a manifest has made durable.
 	vouch func(manifestPrefix)
-	// running is false while Pebble opens, when it can still report errors.
+	// running is false while Pebble opens. A write then gives up at once, since the open can be reported as failed.
 	running atomic.Bool
+	// created says that Pebble has made a file since it began to open.
+	created atomic.Bool
 	// refused counts the writes that are waiting. Commits stay out of Pebble meanwhile, where they couldn't be cancelled.
 	refused atomic.Int32
-	// abandoned holds the error of a write that gave up. The write-ahead log then ends there, as at a power cut.
-	// Pebble is told that later writes succeed, and the store's callers are told the truth.
+	// abandoned holds the error of a write that gave up. The database on disk then ends there, as at a power cut.
+	// Pebble is told that later writes and deletions succeed, and the store's callers are told the truth.
 	abandoned atomic.Pointer[error]
 }
 
 func isWAL(name string) bool   { return strings.HasSuffix(name, ".log") }
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// insist runs a write, and repeats it unless Pebble can report its failure.
+// open runs one of Pebble's opens, and fails it if any write did.
+func (p *patientFS) open(open func() (*pebble.DB, error)) (*pebble.DB, error) {
+	p.running.Store(false)
+	p.created.Store(false)
+	db, err := open()
+	p.running.Store(true)
+	if failed := p.err(); failed != nil {
+		if db != nil {
+			_ = db.Close() // it has been writing to nowhere
+		}
+		p.abandoned.Store(nil)
+		return nil, failed
+	}
+	return db, err
+}
+
+// insist runs a write until it succeeds or is abandoned. Only a table's failure is reported to Pebble, which reads
+// tables back and so can't be misled about them. No manifest on disk lists a table that was written too late.
 func (p *patientFS) insist(name string, write func() error) error {
-	if isWAL(name) && p.err() != nil {
+	if p.err() != nil {
+		if isTable(name) {
+			return pauseAfter(write())
+		}
 		return nil
 	}
 	err := write()
 	// Even while opening, Pebble would repeat a failed flush for ever, and without a pause.
-	if err == nil || !p.running.Load() && !isTable(name) {
+	if err != nil && (p.running.Load() || isTable(name)) {
+		p.refused.Add(1)
+		defer p.refused.Add(-1)
+		err = p.health.retry(err, write)
+	}
+	if err == nil {
+		return nil
+	}
+	if p.abandoned.CompareAndSwap(nil, &err); isTable(name) {
 		return err
 	}
-	p.refused.Add(1)
-	defer p.refused.Add(-1)
-	if err = p.health.retry(err, write); err == nil {
-		return nil
-	}
-	if p.abandoned.CompareAndSwap(nil, &err); isWAL(name) {
-		return nil
-	}
-	return err
+	return nil
 }
 
 func (p *patientFS) err() error {
@@ -72,13 +96,24 @@ func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCatego
 }
 
 func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	p.created.Store(true)
 	var file vfs.File
-	err := p.insist(name, func() (err error) {
-		file, err = open()
-		return err
-	})
-	if err == nil && file == nil { // a log after the one that was abandoned
-		file, err = vfs.NewMem().Create("unused", vfs.WriteCategoryUnspecified)
+	var info vfs.FileInfo
+	create := func() error {
+		opened, err := open()
+		if err != nil {
+			return err
+		}
+		if info, err = opened.Stat(); err != nil {
+			return errors.Join(err, opened.Close())
+		}
+		file = opened
+		return nil
+	}
+	err := p.insist(name, create)
+	if err == nil && file == nil { // the database was abandoned
+		open = func() (vfs.File, error) { return vfs.NewMem().Create("unused", vfs.WriteCategoryUnspecified) }
+		err = create()
 	}
 	if err != nil {
 		return nil, err
@@ -91,9 +126,34 @@ func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File
 		return &manifestFile{logFile: log}, nil
 	}
 	if isWAL(name) {
-		return newWALFile(log), nil
+		return &walFile{logFile: log, opened: info, size: info.Size()}, nil
 	}
 	return log, nil
+}
+
+func (p *patientFS) Rename(from, to string) error {
+	return p.insist(to, func() error { return p.FS.Rename(from, to) })
+}
+
+// Remove keeps the files of an abandoned database, which its manifest on disk may still list.
+func (p *patientFS) Remove(name string) error {
+	if p.err() != nil {
+		return nil
+	}
+	return p.FS.Remove(name)
+}
+
+// List is the one read with which Pebble could fail an open after its first flush, when it has started goroutines
+// that it wouldn't stop. It then looks only for files to delete.
+func (p *patientFS) List(dir string) (names []string, err error) {
+	if p.running.Load() || !p.created.Load() {
+		return p.FS.List(dir)
+	}
+	err = p.insist(dir, func() (err error) {
+		names, err = p.FS.List(dir)
+		return err
+	})
+	return names, err
 }
 
 func (p *patientFS) OpenDir(name string) (vfs.File, error) {
@@ -173,6 +233,12 @@ func (f *logFile) Write(b []byte) (int, error) {
 	return f.tableFile.Write(b)
 }
 
+// Close hides an error, at which Pebble would panic. All that matters in the file has been synced.
+func (f *logFile) Close() error {
+	_ = f.File.Close()
+	return nil
+}
+
 func (f *logFile) Sync() error     { return f.sync(f.File.Sync) }
 func (f *logFile) SyncData() error { return f.sync(f.File.SyncData) }
 
@@ -216,7 +282,7 @@ func (f *manifestFile) Sync() error {
 			return err
 		}
 	}
-	if err := f.logFile.Sync(); err != nil {
+	if err := f.logFile.Sync(); err != nil || f.fs.err() != nil {
 		return err
 	}
 	// Pebble takes a last record that has rotted for one that was torn, and silently loses the tables that it added.

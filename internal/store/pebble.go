@@ -52,29 +52,30 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 }
 
 // openPebble opens the key-value space. Its error is [ErrDamaged] if trying again could never help.
-func (kv *keyValues) openPebble(name string, readOnly bool) (db *pebble.DB, err error) {
-	defer func() {
-		if r := recover(); r != nil {
-			cause, ok := r.(error)
-			if !ok {
-				cause = fmt.Errorf("%v", r)
-			}
-			db, err = nil, classify(cause)
-		}
-	}()
+func (kv *keyValues) openPebble(name string, readOnly bool) (*pebble.DB, error) {
 	// Pebble would let everyone read its folder.
 	if err := kv.folder.sub(name).make(); err != nil {
 		return nil, err
 	}
-	kv.fs.running.Store(false)
-	if db, err = pebble.Open(kv.folder.path(name), kv.pebbleOptions(readOnly)); err != nil {
+	db, err := kv.fs.open(func() (db *pebble.DB, err error) {
+		defer func() {
+			if r := recover(); r != nil {
+				if err, _ = r.(error); err == nil {
+					err = fmt.Errorf("%v", r)
+				}
+			}
+		}()
+		return pebble.Open(kv.folder.path(name), kv.pebbleOptions(readOnly))
+	})
+	if err != nil && readOnly {
 		return nil, classify(err)
 	}
-	return db, nil
+	// The files have just been read through, so only a checksum can now show that they are at fault.
+	return db, explainDamage(err)
 }
 
-// classify tells damage from trouble with the machine, such as permissions or a lack of space or descriptors.
-// Pebble marks only some of its own complaints as corruption.
+// classify tells damage from trouble with the machine, such as permissions or a lack of descriptors, in a failure to
+// read the database. Pebble marks only some of its own complaints as corruption.
 func classify(err error) error {
 	if MayPass(err) {
 		return err
@@ -124,8 +125,7 @@ func (kv *keyValues) rebuild(keep func(key []byte) bool) error {
 		return err
 	}
 	kv.log.Warn("starting a new key-value space", "salvaged_keys", saved.Count())
-	kv.fs.running.Store(true)
-	if err := errors.Join(db.Apply(saved, pebble.Sync), db.Close()); err != nil {
+	if err := errors.Join(db.Apply(saved, pebble.Sync), db.Close(), kv.fs.err()); err != nil {
 		return err
 	}
 	if err := kv.folder.rename(rebuiltFolder, pebbleFolder); err != nil {
@@ -147,8 +147,8 @@ func (kv *keyValues) setAside() error {
 	if err := kv.seal.destroy(); err != nil {
 		return err
 	}
-	if !kv.folder.has(pebbleFolder) { // it was deleted, or a crash came after the rename below
-		return nil
+	if there, err := kv.folder.has(pebbleFolder); !there { // it was deleted, or a crash came after the rename below
+		return err
 	}
 	if err := kv.folder.remove(damagedFolder); err != nil {
 		return err
@@ -162,14 +162,5 @@ type pebbleLogger struct{ log *slog.Logger }
 func (l pebbleLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
 func (l pebbleLogger) Errorf(format string, args ...any) { l.log.Warn(fmt.Sprintf(format, args...)) }
 
-// Fatalf returns if the cause is a write that the disk refused. Under [patientFS] that happens only to the manifest
-// while opening or closing, and Pebble then passes the error on. Anything else is a broken invariant.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	for _, arg := range args {
-		if err, ok := arg.(error); ok && !errors.Is(classify(err), ErrDamaged) {
-			l.log.Error(fmt.Sprintf(format, args...))
-			return
-		}
-	}
-	panic(fmt.Errorf(format, args...))
-}
+// Fatalf reports a broken invariant. [patientFS] keeps from Pebble the failed writes that it would report here too.
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Errorf(format, args...)) }

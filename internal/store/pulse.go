@@ -3,8 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strconv"
 	"sync"
 
@@ -53,15 +55,20 @@ func readPulse(f folder) (b beat, err error) {
 }
 
 // isDamaged reports that the manifest still exists, and no longer starts that way.
-func (m manifestPrefix) isDamaged(f folder) bool {
+func (m manifestPrefix) isDamaged(f folder) (bool, error) {
+	if m.size == 0 {
+		return false, nil
+	}
 	file, err := f.fs.Open(f.path(m.name))
-	if err != nil {
-		return false
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
 	defer file.Close()
 	hash := xxh3.New()
 	_, err = io.Copy(hash, io.LimitReader(file, m.size))
-	return m.size > 0 && err == nil && hash.Sum64() != m.hash
+	return err == nil && hash.Sum64() != m.hash, err
 }
 
 // pulse keeps the pulse file current. The file is never synced and its errors are ignored, since lagging is harmless.

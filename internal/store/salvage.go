@@ -49,7 +49,9 @@ func salvageKeys(f folder, keep func(key []byte) bool) (*pebble.Batch, error) {
 	}
 	s := salvage{keep: keep, latest: map[string]write{}}
 	for _, name := range names {
-		s.readFile(f, name)
+		if err := s.readFile(f, name); err != nil {
+			return nil, err
+		}
 	}
 	keys := slices.Sorted(maps.Keys(s.latest))
 	for _, c := range s.cleared {
@@ -80,28 +82,31 @@ func (s *salvage) note(kind pebble.InternalKeyKind, sequence pebble.SeqNum, key,
 	s.latest[string(key)] = w
 }
 
-// readFile ignores errors, since they are why we are here.
-func (s *salvage) readFile(f folder, name string) {
+// readFile ignores damage, since that is why we are here. It fails for an error that may pass, which hides sound records.
+func (s *salvage) readFile(f folder, name string) error {
 	stem, kind, _ := strings.Cut(name, ".")
 	number, err := strconv.ParseUint(stem, 10, 64)
 	if err != nil {
-		return
+		return nil
 	}
-	file, err := f.fs.Open(f.path(name))
+	opened, err := f.fs.Open(f.path(name))
 	if err != nil {
-		return
+		return err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	switch {
-	case err != nil:
-	case kind == "log":
-		for start := int64(0); start < info.Size(); start = (start/walBlock + 1) * walBlock {
+	defer opened.Close()
+	file := &salvagedFile{File: opened}
+	if file.info, err = opened.Stat(); err != nil {
+		return err
+	}
+	switch kind {
+	case "log":
+		for start := int64(0); start < file.info.Size(); start = (start/walBlock + 1) * walBlock {
 			start += s.readLog(openLog(record.NewReader, io.NewSectionReader(file, start, math.MaxInt32), number))
 		}
-	case kind == "sst":
-		s.readTable(unclosable{file})
+	case "sst":
+		s.readTable(file)
 	}
+	return file.err
 }
 
 // openLog converts the number to a type that Pebble doesn't export.
@@ -131,10 +136,25 @@ func (s *salvage) readLog(log *record.Reader) (good int64) {
 	}
 }
 
-// unclosable keeps Pebble from closing a file, which it does on some failures and not on others.
-type unclosable struct{ vfs.File }
+// salvagedFile notes the errors that may pass, which Pebble's readers don't tell from damage.
+type salvagedFile struct {
+	vfs.File
+	info vfs.FileInfo
+	err  error
+}
 
-func (unclosable) Close() error { return nil }
+func (f *salvagedFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if MayPass(err) {
+		f.err = err
+	}
+	return n, err
+}
+
+func (f *salvagedFile) Stat() (vfs.FileInfo, error) { return f.info, nil }
+
+// Close keeps Pebble from closing the file, which it does on some failures and not on others.
+func (*salvagedFile) Close() error { return nil }
 
 func (s *salvage) readTable(file vfs.File) {
 	readable, err := sstable.NewSimpleReadable(file)

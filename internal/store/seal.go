@@ -80,14 +80,15 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	history, err3 := get(db, pastKey)
 	last, err4 := readPulse(s.folder)
 	fingerprint, files, err5 := s.fingerprint()
-	if err := errors.Join(err1, err2, err3, err4, err5); err != nil {
+	rotten, err6 := last.manifest.isDamaged(s.folder.sub(pebbleFolder))
+	if err := errors.Join(err1, err2, err3, err4, err5, err6); err != nil {
 		return 0, "", err
 	}
 	commits, _ = binary.Uvarint(count)
 	var missing error
 	if last.commits > commits {
 		missing = fmt.Errorf("%w: writes that were synced are missing", ErrDamaged)
-	} else if last.manifest.isDamaged(s.folder.sub(pebbleFolder)) {
+	} else if rotten {
 		missing = fmt.Errorf("%w: %s is not as it was written", ErrDamaged, last.manifest.name)
 	}
 	switch changed := len(record) >= 8 && !bytes.Equal(record[8:], fingerprint); {
@@ -132,8 +133,10 @@ func (s *seal) explain(former uint64, history past, files, commits uint64) (brok
 
 // fingerprint sums up everything about the two files that must not change, and apart from that, which files they are.
 func (s *seal) fingerprint() (all []byte, files uint64, err error) {
-	if !s.folder.has(sealFile) || !s.folder.has(pulseFile) {
-		return []byte("missing"), 0, nil
+	for _, name := range []string{sealFile, pulseFile} {
+		if there, err := s.folder.has(name); !there {
+			return []byte("missing"), 0, err
+		}
 	}
 	text, err1 := s.folder.read(sealFile)
 	sealed, err2 := identify(s.folder.fs, s.folder.path(sealFile))
@@ -150,6 +153,9 @@ func (s *seal) arm(db *pebble.DB, commits uint64) error {
 		if err := s.renew(db); err != nil {
 			return fmt.Errorf("seal the folder: %w", err)
 		}
+	}
+	if err := s.folder.remove(stoppedFile); err != nil {
+		return err
 	}
 	return s.pulse.open(s.folder, commits)
 }

@@ -11,7 +11,7 @@ import (
 // because each such stop makes a new file and writes in it which file that is. A restore leaves an older stop's words
 // in the file, or the latest stop's words beside older data.
 
-// stoppedFile exists only while no node has the folder open.
+// stoppedFile exists only until a node has opened the folder for writing, so a start that fails keeps its evidence.
 const stoppedFile = "stopped"
 
 // stopNote is what stoppedFile says.
@@ -49,18 +49,14 @@ func (s *seal) noteStop() error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// takeLastStop reads stoppedFile and removes it. It returns the zero value, which proves nothing, if that can't be read.
-func takeLastStop(f folder) (last lastStop, err error) {
-	if !f.has(stoppedFile) {
-		return last, nil
+// readLastStop reads stoppedFile. It returns the zero value, which proves nothing, if that is missing or torn.
+func readLastStop(f folder) (last lastStop, err error) {
+	text, err := f.read(stoppedFile)
+	if _, torn := binary.Decode(text, binary.LittleEndian, &last.said); err != nil || torn != nil {
+		return lastStop{}, err
 	}
-	text, err1 := f.read(stoppedFile)
-	_, err2 := binary.Decode(text, binary.LittleEndian, &last.said)
-	file, err3 := identify(f.fs, f.path(stoppedFile))
-	if last.file = file; errors.Join(err1, err2, err3) != nil {
-		last = lastStop{}
-	}
-	return last, f.remove(stoppedFile)
+	last.file, err = identify(f.fs, f.path(stoppedFile))
+	return last, err
 }
 
 // judge says what has happened to a folder whose seal has been touched, given the disk id and the commits that it holds.

@@ -94,7 +94,11 @@ func (s *Store) open(o Options) (err error) {
 	if s.key, err = loadKey(s.folder); err != nil {
 		return err
 	}
-	s.complete.Store(s.folder.has(completeFile))
+	complete, err := s.folder.has(completeFile)
+	if err != nil {
+		return err
+	}
+	s.complete.Store(complete)
 	s.keyValues, err = openKeyValues(s.folder, ids.DeviceOf(s.key), o)
 	return err
 }

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/cockroachdb/pebble/v2/vfs"
+
 // A write-ahead log is lengthened by a quarter at a time, within these bounds. The least suits a phone.
 const minWALGrowth, maxWALGrowth = 16 << 10, 256 << 10
 
@@ -9,16 +11,12 @@ var walZeros [maxWALGrowth]byte
 // addresses, which takes twice as long. Pebble reads zeros as it does the old contents of a log that it has reused.
 type walFile struct {
 	*logFile
-	size int64
+	opened vfs.FileInfo
+	size   int64
 }
 
-func newWALFile(log *logFile) *walFile {
-	f := &walFile{logFile: log}
-	if info, err := log.Stat(); err == nil {
-		f.size = info.Size()
-	}
-	return f
-}
+// Stat describes the file as it was opened, which is when Pebble asks. It would panic at an error.
+func (f *walFile) Stat() (vfs.FileInfo, error) { return f.opened, nil }
 
 func (f *walFile) SyncData() error {
 	if end := f.synced + int64(len(f.unsynced)); end > f.size && f.fs.err() == nil {
