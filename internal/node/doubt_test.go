@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -109,6 +110,18 @@ func (r *relays) restart(i int, down bool) {
 	}
 }
 
+// snapshot returns a function that takes every relay back to the records that it has now.
+func (r *relays) snapshot() (restore func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	records := maps.Clone(r.records)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.records = records
+	}
+}
+
 // setDown stops or starts a relay, which keeps its records.
 func (r *relays) setDown(i int, down bool) {
 	r.mu.Lock()
@@ -209,11 +222,7 @@ func TestARollbackThatNobodySawLeavesNoStrandStuck(t *testing.T) {
 					c.devices[0].mustExec("UPDATE t SET pad = 1")
 					time.Sleep(time.Second)
 				}
-				c.rollBackUnwitnessed(func() {
-					for i := range r.addresses {
-						r.restart(i, false)
-					}
-				})
+				c.rollBackUnwitnessed(r.snapshot())
 				c.devices[2].awaitCount(0)
 				c.devices[2].mustExec("UPDATE t SET n = n + 10")
 				c.devices[0].start()
@@ -241,7 +250,8 @@ func TestAnOrdinaryRestartNeedsOnlyAMajorityAndTheRelaysWord(t *testing.T) {
 	}{
 		"an only voter needs no relay": {1, func(r *relays) { r.restart(0, true); r.restart(1, true); r.restart(2, true) }},
 		"one relay has the marks":      {3, func(r *relays) { r.restart(0, true); r.restart(1, true) }},
-		"all relays have lost them":    {3, func(r *relays) { r.restart(0, false); r.restart(1, false); r.restart(2, false) }},
+		"two relays have lost them":    {3, func(r *relays) { r.restart(0, false); r.restart(1, false) }},
+		"an only voter needs no mark":  {1, func(r *relays) { r.restart(0, false); r.restart(1, false); r.restart(2, false) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runRelayed(t, test.voters, nil, func(c *cluster, r *relays) {

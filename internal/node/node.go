@@ -81,6 +81,8 @@ type Node struct {
 	backlog atomic.Int64
 	// rerouted says that the node's own tickets may be out of date.
 	rerouted chan struct{}
+	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
+	displacements atomic.Int64
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
 	// addressSalt is empty until the host address has been renewed.

@@ -6,6 +6,8 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -30,7 +32,26 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 }
 
 // Displaced implements [link.Handler].
-func (n *Node) Displaced() { n.device.Witness.Displaced() }
+func (n *Node) Displaced() {
+	n.device.Witness.Displaced()
+	if n.displacements.Add(1) == 1 {
+		n.spawn(n.checkSeats)
+	}
+}
+
+// checkSeats asks the other voters, ever less often, whether the copy that displaced this node has taken its seats.
+// An idle strand would never say.
+func (n *Node) checkSeats() {
+	for seen := int64(0); !n.displacements.CompareAndSwap(seen, 0); {
+		seen = n.displacements.Load()
+		for pause := timing.Answer; pause < timing.Rarely && n.displacements.Load() == seen; pause *= 2 {
+			if !task.Sleep(n.ctx, pause) {
+				return
+			}
+			n.sweep((*strand.Strand).CheckSeat)
+		}
+	}
+}
 
 // handle acts on a message. It may wait for the disk.
 func (n *Node) handle(a arrival) {

@@ -10,7 +10,7 @@ import (
 )
 
 // The old leader slept through an election and a commit, and the voter that is rolled back has forgotten both.
-// No relay holds its mark, so the old leader is the only witness.
+// No relay holds a later mark, so the old leader is the only witness.
 func TestARolledBackVoterConfirmsNoReadForALeaderThatKnowsBetter(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
 		phone := c.join("write")
@@ -18,7 +18,7 @@ func TestARolledBackVoterConfirmsNoReadForALeaderThatKnowsBetter(t *testing.T) {
 		others := slices.DeleteFunc(slices.Clone(c.devices[:3]), func(d *device) bool { return d == old })
 		victim, holder := others[0], others[1]
 		time.Sleep(time.Second)
-		backup := victim.snapshot()
+		backup, rollBackRelays := victim.snapshot(), r.snapshot()
 		for range 3 {
 			old.mustExec("UPDATE t SET pad = random()")
 			time.Sleep(time.Second)
@@ -29,9 +29,7 @@ func TestARolledBackVoterConfirmsNoReadForALeaderThatKnowsBetter(t *testing.T) {
 		holder.crash()
 		victim.crash()
 		victim.fs = backup
-		for i := range r.addresses {
-			r.restart(i, false)
-		}
+		rollBackRelays()
 		c.net.SetFate(healthy)
 		victim.start()
 		var reads sync.WaitGroup

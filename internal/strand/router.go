@@ -79,7 +79,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return r.arbiter.Rule(ctx, from, appeal), nil
 	}
 	if call.GetRollCall() {
-		return r.seat.AnswerRollCall(ctx, from)
+		return r.seat.AnswerRollCall(ctx, from, call.GetClaim())
 	}
 	if call.GetOutline() != nil {
 		return r.queries.Outline(ctx, from, call, promise)

@@ -55,7 +55,18 @@ func (s *Strand) Reach(ctx context.Context) error {
 		return err
 	}
 	defer done()
+	if s.seat.Occupied() { // only a fresh round shows whether a copy of this device has taken its place
+		_, err = s.local.Courier.ReadIndex(ctx)
+		return err
+	}
 	return s.local.Courier.Find(ctx)
+}
+
+// CheckSeat has a voter ask the others whether it still is one. It wakes none of them.
+func (s *Strand) CheckSeat() {
+	if s.seat.Occupied() {
+		s.local.ProbeSoon()
+	}
 }
 
 // Idle reports whether this device is a sound voter in a strand that is asleep.

@@ -103,6 +103,11 @@ func (s *steward) copyPages(ctx context.Context) error {
 
 // takeSeat has the device added to the Raft group.
 func (s *steward) takeSeat(ctx context.Context) error {
+	if s.seat.InDoubt() { // the old seat is kept until a majority has been seen to work without it
+		if err := s.verify(ctx); err != nil {
+			return err
+		}
+	}
 	op, err := s.seat.Announcement(ctx)
 	if op == nil {
 		return err

@@ -72,7 +72,7 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	if r.KeepsNoCopy() {
 		return nil, r.errNoCopy()
 	}
-	if !r.Verified() && !r.Device.Witness.GaveWay(r.Membership().GetVerifiedDisk()) && r.Replica.State().Roster != nil {
+	if !r.Verified() && !r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk()).Intact && r.Replica.State().Roster != nil {
 		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
 	}
 	r.feed.Need(0)

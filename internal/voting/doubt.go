@@ -58,7 +58,11 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	before, disk, voters := s.Membership(), s.Device.Witness.Disk(), s.Courier.Voters()
-	if !s.shared.OldSeats[before.GetSeat()] && before.GetSeatDisk() != 0 && !s.Device.Witness.HasRival(before.GetSeatDisk()) {
+	fate := s.Device.Witness.FateOf(before.GetSeatDisk())
+	if fate.Rivalled {
+		return
+	}
+	if fate.Spared && !s.shared.OldSeats[before.GetSeat()] {
 		// News of a rollback has come late. The seat was taken after it, for instance by a recovery.
 		_ = s.Remember(func(m *wire.Membership) { // if this fails, the caller tries again
 			if m.GetSeat() == before.GetSeat() {
@@ -67,12 +71,8 @@ func (s *Seat) Reclaim(ctx context.Context) {
 		})
 		return
 	}
-	roll, err := s.callRoll(ctx, voters)
-	if err != nil {
-		s.Log.Debug("not every storage device answered the roll call", "error", err)
-		return
-	}
-	if !roll.vouchesFor(s.Device.Self, voters, s.mayResumeCopy(before.GetSeatDisk(), voters)) {
+	roll, vouched := s.seekRoll(ctx, voters, before, disk)
+	if !vouched {
 		return
 	}
 	if !s.roleLock.LockWithin(timing.Answer) {
@@ -80,30 +80,79 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	}
 	defer s.Changed()
 	defer s.roleLock.Unlock()
-	if s.Membership().GetSeat() != before.GetSeat() || !s.InDoubt() {
+	if m := s.Membership(); m.GetSeat() != before.GetSeat() || m.GetSeatDisk() != before.GetSeatDisk() || !s.InDoubt() {
 		return
 	}
 	term, floor := roll.best()
-	if roll[s.Device.Self].lost() {
+	lost := roll[s.Device.Self].lost()
+	if lost {
 		term++ // which deposes any leader, with its count of what this seat has acknowledged
 	}
-	if err = consensus.Abstain(s.Replica.Log(), term); err == nil {
-		err = s.Remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
+	err := consensus.Abstain(s.Replica.Log(), term)
+	if err == nil {
+		err = s.Remember(func(m *wire.Membership) {
+			if m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index; lost {
+				m.Claims = nil // later ones may have been forgotten
+			}
+		})
 	}
 	s.vouchedFor.Store(err == nil)
 	s.Log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
 }
 
-// mayResumeCopy reports whether a copy of the given disk may stand in for it. Among fewer than three voters, one that is
-// cloned is no minority. An only voter has no other log to fall back on, so if any other device relies on it,
-// it needs its relays' word that the copy is no old backup.
-func (s *Seat) mayResumeCopy(disk uint64, voters *wire.Council) bool {
-	w, n := s.Device.Witness, len(voters.GetDevices())
-	if n < 3 && w.HasRival(disk) {
-		return false
+// seekRoll calls the roll, and reports whether it vouches for this device. A copy then calls it again with a claim,
+// which shuts its original out. It must not do that before it knows that it will take the seat.
+func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membership, disk uint64) (roll, bool) {
+	claim := &wire.Claim{Seat: m.GetSeat(), Disk: disk}
+	ask := func(claim *wire.Claim) (roll, bool) {
+		answers, err := s.callRoll(ctx, voters, claim)
+		if err != nil {
+			s.Log.Debug("not every storage device answered the roll call", "error", err)
+			return nil, false
+		}
+		return answers, answers.vouchesFor(s.Device.Self, voters, s.copyOf(m.GetSeatDisk(), voters).mayResume(claim == nil || answers.claimed()))
 	}
-	r := s.Replica.State().Roster
-	return n > 1 || w.WasMoved(disk) || r != nil && len(r.Devices) == 1
+	if s.Device.Witness.FateOf(m.GetSeatDisk()).Change > store.Touched {
+		if _, vouched := ask(nil); !vouched {
+			return nil, false
+		}
+		claim.Copied = true
+	}
+	answers, vouched := ask(claim)
+	return answers, vouched && s.Device.Witness.Disk() == disk // news of the disk may have come meanwhile
+}
+
+// copyStanding is what a copy of a voter's disk, or one that is known to be old, knows of its original.
+type copyStanding struct {
+	voters int
+	// alone says that the strand has no other device.
+	alone bool
+	// The original has been seen to run, has just come to a relay, never said that it stopped, or stopped where the copy starts.
+	rivalled, displaced, unstopped, moved bool
+}
+
+func (s *Seat) copyOf(disk uint64, voters *wire.Council) copyStanding {
+	w, r := s.Device.Witness, s.Replica.State().Roster
+	return copyStanding{
+		voters: len(voters.GetDevices()), alone: r != nil && len(r.Devices) == 1,
+		rivalled: w.FateOf(disk).Rivalled, displaced: w.WasDisplaced(), unstopped: w.MayHaveRival(disk), moved: w.WasMoved(disk),
+	}
+}
+
+// mayResume reports whether the copy may stand in for its original, given whether the other voters honour its claim.
+// Among fewer than three voters, one that is cloned is no minority. An only voter has no other log to fall back on,
+// so if any other device relies on it, it needs its relays' word that the copy is no old backup.
+func (c copyStanding) mayResume(claimed bool) bool {
+	switch {
+	case c.rivalled:
+		return false
+	case c.voters == 1:
+		return !c.unstopped && (c.moved || c.alone)
+	case c.voters == 2:
+		return !c.displaced && (claimed || !c.unstopped)
+	default:
+		return true
+	}
 }
 
 // roll is the answers to a roll call.
@@ -117,7 +166,7 @@ func (p attendee) change() store.Change {
 func (p attendee) lost() bool { return p.change() == store.Replaced }
 
 // callRoll fails unless all the voters answer, and all who may have become voters by entries that those hold.
-func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (roll, error) {
+func (s *Seat) callRoll(ctx context.Context, voters *wire.Council, claim *wire.Claim) (roll, error) {
 	answers := roll{}
 	for unasked := append(council.Devices(voters), s.Device.Self); len(unasked) > 0; {
 		slices.SortFunc(unasked, ids.Device.Compare)
@@ -127,7 +176,7 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (roll, error)
 		for i, d := range asked {
 			answers[d] = attendee{&replies[i]}
 			calls.Go(func() error {
-				reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}})
+				reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claim: claim})
 				if err != nil {
 					return err
 				}
@@ -143,6 +192,16 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (roll, error)
 		unasked = answers.joining(voters)
 	}
 	return answers, nil
+}
+
+// claimed reports whether all honour the caller's claim, which an earlier version doesn't.
+func (r roll) claimed() bool {
+	for _, p := range r {
+		if !p.GetClaimed() {
+			return false
+		}
+	}
+	return true
 }
 
 // joining returns the devices that may be about to join the voters, and have not answered.
@@ -169,7 +228,7 @@ func (r roll) vouchesFor(self ids.Device, voters *wire.Council, mayResumeCopy bo
 		if council.Has(voters, d) && p.lost() {
 			lost++
 		}
-		if council.Has(voters, d) && p.change() < own {
+		if council.Has(voters, d) && p.change() < own && !p.GetBelowFloor() {
 			sounder++
 		}
 	}
@@ -199,7 +258,7 @@ func (r roll) best() (term uint64, end consensus.Position) {
 }
 
 // AnswerRollCall says how far this device's disk can be trusted, and what it holds.
-func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device) (*wire.Reply, error) {
+func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claim *wire.Claim) (*wire.Reply, error) {
 	if !s.IsStorage(from) {
 		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
 	}
@@ -214,8 +273,11 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device) (*wire.Reply
 	if from != s.Device.Self && s.InDoubt() {
 		s.Go(func() { s.Reclaim(s.Context()) }) // the caller may be the last voter that this one was waiting for
 	}
+	if err := s.honour(from, claim); err != nil {
+		return nil, err
+	}
 	state, m := s.Replica.State(), s.Membership()
-	answer := &wire.Attendance{Change: uint32(s.Device.Witness.ChangeSince(m.GetSeatDisk()))}
+	answer := &wire.Attendance{Change: uint32(s.Device.Witness.FateOf(m.GetSeatDisk()).Change), Claimed: claim != nil}
 	if c := state.Council(); c != nil {
 		answer.Council = council.Renumbered(c, c.GetNumber())
 	}
@@ -230,6 +292,8 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device) (*wire.Reply
 	}
 	log := s.Replica.Log().State()
 	answer.Term, answer.LastTerm, answer.LastIndex = max(answer.GetTerm(), log.GetTerm()), log.GetLastTerm(), log.GetLastIndex()
+	end := consensus.Position{Term: log.GetLastTerm(), Index: log.GetLastIndex()}
+	answer.BelowFloor = end.Before(consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()})
 	if s.Replica.NextHandOver() != 0 {
 		for _, seat := range state.Config.GetSeats() {
 			answer.Joining = append(answer.Joining, seat.GetDevice())

@@ -47,7 +47,14 @@ func (s *Seat) recoverFrom(v *voter) {
 		s.Replica.Diverge(h.err)
 	case h.trouble == consensus.Forgetful:
 		s.Log.Error("this device has lost commits that it had stored; it will catch up before it votes again", "cause", h.err)
-		_ = s.Remember(func(m *wire.Membership) { m.SeatDisk, m.VerifiedDisk = 0, 0 }) // if this fails, the next heartbeat finds it again
+		// A leader that counts on more from a voter which has been keeping up with it has been talking to a copy of that.
+		w := s.Device.Witness
+		overtaken := s.Replica.State().Index > v.began || w.WasDisplaced() || w.FateOf(v.disk).Rivalled
+		_ = s.Remember(func(m *wire.Membership) { // if this fails, the next heartbeat finds it again
+			if m.SeatDisk = 0; !overtaken {
+				m.VerifiedDisk = 0
+			}
+		})
 	default:
 		s.pauseVoting(h.err)
 	}

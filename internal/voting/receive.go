@@ -20,11 +20,19 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		}
 		return
 	}
-	if s.Device.Witness.Check(from, m.GetStamp()) == witness.RolledBack {
-		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_StaleDisk{StaleDisk: &wire.StaleDisk{Run: m.GetStamp().GetRun()}}})
+	switch s.Device.Witness.Check(from, m.GetStamp()) {
+	case witness.RolledBack:
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_StaleDisk{StaleDisk: s.Device.Witness.Accusation(from, m.GetStamp())}})
 		return
+	case witness.Unchecked:
+		return
+	case witness.Unchanged, witness.Restarted:
 	}
-	if v := s.voter.Load(); v != nil {
+	s.admitting.RLock()
+	defer s.admitting.RUnlock()
+	if claim := s.claimOf(from); usurps(m, claim) {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{Claim: claim, Stamp: s.Device.Witness.Stamp()}}})
+	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.expected() // the feed has the entry that gives this device its seat, or takes it away

@@ -3,6 +3,7 @@
 package voting
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,8 @@ type Seat struct {
 	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
 	vouchedFor, seeking atomic.Bool
 	askers              askers
+	// admitting is shared while a storage member's message is checked against the claims and delivered.
+	admitting sync.RWMutex
 }
 
 // NewSeat returns an empty Seat.
@@ -75,7 +78,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		return false
 	}
 	state, m := s.Replica.State(), s.Membership()
-	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), shortages: rate.Sometimes{Interval: timing.Complaint}}
+	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), began: state.Index, shortages: rate.Sometimes{Interval: timing.Complaint}}
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
@@ -96,7 +99,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 // The caller holds the role lock.
 func (s *Seat) Continue(seat uint64, r *roster.Roster) bool {
 	v := s.voter.Load()
-	if v == nil || v.seat != seat {
+	if v == nil || v.seat != seat || v.disk != s.Membership().GetSeatDisk() {
 		return false
 	}
 	v.group.SetStorage(storageSeats(r))
@@ -136,7 +139,8 @@ func (s *Seat) Status() Status {
 		return Status{}
 	}
 	group := v.group.Status()
-	return Status{Occupied: true, Leader: group.Leader, Voting: s.Replica.State().Seat(v.seat).GetVoting(), Awake: group.Awake}
+	voting := s.Replica.State().Seat(v.seat).GetVoting() && v.halted.Load() == nil && v.disk == s.Device.Witness.Disk()
+	return Status{Occupied: true, Leader: group.Leader, Voting: voting, Awake: group.Awake}
 }
 
 // NoteSearch records whether a search for a majority of the voters has found one.

@@ -27,6 +27,7 @@ type voter struct {
 	group     *consensus.Group
 	seat      uint64
 	disk      uint64
+	began     uint64 // the index that had been applied
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
 	rooms     quota.Rooms
@@ -70,6 +71,7 @@ func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
 func (v *voter) Post(out consensus.Message) {
 	m := out.Peer
 	v.tellRoom(out.To, m)
+	m.Claim = v.claimOf(out.To)
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
@@ -82,6 +84,9 @@ func (v *voter) Post(out consensus.Message) {
 // receive takes another storage member's message. Raft compares only terms, which a voter that was rolled back
 // unnoticed can have given to two leaders. So a follower also compares its pages with its leader's.
 func (v *voter) receive(from ids.Device, m *wire.Peer) {
+	if v.isOusted(m) {
+		return
+	}
 	v.hearRoom(from, m)
 	v.group.Receive(from, m)
 	if m.GetApplied() != 0 && v.group.Status().Leader == from {

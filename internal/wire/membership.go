@@ -1,6 +1,7 @@
 package wire
 
-// TakeSeat records a new Raft id on a disk. It has promised nothing, so the floor of an earlier seat goes.
+// TakeSeat records a new Raft id on a disk. It has promised nothing, so the floor of an earlier seat goes,
+// as do the claims that were made on that.
 func (m *Membership) TakeSeat(seat, disk uint64) {
-	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex = seat, disk, 0, 0
+	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex, m.Claims = seat, disk, 0, 0, nil
 }

@@ -1821,7 +1821,9 @@ type Peer struct {
 	// Asks for a message in return, for the sake of its room_pages.
 	AskRoom bool `protobuf:"varint,21,opt,name=ask_room,json=askRoom,proto3" json:"ask_room,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
-	Curbed        *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
+	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
+	// The disk that last claimed the receiver's seat from the sender. Any other must leave that seat.
+	Claim         *Claim `protobuf:"bytes,40,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,15 +1935,24 @@ func (x *Peer) GetCurbed() bool {
 	return false
 }
 
+func (x *Peer) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 // Stamp lets storage members watch one another's disks and clocks.
 type Stamp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disk  uint64                 `protobuf:"fixed64,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The disk's counter when this run began, and now.
-	StartedFrom   uint64 `protobuf:"varint,3,opt,name=started_from,json=startedFrom,proto3" json:"started_from,omitempty"`
-	Counter       uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
-	TimeMs        int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	StartedFrom uint64 `protobuf:"varint,3,opt,name=started_from,json=startedFrom,proto3" json:"started_from,omitempty"`
+	Counter     uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	TimeMs      int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Higher than that of every run which this one descends from, and otherwise the time of its start.
+	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2011,10 +2022,19 @@ func (x *Stamp) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *Stamp) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // StaleDisk tells a run of a node that its disk is older than the sender has seen it.
 type StaleDisk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The stamp that shows it.
+	Seen          *Stamp `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2056,6 +2076,83 @@ func (x *StaleDisk) GetRun() uint64 {
 	return 0
 }
 
+func (x *StaleDisk) GetSeen() *Stamp {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+// Claim names the one disk that may speak for a seat.
+type Claim struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Device []byte                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Seat   uint64                 `protobuf:"fixed64,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Disk   uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The claimant is a copy. If not, the claim only replaces an earlier one.
+	Copied        bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_messages_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Claim) GetDevice() []byte {
+	if x != nil {
+		return x.Device
+	}
+	return nil
+}
+
+func (x *Claim) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Claim) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Claim) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
 // Call is a request that gets one Reply.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2074,14 +2171,16 @@ type Call struct {
 	//	*Call_RollCall
 	Request isCall_Request `protobuf_oneof:"request"`
 	// With pages or an outline: the history that they must be of.
-	History       uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
+	// With a roll call: the seat that the caller is about to take again.
+	Claim         *Claim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2192,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2205,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2220,6 +2319,13 @@ func (x *Call) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Call) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -2298,7 +2404,7 @@ type Appeal struct {
 
 func (x *Appeal) Reset() {
 	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2416,7 @@ func (x *Appeal) String() string {
 func (*Appeal) ProtoMessage() {}
 
 func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2429,7 @@ func (x *Appeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
 func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Appeal) GetHistory() uint64 {
@@ -2357,7 +2463,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2475,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2488,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -2412,7 +2518,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2530,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2543,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -2501,7 +2607,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2619,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2632,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2563,7 +2669,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2681,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2694,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2636,7 +2742,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2754,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2767,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2757,7 +2863,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2875,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2888,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2803,7 +2909,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2921,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2934,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ticket) GetName() string {
@@ -2883,7 +2989,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3001,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3014,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3080,7 +3186,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xea\x02\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\x98\x03\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3095,16 +3201,26 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x19\n" +
 	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12\x1b\n" +
-	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01B\t\n" +
-	"\a_curbed\"\x83\x01\n" +
+	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12,\n" +
+	"\x05claim\x18( \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
+	"\a_curbed\"\xa3\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +
 	"\fstarted_from\x18\x03 \x01(\x04R\vstartedFrom\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x1d\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\"I\n" +
 	"\tStaleDisk\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\x06R\x03run\"\xf0\x03\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12*\n" +
+	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"_\n" +
+	"\x05Claim\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\fR\x06device\x12\x12\n" +
+	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
+	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x16\n" +
+	"\x06copied\x18\x04 \x01(\bR\x06copied\"\x9e\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -3119,7 +3235,8 @@ const file_messages_proto_rawDesc = "" +
 	"logEntries\x121\n" +
 	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x1d\n" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12\x18\n" +
-	"\ahistory\x18\x1f \x01(\x06R\ahistoryB\t\n" +
+	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12,\n" +
+	"\x05claim\x18) \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
 	"\arequest\"T\n" +
 	"\x06Appeal\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
@@ -3180,7 +3297,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_messages_proto_goTypes = []any{
 	(Probe_Need)(0),       // 0: strandline.wire.Probe.Need
 	(*Envelope)(nil),      // 1: strandline.wire.Envelope
@@ -3202,16 +3319,17 @@ var file_messages_proto_goTypes = []any{
 	(*Peer)(nil),          // 17: strandline.wire.Peer
 	(*Stamp)(nil),         // 18: strandline.wire.Stamp
 	(*StaleDisk)(nil),     // 19: strandline.wire.StaleDisk
-	(*Call)(nil),          // 20: strandline.wire.Call
-	(*Appeal)(nil),        // 21: strandline.wire.Appeal
-	(*Outline)(nil),       // 22: strandline.wire.Outline
-	(*Step)(nil),          // 23: strandline.wire.Step
-	(*LogAfter)(nil),      // 24: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 25: strandline.wire.Enlist
-	(*Reply)(nil),         // 26: strandline.wire.Reply
-	(*Unknown)(nil),       // 27: strandline.wire.Unknown
-	(*Ticket)(nil),        // 28: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 29: strandline.wire.Whereabouts
+	(*Claim)(nil),         // 20: strandline.wire.Claim
+	(*Call)(nil),          // 21: strandline.wire.Call
+	(*Appeal)(nil),        // 22: strandline.wire.Appeal
+	(*Outline)(nil),       // 23: strandline.wire.Outline
+	(*Step)(nil),          // 24: strandline.wire.Step
+	(*LogAfter)(nil),      // 25: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 26: strandline.wire.Enlist
+	(*Reply)(nil),         // 27: strandline.wire.Reply
+	(*Unknown)(nil),       // 28: strandline.wire.Unknown
+	(*Ticket)(nil),        // 29: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 30: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -3222,10 +3340,10 @@ var file_messages_proto_depIdxs = []int32{
 	14, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
 	15, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	17, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	20, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	26, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	27, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	28, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	21, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	27, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	28, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	29, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	19, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	7,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	4,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
@@ -3242,21 +3360,24 @@ var file_messages_proto_depIdxs = []int32{
 	16, // 25: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
 	18, // 26: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
 	3,  // 27: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	25, // 28: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	23, // 29: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	22, // 30: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	24, // 31: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	24, // 32: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	21, // 33: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	4,  // 34: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	2,  // 35: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 36: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 37: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 28: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
+	18, // 29: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	26, // 30: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	24, // 31: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	23, // 32: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	25, // 33: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	25, // 34: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	22, // 35: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	20, // 36: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	4,  // 37: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	2,  // 38: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	3,  // 39: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	3,  // 40: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3283,7 +3404,7 @@ func file_messages_proto_init() {
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[14].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[19].OneofWrappers = []any{
+	file_messages_proto_msgTypes[20].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -3301,7 +3422,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -550,6 +550,8 @@ type Membership struct {
 	// The end of the best log at the roll call by which the seat was last taken again. No shorter log gets its vote.
 	FloorTerm  uint64 `protobuf:"varint,40,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The other voters' seats that a copy of their disk has taken over.
+	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
 	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
 	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
@@ -731,6 +733,13 @@ func (x *Membership) GetFloorIndex() uint64 {
 		return x.FloorIndex
 	}
 	return 0
+}
+
+func (x *Membership) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
 }
 
 func (x *Membership) GetOpenAppeals() []*OpenAppeal {
@@ -1217,7 +1226,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x9e\x06\n" +
+	"\x04KEPT\x10\x02\"\xce\x06\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1244,7 +1253,8 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"floor_term\x18( \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18) \x01(\x04R\n" +
-	"floorIndex\x12>\n" +
+	"floorIndex\x12.\n" +
+	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12>\n" +
 	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
 	"relayHints\x12\x17\n" +
@@ -1315,9 +1325,10 @@ var file_records_proto_goTypes = []any{
 	(*Outcome)(nil),          // 11: strandline.wire.Outcome
 	(*QueuedWrite)(nil),      // 12: strandline.wire.QueuedWrite
 	(*Council)(nil),          // 13: strandline.wire.Council
-	(*Failure)(nil),          // 14: strandline.wire.Failure
-	(*Transaction)(nil),      // 15: strandline.wire.Transaction
-	(*Verdict)(nil),          // 16: strandline.wire.Verdict
+	(*Claim)(nil),            // 14: strandline.wire.Claim
+	(*Failure)(nil),          // 15: strandline.wire.Failure
+	(*Transaction)(nil),      // 16: strandline.wire.Transaction
+	(*Verdict)(nil),          // 17: strandline.wire.Verdict
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
@@ -1325,18 +1336,19 @@ var file_records_proto_depIdxs = []int32{
 	13, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
 	0,  // 3: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
 	13, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	8,  // 5: strandline.wire.Membership.open_appeals:type_name -> strandline.wire.OpenAppeal
-	13, // 6: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
-	11, // 7: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	10, // 8: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	14, // 9: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	15, // 10: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	16, // 11: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 5: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
+	8,  // 6: strandline.wire.Membership.open_appeals:type_name -> strandline.wire.OpenAppeal
+	13, // 7: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
+	11, // 8: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	10, // 9: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	15, // 10: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	16, // 11: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	17, // 12: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Ending_Cause int32
+
+const (
+	// Another copy has run, and this one may also have gone back in time.
+	Ending_RIVALLED Ending_Cause = 0
+	// Another copy has run, while this one was known to be sound.
+	Ending_OVERTAKEN Ending_Cause = 1
+	// The run began on a disk that had gone back in time.
+	Ending_OUTDATED Ending_Cause = 2
+	// The relays had lost the mark that would have told.
+	Ending_UNWITNESSED Ending_Cause = 3
+)
+
+// Enum value maps for Ending_Cause.
+var (
+	Ending_Cause_name = map[int32]string{
+		0: "RIVALLED",
+		1: "OVERTAKEN",
+		2: "OUTDATED",
+		3: "UNWITNESSED",
+	}
+	Ending_Cause_value = map[string]int32{
+		"RIVALLED":    0,
+		"OVERTAKEN":   1,
+		"OUTDATED":    2,
+		"UNWITNESSED": 3,
+	}
+)
+
+func (x Ending_Cause) Enum() *Ending_Cause {
+	p := new(Ending_Cause)
+	*p = x
+	return p
+}
+
+func (x Ending_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Ending_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_witness_proto_enumTypes[0].Descriptor()
+}
+
+func (Ending_Cause) Type() protoreflect.EnumType {
+	return &file_witness_proto_enumTypes[0]
+}
+
+func (x Ending_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Ending_Cause.Descriptor instead.
+func (Ending_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Mark is the record that a storage node keeps at its relays, to tell later whether its disk has gone back in time.
 type Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -28,7 +84,9 @@ type Mark struct {
 	// As in a Stamp.
 	Counter uint64 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The run has ended, so a copy of the folder is not a second running one.
-	Stopped       bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// As in a Stamp.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +142,13 @@ func (x *Mark) GetStopped() bool {
 	return false
 }
 
+func (x *Mark) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Lineage is what a node stores about its marks.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -93,13 +158,19 @@ type Lineage struct {
 	Rival uint64 `protobuf:"fixed64,2,opt,name=rival,proto3" json:"rival,omitempty"`
 	// The disk that this folder is a copy of, if a relay showed that it had stopped where the copy starts.
 	Moved uint64 `protobuf:"fixed64,3,opt,name=moved,proto3" json:"moved,omitempty"`
-	// Another copy of the folder has been seen to run, and this one has not voted since.
-	Cloned bool `protobuf:"varint,4,opt,name=cloned,proto3" json:"cloned,omitempty"`
 	// The latest runs and the counts that they started from, oldest first.
 	Runs []*Stamp `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
-	// The disk that this folder was until it gave way to a copy of itself, and the one that it became. It lost nothing by that.
-	GaveWay       uint64 `protobuf:"fixed64,6,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`
-	GaveWayAs     uint64 `protobuf:"fixed64,7,opt,name=gave_way_as,json=gaveWayAs,proto3" json:"gave_way_as,omitempty"`
+	// Earlier versions wrote these in place of endings: that another copy of the folder had been seen to run,
+	// and the disks that this folder was before and after it gave way to one.
+	Cloned    bool   `protobuf:"varint,4,opt,name=cloned,proto3" json:"cloned,omitempty"`
+	GaveWay   uint64 `protobuf:"fixed64,6,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`
+	GaveWayAs uint64 `protobuf:"fixed64,7,opt,name=gave_way_as,json=gaveWayAs,proto3" json:"gave_way_as,omitempty"`
+	// The latest reasons for which the node gave its disk a new id, oldest first.
+	Endings []*Ending `protobuf:"bytes,8,rep,name=endings,proto3" json:"endings,omitempty"`
+	// Of the latest run.
+	Generation uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The disk that this folder was last copied from, and its count then.
+	Origin        *Stamp `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,18 +226,18 @@ func (x *Lineage) GetMoved() uint64 {
 	return 0
 }
 
-func (x *Lineage) GetCloned() bool {
-	if x != nil {
-		return x.Cloned
-	}
-	return false
-}
-
 func (x *Lineage) GetRuns() []*Stamp {
 	if x != nil {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Lineage) GetCloned() bool {
+	if x != nil {
+		return x.Cloned
+	}
+	return false
 }
 
 func (x *Lineage) GetGaveWay() uint64 {
@@ -183,6 +254,81 @@ func (x *Lineage) GetGaveWayAs() uint64 {
 	return 0
 }
 
+func (x *Lineage) GetEndings() []*Ending {
+	if x != nil {
+		return x.Endings
+	}
+	return nil
+}
+
+func (x *Lineage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Lineage) GetOrigin() *Stamp {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Ending says why a node changed the salt of its disk id.
+type Ending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The salt that ended.
+	Salt          uint64       `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
+	Cause         Ending_Cause `protobuf:"varint,2,opt,name=cause,proto3,enum=strandline.wire.Ending_Cause" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ending) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Ending) GetCause() Ending_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Ending_RIVALLED
+}
+
 // Attendance answers a roll call.
 type Attendance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -195,14 +341,18 @@ type Attendance struct {
 	// The epoch and number of the voters that the replica knows.
 	Council *Council `protobuf:"bytes,5,opt,name=council,proto3" json:"council,omitempty"`
 	// If the log holds a change of voters that is not yet applied: every device with a seat.
-	Joining       [][]byte `protobuf:"bytes,6,rep,name=joining,proto3" json:"joining,omitempty"`
+	Joining [][]byte `protobuf:"bytes,6,rep,name=joining,proto3" json:"joining,omitempty"`
+	// The call's Claim will be honoured.
+	Claimed bool `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// The log ends before the floor of an earlier roll call, so this voter waits for a better one to stand.
+	BelowFloor    bool `protobuf:"varint,8,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +364,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +377,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+	return file_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Attendance) GetChange() uint32 {
@@ -272,6 +422,20 @@ func (x *Attendance) GetJoining() [][]byte {
 	return nil
 }
 
+func (x *Attendance) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
+func (x *Attendance) GetBelowFloor() bool {
+	if x != nil {
+		return x.BelowFloor
+	}
+	return false
+}
+
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
 type OwnTickets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -282,7 +446,7 @@ type OwnTickets struct {
 
 func (x *OwnTickets) Reset() {
 	*x = OwnTickets{}
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +458,7 @@ func (x *OwnTickets) String() string {
 func (*OwnTickets) ProtoMessage() {}
 
 func (x *OwnTickets) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +471,7 @@ func (x *OwnTickets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTickets.ProtoReflect.Descriptor instead.
 func (*OwnTickets) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{3}
+	return file_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OwnTickets) GetTickets() []*OwnTicket {
@@ -328,7 +492,7 @@ type OwnTicket struct {
 
 func (x *OwnTicket) Reset() {
 	*x = OwnTicket{}
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +504,7 @@ func (x *OwnTicket) String() string {
 func (*OwnTicket) ProtoMessage() {}
 
 func (x *OwnTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +517,7 @@ func (x *OwnTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTicket.ProtoReflect.Descriptor instead.
 func (*OwnTicket) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{4}
+	return file_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OwnTicket) GetStrand() []byte {
@@ -374,19 +538,36 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\x1a\rrecords.proto\"L\n" +
+	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\x1a\rrecords.proto\"l\n" +
 	"\x04Mark\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"\xc4\x01\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"\xc7\x02\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\x06R\x05moved\x12\x16\n" +
-	"\x06cloned\x18\x04 \x01(\bR\x06cloned\x12*\n" +
-	"\x04runs\x18\x05 \x03(\v2\x16.strandline.wire.StampR\x04runs\x12\x19\n" +
+	"\x05moved\x18\x03 \x01(\x06R\x05moved\x12*\n" +
+	"\x04runs\x18\x05 \x03(\v2\x16.strandline.wire.StampR\x04runs\x12\x16\n" +
+	"\x06cloned\x18\x04 \x01(\bR\x06cloned\x12\x19\n" +
 	"\bgave_way\x18\x06 \x01(\x06R\agaveWay\x12\x1e\n" +
-	"\vgave_way_as\x18\a \x01(\x06R\tgaveWayAs\"\xc2\x01\n" +
+	"\vgave_way_as\x18\a \x01(\x06R\tgaveWayAs\x121\n" +
+	"\aendings\x18\b \x03(\v2\x17.strandline.wire.EndingR\aendings\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\x04R\n" +
+	"generation\x12.\n" +
+	"\x06origin\x18\n" +
+	" \x01(\v2\x16.strandline.wire.StampR\x06origin\"\x96\x01\n" +
+	"\x06Ending\x12\x12\n" +
+	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
+	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +
+	"\x05Cause\x12\f\n" +
+	"\bRIVALLED\x10\x00\x12\r\n" +
+	"\tOVERTAKEN\x10\x01\x12\f\n" +
+	"\bOUTDATED\x10\x02\x12\x0f\n" +
+	"\vUNWITNESSED\x10\x03\"\xfd\x01\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -395,7 +576,10 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x122\n" +
 	"\acouncil\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x18\n" +
-	"\ajoining\x18\x06 \x03(\fR\ajoining\"B\n" +
+	"\ajoining\x18\x06 \x03(\fR\ajoining\x12\x18\n" +
+	"\aclaimed\x18\a \x01(\bR\aclaimed\x12\x1f\n" +
+	"\vbelow_floor\x18\b \x01(\bR\n" +
+	"belowFloor\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
@@ -417,27 +601,33 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_witness_proto_goTypes = []any{
-	(*Mark)(nil),       // 0: strandline.wire.Mark
-	(*Lineage)(nil),    // 1: strandline.wire.Lineage
-	(*Attendance)(nil), // 2: strandline.wire.Attendance
-	(*OwnTickets)(nil), // 3: strandline.wire.OwnTickets
-	(*OwnTicket)(nil),  // 4: strandline.wire.OwnTicket
-	(*Stamp)(nil),      // 5: strandline.wire.Stamp
-	(*Council)(nil),    // 6: strandline.wire.Council
-	(*Membership)(nil), // 7: strandline.wire.Membership
+	(Ending_Cause)(0),  // 0: strandline.wire.Ending.Cause
+	(*Mark)(nil),       // 1: strandline.wire.Mark
+	(*Lineage)(nil),    // 2: strandline.wire.Lineage
+	(*Ending)(nil),     // 3: strandline.wire.Ending
+	(*Attendance)(nil), // 4: strandline.wire.Attendance
+	(*OwnTickets)(nil), // 5: strandline.wire.OwnTickets
+	(*OwnTicket)(nil),  // 6: strandline.wire.OwnTicket
+	(*Stamp)(nil),      // 7: strandline.wire.Stamp
+	(*Council)(nil),    // 8: strandline.wire.Council
+	(*Membership)(nil), // 9: strandline.wire.Membership
 }
 var file_witness_proto_depIdxs = []int32{
-	5, // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
-	6, // 1: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	4, // 2: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
-	7, // 3: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	3, // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
+	7, // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
+	0, // 3: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
+	8, // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	6, // 5: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	9, // 6: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -452,13 +642,14 @@ func file_witness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_witness_proto_goTypes,
 		DependencyIndexes: file_witness_proto_depIdxs,
+		EnumInfos:         file_witness_proto_enumTypes,
 		MessageInfos:      file_witness_proto_msgTypes,
 	}.Build()
 	File_witness_proto = out.File

@@ -3,10 +3,7 @@ package witness
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -19,7 +16,7 @@ func (w *Witness) isOwn(mark *wire.Mark) bool {
 	if mark.GetRun() == w.run {
 		return true
 	}
-	for _, run := range slices.Backward(w.lineage.Load().GetRuns()) {
+	for _, run := range slices.Backward(w.lineage().GetRuns()) {
 		if run.GetStartedFrom() < mark.GetCounter() {
 			return run.GetRun() == mark.GetRun()
 		}
@@ -27,56 +24,45 @@ func (w *Witness) isOwn(mark *wire.Mark) bool {
 	return true // it is older than anything that the disk remembers
 }
 
-// amend changes the lineage, which the next raise of the counter saves.
-func (w *Witness) amend(change func(*wire.Lineage)) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	next := proto.CloneOf(w.lineage.Load())
-	change(next)
-	w.lineage.Store(next)
-}
-
-// judge draws the conclusions from a mark that a relay had kept from before this run.
-func (w *Witness) judge(mark *wire.Mark) {
-	own, original := w.isOwn(mark), w.disk.CopiedFrom()^w.firstSalt
-	w.amend(func(l *wire.Lineage) {
-		switch {
-		case w.disk.CopiedFrom() == 0:
-		case !own || !mark.GetStopped():
-			// The original may still be running. It keeps its marks, which this copy's would prove old.
-			l.Id, l.Rival, l.Moved = w.disk.DiskID(), original, 0
-		case mark.GetCounter() == w.startedFrom && l.GetRival() != original:
-			l.Moved = original
-		}
-	})
-	if !own {
-		w.disown("a relay", mark.GetCounter())
-	}
-}
-
-// judgeNews takes a mark, or nil, from a relay that this run has read before. If it is another's, that copy of the
-// node is running now, whatever the file system says of this one. This one gives way, and leaves it the marks.
-func (w *Witness) judgeNews(mark *wire.Mark) {
-	if mark == nil || w.isOwn(mark) || mark.GetCounter() <= w.disownedAt.Load() {
+// judge draws the conclusions from the first mark that a relay shows to this run, of those filed under a lineage.
+func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
+	own := w.isOwn(mark)
+	if !own && w.mayDescend(mark.GetGeneration()) {
+		w.judgeNews(mark, lineage)
 		return
 	}
-	w.amend(func(l *wire.Lineage) { l.Id, l.Cloned = ids.Nonce(), true })
-	w.giveWay("another running copy of this device", mark.GetCounter())
-}
-
-// giveWay is disown for a node that a copy of itself has overtaken. If it had been let vote, its own disk never went back.
-func (w *Witness) giveWay(witness string, seen uint64) {
-	before, wasSound := w.Disk(), w.Checked(true)
-	if w.disown(witness, seen); wasSound && w.Disk() != before {
-		w.amend(func(l *wire.Lineage) { l.GaveWay, l.GaveWayAs = before, w.Disk() })
-		w.counter.Kick()
+	w.mu.Lock()
+	w.amend(func(l *wire.Lineage) {
+		switch original := l.GetOrigin(); {
+		case original == nil:
+		case own && (mark.GetCounter() > original.GetCounter() || l.GetMoved() == original.GetDisk()):
+			// The copy has left this mark itself, or has seen the original's last one.
+		case !own || !mark.GetStopped():
+			// The original may still be running. It keeps its marks, which this copy's would prove old.
+			l.Id, l.Rival, l.Moved = w.disk.DiskID(), original.GetDisk(), 0
+		case mark.GetCounter() == original.GetCounter() && l.GetRival() != original.GetDisk():
+			l.Moved = original.GetDisk()
+		}
+	})
+	w.mu.Unlock()
+	if !own {
+		w.disown(evidence{witness: "a relay", counter: mark.GetCounter()})
 	}
 }
 
-// GaveWay reports whether the node has left a history only to a copy of itself, and so still has all that it ever showed.
-func (w *Witness) GaveWay(disk uint64) bool {
-	l := w.lineage.Load()
-	return disk == l.GetGaveWay() && l.GetGaveWayAs() == w.Disk()
+// judgeNews takes a mark, or nil, that was filed after this run began. If it is another's, that copy of the node has
+// run beside this one, whatever the file system says. This one gives way, and leaves it the marks.
+func (w *Witness) judgeNews(mark *wire.Mark, lineage uint64) {
+	if mark == nil || mark.GetGeneration() <= w.generation && (w.isOwn(mark) || mark.GetCounter() <= w.disownedAt.Load()) {
+		return
+	}
+	w.mu.Lock()
+	shared := w.lineage().GetId() == lineage
+	if shared {
+		w.amend(func(l *wire.Lineage) { l.Id = ids.Nonce() })
+	}
+	w.mu.Unlock()
+	w.disown(evidence{witness: "another running copy of this device", counter: mark.GetCounter(), rival: true, present: shared && w.mayDescend(mark.GetGeneration())})
 }
 
 // mayMark reports whether this run may overwrite the mark. One that began on an old disk leaves the evidence alone,
@@ -90,20 +76,22 @@ func (w *Witness) mayMark() bool {
 // Worked notes that the node has made a promise worth witnessing.
 func (w *Witness) Worked() {
 	if !w.promised.Load() && !w.promised.Swap(true) {
-		w.amend(func(l *wire.Lineage) {
-			if w.disowned { // it votes again, so the marks that proved it old have done their work
-				l.Runs, l.Cloned = []*wire.Stamp{{Run: w.run, StartedFrom: max(w.count.Load(), w.disownedAt.Load())}}, false
-			}
-		})
+		w.mu.Lock()
+		if w.disowned { // it votes again, so the marks that proved it old have done their work
+			w.amend(func(l *wire.Lineage) {
+				l.Runs = []*wire.Stamp{{Run: w.run, StartedFrom: max(w.count.Load(), w.disownedAt.Load())}}
+			})
+		}
+		w.mu.Unlock()
 	}
 	w.counter.Kick()
 }
 
-// HasRival reports whether another copy of the data folder may still be running with that history.
-func (w *Witness) HasRival(disk uint64) bool {
-	l := w.lineage.Load()
-	return disk != 0 && disk == l.GetRival() || l.GetCloned() && w.ChangeSince(disk) == store.Replaced
-}
+// MayHaveRival reports whether this folder is a copy of the one with that history, which never said that it had stopped.
+func (w *Witness) MayHaveRival(disk uint64) bool { return disk != 0 && disk == w.lineage().GetRival() }
 
 // WasMoved reports whether a relay has shown that this folder carries on just where the one with that history stopped.
-func (w *Witness) WasMoved(disk uint64) bool { return disk != 0 && disk == w.lineage.Load().GetMoved() }
+func (w *Witness) WasMoved(disk uint64) bool { return disk != 0 && disk == w.lineage().GetMoved() }
+
+// WasDisplaced reports whether another copy of the node has come to one of its relays during this run.
+func (w *Witness) WasDisplaced() bool { return w.displaced.Load() }

@@ -48,6 +48,7 @@ type marks struct {
 	// online is closed once a relay or a storage member has been heard in this run.
 	online     chan struct{}
 	goneOnline sync.Once
+	doubting   sync.Once
 	progress   atomic.Uint32
 
 	mu       sync.Mutex
@@ -76,7 +77,7 @@ type markedRelay struct {
 
 func newMarks(w *Witness) *marks {
 	m := &marks{w: w, online: make(chan struct{}), byStrand: map[ids.Strand][]string{}, relays: map[string]*markedRelay{}}
-	m.firstLineage = w.lineage.Load().GetId()
+	m.firstLineage = w.lineage().GetId()
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.publisher = task.NewWorker(m.renew)
 	return m
@@ -119,6 +120,7 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 	defer m.mu.Unlock()
 	m.network, m.awake = network, awake
 	if len(m.relays) == 0 {
+		m.doubting.Do(func() {}) // no seat rests on a mark
 		m.progress.Store(uint32(allTried | allAnswered))
 		return
 	}
@@ -137,7 +139,8 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 }
 
 // Checked reports whether the relays have said all that can be had from them on whether this run began on an old disk:
-// each has answered, or one has shown a mark. Until then the node must not vote, unless all its fellow voters vouch for it.
+// one has shown a mark, or each has answered. If none had one, [Witness.Disk] has changed by then.
+// Until then the node must not vote, unless all its fellow voters vouch for it.
 // A strand's only voter works without a network, so for it, having asked is enough.
 func (w *Witness) Checked(onlyVoter bool) bool {
 	m := w.marks
@@ -188,7 +191,17 @@ func (m *marks) review() {
 		}
 	}
 	m.mu.Unlock()
+	if p&allAnswered != 0 {
+		m.doubtUnlessShown()
+	}
 	m.advance(p)
+}
+
+// doubtUnlessShown keeps the lack of a mark from passing for a good one: the relays may have lost it, or had no room.
+func (m *marks) doubtUnlessShown() {
+	if !m.reached(markShown) {
+		m.doubting.Do(m.w.doubt)
+	}
 }
 
 func (m *marks) startAsking(address string) {
@@ -225,11 +238,11 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 		m.w.Online()
 	}
 	if mark != nil && mark.GetRun() != m.w.run {
-		m.w.judge(mark)
+		m.w.judge(mark, m.firstLineage)
 		if !mark.GetStopped() && task.Sleep(ctx, rivalTime) {
 			var later *wire.Mark
 			if later, err = m.lookUp(ctx, relayPatience, m.firstLineage, at); later.GetCounter() != mark.GetCounter() {
-				m.w.judgeNews(later)
+				m.w.judgeNews(later, m.firstLineage)
 			}
 		}
 		m.advance(markShown)
@@ -297,13 +310,18 @@ func (m *marks) publish(ctx context.Context, within time.Duration, stopped bool)
 	if relays = m.markable(); relays == nil {
 		return nil
 	}
-	found, err := m.lookUp(ctx, within, m.w.lineage.Load().GetId(), relays)
-	if m.w.judgeNews(found); err != nil {
+	lineage := m.w.lineage().GetId()
+	found, err := m.lookUp(ctx, within, lineage, relays)
+	if m.w.judgeNews(found, lineage); err != nil {
+		return nil
+	}
+	if m.doubtUnlessShown(); m.w.savedSalt.Load() != m.w.self.Load().salt {
+		m.w.counter.Kick() // a mark must not outlast a crash that the doubt doesn't
 		return nil
 	}
 	if relays = m.markable(); relays != nil {
-		mark := &wire.Mark{Run: m.w.run, Counter: m.w.count.Load(), Stopped: stopped}
-		m.network.Publish(m.secret(m.w.lineage.Load().GetId()), relays, wire.Marshal(mark))
+		mark := &wire.Mark{Run: m.w.run, Counter: m.w.count.Load(), Stopped: stopped, Generation: m.w.generation}
+		m.network.Publish(m.secret(m.w.lineage().GetId()), relays, wire.Marshal(mark))
 	}
 	return relays
 }
@@ -327,7 +345,7 @@ func (m *marks) close() {
 // awaitLastMark returns once a relay shows that this run has stopped, or can't be asked.
 func (m *marks) awaitLastMark(ctx context.Context, address string) {
 	for {
-		mark, err := m.lookUp(ctx, lastMarkTime, m.w.lineage.Load().GetId(), []string{address})
+		mark, err := m.lookUp(ctx, lastMarkTime, m.w.lineage().GetId(), []string{address})
 		if err != nil || mark.GetRun() == m.w.run && mark.GetStopped() || !task.Sleep(ctx, lastMarkTime/20) {
 			return
 		}

@@ -28,7 +28,7 @@ const countEvery = 100 * time.Millisecond
 // freshFor is how long a reading of a peer's clock counts towards the median.
 const freshFor = 2 * time.Second
 
-// ownKey holds this node's own Stamp, whose disk field is the salt that Disown changes.
+// ownKey holds this node's own Stamp, whose disk field is the salt of the disk id.
 var ownKey = []byte{'w'}
 
 // lineageKey holds this node's Lineage.
@@ -52,13 +52,16 @@ type Witness struct {
 	changed     func()
 	run         uint64
 	startedFrom uint64
-	firstSalt   uint64 // as this run found it
-	counter     *task.Worker
+	generation  uint64
+	// inherited says that the disk holds the generation, so that any copy made during this run starts with a higher one.
+	inherited bool
+	counter   *task.Worker
 
-	salt, count atomic.Uint64
-	lineage     atomic.Pointer[wire.Lineage]
-	marks       *marks
-	clock       *steadyClock
+	// count and savedSalt are as the disk has them.
+	count, savedSalt atomic.Uint64
+	self             atomic.Pointer[identity]
+	marks            *marks
+	clock            *steadyClock
 	// disownedAt is the highest count that has proved this run's disk old. The next count is above it.
 	disownedAt atomic.Uint64
 	// promised says that a vote or an entry has been synced in this run, since any such proof.
@@ -94,11 +97,9 @@ func Open(o Options) (*Witness, error) {
 		return nil, err
 	}
 	w.clock = &steadyClock{wall: o.Now, reached: task.Later(o.Now().Round(0), time.UnixMilli(clock.GetTimeMs())), at: time.Now(), timed: map[ids.Strand]struct{}{}}
-	lineage.Runs = append(lineage.Runs[max(len(lineage.Runs)-maxRuns, 0):], &wire.Stamp{Run: w.run, StartedFrom: own.GetCounter()})
-	w.startedFrom, w.firstSalt = own.GetCounter(), own.GetDisk()
-	w.salt.Store(own.GetDisk())
-	w.count.Store(own.GetCounter())
-	w.lineage.Store(lineage)
+	if err := w.begin(own, lineage); err != nil {
+		return nil, err
+	}
 	w.marks = newMarks(w)
 	w.counter = task.NewWorker(func() {
 		w.save(countEvery / 4)
@@ -141,8 +142,9 @@ func (w *Witness) raise(slack time.Duration) error {
 	}
 	clear(w.unsaved)
 	w.mu.Unlock()
-	batch.Set(ownKey, wire.Marshal(&wire.Stamp{Disk: w.salt.Load(), Counter: next}))
-	batch.Set(lineageKey, wire.Marshal(w.lineage.Load()))
+	self := w.self.Load()
+	batch.Set(ownKey, wire.Marshal(&wire.Stamp{Disk: self.salt, Counter: next}))
+	batch.Set(lineageKey, wire.Marshal(self.lineage))
 	w.clock.save(batch)
 	if err := batch.Commit(false); err != nil {
 		return err
@@ -151,50 +153,14 @@ func (w *Witness) raise(slack time.Duration) error {
 		return err
 	}
 	w.count.Store(next)
+	w.savedSalt.Store(self.salt)
 	w.marks.publisher.Kick()
 	return nil
 }
 
-// Disk identifies this node's history. It changes whenever the node may have forgotten something.
-func (w *Witness) Disk() uint64 { return w.disk.DiskID() ^ w.salt.Load() }
-
-// ChangeSince says what has happened to the node's history since [Witness.Disk] returned disk.
-func (w *Witness) ChangeSince(disk uint64) store.Change {
-	return w.disk.ChangeSince(disk ^ w.salt.Load())
-}
-
-// Accuse takes a peer's word that this run of the node began on a disk that had been rolled back.
-func (w *Witness) Accuse(by ids.Device, accusation *wire.StaleDisk) {
-	switch witness := "the storage device " + by.Short(); {
-	case accusation.GetRun() != w.run:
-	case w.displaced.Load(): // what the peer has seen is the copy's work
-		w.giveWay(witness, 0)
-	default:
-		w.disown(witness, 0)
-	}
-}
-
-// disown ends the node's history, because someone has seen its counter at a value that this run didn't start from.
-func (w *Witness) disown(witness string, seen uint64) {
-	w.mu.Lock()
-	w.disownedAt.Store(max(w.disownedAt.Load(), seen))
-	first := !w.disowned
-	if first {
-		w.disowned = true
-		w.promised.Store(false)
-		w.salt.Store(ids.Nonce())
-	}
-	w.mu.Unlock()
-	if first {
-		w.log.Warn("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", witness)
-		w.changed()
-	}
-	w.counter.Kick()
-}
-
 // Stamp returns what goes on a message to a storage member.
 func (w *Witness) Stamp() *wire.Stamp {
-	return &wire.Stamp{Disk: w.Disk(), Run: w.run, StartedFrom: w.startedFrom, Counter: w.count.Load(), TimeMs: w.now().UnixMilli()}
+	return &wire.Stamp{Disk: w.Disk(), Run: w.run, StartedFrom: w.startedFrom, Counter: w.count.Load(), TimeMs: w.now().UnixMilli(), Generation: w.generation}
 }
 
 // Finding is what a stamp says of its sender.
@@ -205,6 +171,7 @@ const (
 	Unchanged  Finding = iota
 	Restarted          // it has started again, or is heard for the first time
 	RolledBack         // its disk is older than it was; nothing that it says may count
+	Unchecked          // what was seen of it can't be read just now, so nothing that it says may count either
 )
 
 // Check records a storage member's stamp. It reads the disk only for the first stamp of a disk, and never writes.
@@ -213,6 +180,9 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := w.peer(from, stamp.GetDisk())
+	if p == nil {
+		return Unchecked
+	}
 	if stamp.RolledBackFrom(p.stamp) {
 		return RolledBack
 	}
@@ -228,6 +198,13 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 	return finding
 }
 
+// Accusation tells the sender of a stamp what [Witness.Check] has against it.
+func (w *Witness) Accusation(from ids.Device, stamp *wire.Stamp) *wire.StaleDisk {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &wire.StaleDisk{Run: stamp.GetRun(), Seen: w.peers[from].stamp}
+}
+
 // Seen returns the highest counts that some storage members have shown this run, for another device to check them by.
 func (w *Witness) Seen(devices []ids.Device) (seen []*wire.Stamp) {
 	w.mu.Lock()
@@ -240,18 +217,20 @@ func (w *Witness) Seen(devices []ids.Device) (seen []*wire.Stamp) {
 	return seen
 }
 
-// peer returns the record of a device's disk. The caller holds w.mu, which is released while the record is read.
+// peer returns the record of a device's disk, or nil if it can't be read. The caller holds w.mu, which is released while the record is read.
 func (w *Witness) peer(d ids.Device, disk uint64) *peer {
 	if p := w.peers[d]; p != nil && p.stamp.GetDisk() == disk {
 		return p
 	}
 	w.mu.Unlock()
 	seen := new(wire.Stamp)
-	if err := w.load(peerKey(d, disk), seen); err != nil {
-		w.log.Warn("a peer's counter was not read", "error", err)
-	}
+	err := w.load(peerKey(d, disk), seen)
 	seen.Disk = disk
 	w.mu.Lock()
+	if err != nil {
+		w.log.Warn("a peer's counter was not read", "error", err)
+		return nil
+	}
 	if p := w.peers[d]; p == nil || p.stamp.GetDisk() != disk {
 		w.peers[d] = &peer{stamp: seen}
 	}
