@@ -77,7 +77,10 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 	case hop.TypeReply:
 		m.records.replied(at, f.Body)
 	case hop.TypeSend, hop.TypeCalled:
-		m.receivePacket(now, route{relay: at, conn: f.Conn}, f)
+		// No connection is 0, which in a route stands for one that has yet to be called.
+		if f.Conn != 0 {
+			m.receivePacket(now, route{relay: at, conn: f.Conn}, f)
+		}
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"github.com/strandline/strandline/internal/timing"
 )
 
-// maxAddresses bounds the addresses that are kept for one relay's key.
-const maxAddresses = 4
+// maxHints bounds the addresses that are kept for one relay's key beside those where the device should be reachable.
+const maxHints = 16
 
 // reach is where a relay's packets go: to which of its addresses, to which IP address of that, and by UDP or TCP.
 type reach struct {
@@ -53,14 +53,26 @@ func (c *Conn) learn(a relay.Address) {
 	if slices.Contains(c.addresses, a) {
 		return
 	}
-	if len(c.addresses) == maxAddresses {
-		c.addresses[(c.address+1)%maxAddresses] = a
-	} else {
-		c.addresses = append(c.addresses, a)
-	}
-	if c.down {
-		c.useAddress(slices.Index(c.addresses, a))
+	c.makeRoom()
+	if c.addresses = append(c.addresses, a); c.down {
+		c.useAddress(len(c.addresses) - 1)
 		c.failedAt, c.troubleSince, c.set.rehome = time.Time{}, time.Time{}, true
+	}
+}
+
+// makeRoom forgets the oldest hints. An address in a need stays, or each choice of homes would learn it again, which
+// calls for another choice.
+func (c *Conn) makeRoom() {
+	used, hints := c.address, 0
+	for i, a := range slices.Backward(c.addresses) {
+		if i == used || c.set.needsAddress(a) {
+			continue
+		}
+		if hints++; hints >= maxHints {
+			if c.addresses = slices.Delete(c.addresses, i, i+1); i < c.address {
+				c.address--
+			}
+		}
 	}
 }
 

@@ -108,6 +108,15 @@ func (s *Set) SetNeeds(needs []Need, storage, hub bool) {
 	}
 }
 
+func (s *Set) needsAddress(a relay.Address) bool {
+	return slices.ContainsFunc(s.needs, func(need Need) bool {
+		return slices.ContainsFunc(need.Relays, func(listed relay.Address) bool {
+			listed.Weight = a.Weight
+			return listed == a
+		})
+	})
+}
+
 // Batch returns the packets that are waiting to leave. The owner may add its own.
 func (s *Set) Batch() *datagram.Batch {
 	if s.batch == nil {
