@@ -143,7 +143,10 @@ func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (
 		return &Result{}, nil
 	}
 	after := c.session
-	flat, _ := after.Flatten(texts)
+	flat, err := after.Flattened(texts)
+	if err != nil {
+		return nil, err
+	}
 	result, err := c.runAll(ctx, bare(flat))
 	if err == nil {
 		c.session = after

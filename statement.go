@@ -26,11 +26,13 @@ type Statement struct {
 func SQL(text string, args ...any) Statement { return Statement{SQL: text, Args: args} }
 
 // Script turns text into the statements of one transaction that has the same effect, keeping triggers whole.
-// The text may hold any number of transactions of its own, from BEGIN to COMMIT or ROLLBACK.
+// The text may hold any number of transactions of its own, from BEGIN to COMMIT or ROLLBACK. One that it leaves open is an error.
 func Script(text string) ([]Statement, error) {
 	texts, err := engine.Split(text)
-	flat, _ := new(engine.Session).Flatten(texts)
-	return bare(flat), err
+	if err == nil {
+		texts, err = new(engine.Session).Flattened(texts)
+	}
+	return bare(texts), err
 }
 
 // bare makes statements that have no arguments.

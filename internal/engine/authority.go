@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -64,9 +65,16 @@ type rowWatch struct {
 	restricted bool   // the member lacks write
 	inserted   bool
 
-	// If the statement could choose row ids, each must be the one that SQLite would have chosen.
+	// If the statement could choose row ids, each that it gives a new row must be the one that SQLite would have chosen.
 	checkIDs bool
+	given    idRange
 	lastID   int64
+	reach    int64 // the highest id that the rows tried so far could have been assigned
+
+	// A conflict that is resolved by REPLACE erases a row without running its table's DELETE triggers.
+	mayErase  bool     // the statement is one that a member who can't drop those triggers runs, and no DELETE
+	replacing []string // the tables that its own OR REPLACE reaches, through triggers too
+	erased    []string // the tables that may have lost a row in that way
 
 	// violation is the first row that shouldn't have changed. The hook can't stop a statement, so it is undone afterwards.
 	violation *failure.Error
@@ -76,6 +84,10 @@ type rowWatch struct {
 func (c *conn) watchRows(p *prepared) (err error) {
 	restricted := p.class == classChange && !c.world.env.Caps.Has(caps.Write) && !isInternal(p.table)
 	c.rows = rowWatch{table: p.table, restricted: restricted}
+	c.rows.mayErase = p.class == classChange && p.verb != caps.Delete && !c.world.env.Caps.Has(caps.Schema)
+	if c.rows.mayErase && p.replaces() {
+		c.rows.replacing = p.fills
+	}
 	if p.verb == caps.Insert && p.target == nil {
 		if p.target, err = c.describeTable(p.table); err != nil {
 			return err
@@ -88,6 +100,8 @@ func (c *conn) watchRows(p *prepared) (err error) {
 	case !c.rows.restricted:
 	case p.setsRowID:
 		return errChosenRowID(p.table)
+	case p.joins:
+		return c.permitJoin(p.table)
 	case t == nil:
 	case command:
 		return forbidden("a command to %s needs the write capability", p.table)
@@ -95,15 +109,79 @@ func (c *conn) watchRows(p *prepared) (err error) {
 		return errChosenRowID(p.table)
 	case t.rowIDColumn != "" && (p.columns == nil || slices.Contains(p.columns, t.rowIDColumn)):
 		c.rows.checkIDs = true
-		c.rows.lastID, err = c.lastRowID(t)
+		if c.rows.lastID, err = c.lastRowID(t); err == nil {
+			c.rows.reach, err = c.rows.lastID, c.compileNoting(p)
+		}
 	}
 	return err
+}
+
+func (s *shape) replaces() bool { return strings.HasSuffix(s.override, "REPLACE") }
+
+// permitJoin judges UPDATE ... FROM for a member without write. SQLite updates a table's row once however often the join
+// repeats it. But it runs a view's trigger for each repeat, all with the OLD that the row had before the first.
+func (c *conn) permitJoin(name string) error {
+	t, err := c.describeTable(name)
+	if err == nil && (t.columns == nil || t.virtual) {
+		return forbidden("UPDATE ... FROM on a view or virtual table needs the write capability: it can change one row many times; use a subquery")
+	}
+	return err
+}
+
+// change runs a statement of classChange, and leaves in c.rows.violation what it turns out not to have been allowed.
+func (c *conn) change(p *prepared, args []byte) error {
+	w, form := &c.rows, p
+	if w.checkIDs && p.noting != nil {
+		form = p.noting
+	}
+	failed := c.execute(form, args, &c.out)
+	if w.violation == nil && w.given.any && w.checkIDs && p.target.autoIncrement && w.given.high > w.reach {
+		w.violation = errChosenRowID(w.table) // in a row that was skipped
+	}
+	if err := c.checkErased(); err != nil {
+		c.ended = true
+		return err
+	}
+	if failed != nil {
+		return failed
+	}
+	return verifyChecks(c.query, p.table, p.skippedChecks)
+}
+
+func (c *conn) checkErased() error {
+	for _, table := range c.rows.erased {
+		triggers, err := c.query(`SELECT name, sql FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE`, table)
+		if err != nil {
+			return err
+		}
+		for _, trigger := range triggers {
+			if c.rows.violation == nil && firesOnDelete(text(trigger[1])) {
+				c.rows.violation = forbidden("replacing a row of %s needs the schema capability, since it would skip the trigger %s: "+
+					"use ON CONFLICT DO UPDATE, or DELETE the row first", table, trigger[0])
+			}
+		}
+	}
+	return nil
+}
+
+// mustBeAtomic reports whether a failure of p must undo all of it. SQLite keeps part of a statement after RAISE(FAIL), and
+// after some errors of type. Someone who may only write through a trigger could commit half of it, and anyone could have
+// RETURNING fail between a row and its AFTER triggers. Other statements are found wanting only once they have run.
+func (c *conn) mustBeAtomic(p *prepared) bool {
+	held := c.world.env.Caps
+	return p.class == classSchema || p.class == classChange &&
+		(!held.Has(caps.Write) || p.skippedChecks != nil || !held.Has(caps.Schema) && (p.result != nil || p.replaces()))
 }
 
 // beforeRowChange is SQLite's preupdate hook. Triggers and cascades, which are deeper than the statement itself,
 // act with the schema's authority. So do virtual tables, whose own statements change tables other than the target.
 func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	w := &c.rows
+	if row.Op == sqlite3.AUTH_DELETE && w.mayErase && !c.trusted {
+		if table := caps.Fold(row.Table); slices.Contains(w.replacing, table) || table == w.table && row.Depth() == 0 {
+			w.erased = addName(w.erased, table)
+		}
+	}
 	switch {
 	case c.trusted || w.violation != nil:
 	case isSystem(row.Table):
@@ -124,7 +202,7 @@ func (w *rowWatch) check(row *sqlite3.PreUpdateData, held caps.Set) *failure.Err
 	switch verb := verbs[row.Op]; {
 	case !held.Allows(verb, w.table): // such as a row erased by the table's own ON CONFLICT REPLACE
 		return errLacks(verb, w.table)
-	case verb == caps.Insert && w.checkIDs && row.NewRowID != w.lastID+1,
+	case verb == caps.Insert && w.checkIDs && w.given.holds(row.NewRowID) && row.NewRowID != w.lastID+1,
 		verb == caps.Update && row.NewRowID != row.OldRowID:
 		return errChosenRowID(w.table)
 	}

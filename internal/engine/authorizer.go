@@ -43,6 +43,9 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	case c.trusted:
 		return sqlite3.AUTH_OK
 	case action == sqlite3.AUTH_SELECT && afterInsert && asksToCopyRecords():
+		if p := c.compiling; p != nil && p.copiesRecords && inner == "" {
+			return sqlite3.AUTH_OK
+		}
 		return sqlite3.AUTH_IGNORE // the statement is then compiled in the ordinary way
 	case action == sqlite3.AUTH_ANALYZE && isSystem(name):
 		return sqlite3.AUTH_IGNORE
@@ -129,6 +132,9 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schem
 		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
 		name, p.writesMain = caps.Fold(name), p.writesMain || schema == "main"
+		if action != sqlite3.AUTH_DELETE {
+			p.fills = addName(p.fills, name)
+		}
 		if p.writes = addName(p.writes, name); inner == "" && name == p.table {
 			p.sawTarget = p.sawTarget || verbs[action] == p.verb
 			p.setsRowID = p.setsRowID || action == sqlite3.AUTH_UPDATE && detail == "ROWID"

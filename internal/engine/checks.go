@@ -16,40 +16,109 @@ var circumstantial = []string{
 	"random", "randomblob", "uuid7", "changes", "total_changes", "last_insert_rowid",
 }
 
-// rowChecks returns those of a CREATE TABLE's checks that are facts about a row alone, each in its parentheses.
-func rowChecks(sql string) (checks []string) {
+// clockWords are the only way for a check to read the clock. SQLite refuses 'now' there.
+var clockWords = []string{"current_timestamp", "current_date", "current_time"}
+
+// check is a CHECK constraint.
+type check struct {
+	text string // in its parentheses
+	// asksWho and asksWhen say that it calls a circumstantial function, and that it reads the clock.
+	asksWho, asksWhen bool
+}
+
+// isFact reports whether k is about a row alone, and so must hold for as long as the row is there.
+func (k check) isFact() bool { return !k.asksWho && !k.asksWhen }
+
+// checksIn returns those checks of a definition that are wanted.
+func checksIn(sql string, wanted func(check) bool) (checks []check) {
 	l := lexer{text: sql}
 	for t := l.next(); t.kind != tokenEnd; t = l.next() {
 		if !t.is("check") || !l.accept("(") {
 			continue
 		}
-		start, fact := l.start, true
+		var k check
+		start := l.start
 		for depth := 1; depth > 0 && t.kind != tokenEnd; {
 			before := t
-			if t = l.next(); t.is("(") {
-				depth, fact = depth+1, fact && !slices.Contains(circumstantial, before.name())
-			} else if t.is(")") {
+			switch t = l.next(); {
+			case t.is("("):
+				depth++
+				k.asksWho = k.asksWho || slices.Contains(circumstantial, before.name())
+				k.asksWhen = k.asksWhen || slices.Contains(clockWords, before.name())
+			case t.is(")"):
 				depth--
+			case slices.ContainsFunc(clockWords, t.is):
+				k.asksWhen = true
 			}
 		}
-		if fact {
-			checks = append(checks, sql[start:l.end])
+		if k.text = sql[start:l.end]; wanted(k) {
+			checks = append(checks, k)
 		}
 	}
 	return checks
 }
 
 // verifyChecks finds rows that were written while checks were switched off, or before the schema was edited by hand.
-func verifyChecks(query queryFunc, table, create string) error {
-	for _, check := range rowChecks(create) {
-		rows, err := query("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(table) + " WHERE NOT " + check + " LIMIT 1")
+func verifyChecks(query queryFunc, table string, checks []check) error {
+	for _, k := range checks {
+		rows, err := query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(table) + " WHERE NOT " + k.text + " LIMIT 1")
 		if len(rows) > 0 || errors.Is(err, failure.Rejected) {
-			return failure.New(failure.Rejected, "a row of %s breaks its CHECK %s: correct the row or the check", table, shorten(check, 200))
+			f := failure.New(failure.Rejected, "CHECK constraint failed: a row of %s breaks %s: correct the row or the check", table, shorten(k.text, 200))
+			f.SQLite = int(sqlite3.CONSTRAINT_CHECK)
+			return f
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addColumn runs an ALTER TABLE that adds a column. SQLite would put every row through all of the table's checks, as if
+// this member wrote it now. No row is written, so only the new column's checks apply.
+func (c *conn) addColumn(p *prepared, args []byte) error {
+	if err := c.withoutChecks(func() error { return c.execute(p, args, &c.out) }); err != nil {
+		return err
+	}
+	if err := c.resolveColumn(p.object, p.sql); err != nil {
+		return err
+	}
+	return verifyChecks(c.query, p.object, checksIn(p.sql, func(check) bool { return true }))
+}
+
+// resolveColumn compiles the expressions in a column's new definition. SQLite reads them only as part of a stored schema,
+// where a quoted name that is missing passes for a string.
+func (c *conn) resolveColumn(table, definition string) error {
+	l := lexer{text: definition}
+	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
+		if start := l.end; t.is("as") || t.is("check") {
+			l.nextOuter()
+			if err := c.exec("SELECT " + definition[start:l.end] + " FROM " + sqlite3.QuoteIdentifier(table) + " WHERE 0"); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// planCopy decides whether INSERT INTO a SELECT * FROM b may copy whole records. That is how a rebuild keeps hidden
+// row ids, but it skips the checks that the tables share. Into an empty table, those can be run afterwards.
+func (c *conn) planCopy(p *prepared) error {
+	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE`, p.table)
+	if len(found) == 0 && err == nil && c.hasTemporary {
+		found, err = c.query(`SELECT sql FROM temp.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, p.table)
+	}
+	if len(found) == 0 {
+		return err
+	}
+	checks := checksIn(text(found[0][0]), func(k check) bool { return !k.isFact() })
+	if checks != nil && p.override != "" {
+		return nil // a row that fails one is to be skipped, or to keep those before it
+	}
+	rows, err := c.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(p.table) + " LIMIT 1")
+	if p.copiesRecords = len(rows) == 0; p.copiesRecords {
+		p.skippedChecks = checks
+	}
+	return err
 }
 
 func (p *prepared) inspectsIntegrity() bool {
@@ -71,4 +140,18 @@ func (c *conn) withoutChecks(fn func() error) error {
 		return restoring
 	}
 	return err
+}
+
+// inspect runs a statement that checks the database's integrity.
+func (c *conn) inspect(p *prepared, args []byte) error {
+	// FTS5 remembers the layout of its index. A search finds out whether that still holds, and its own check doesn't.
+	tables, err := c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts5%'`)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		_ = c.exec("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(text(table[0])) + " LIMIT 1") // what is wrong with it is for p to say
+	}
+	// A row isn't damaged just because its reader couldn't have written it.
+	return c.withoutChecks(func() error { return c.execute(p, args, &c.out) })
 }

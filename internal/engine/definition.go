@@ -16,6 +16,8 @@ type definition struct {
 	object      string
 	subject     string // the table of a new index
 	conditional bool   // IF EXISTS or IF NOT EXISTS
+	// listsColumns says that it creates an ordinary table from a list of columns, and addsColumn that it is ADD COLUMN.
+	listsColumns, addsColumn bool
 	// temporary is set by the text if it says so, and by [conn.locate] if the object turns out to be.
 	temporary bool
 }
@@ -36,6 +38,8 @@ func (d *definition) read(l *lexer, action token) {
 	if d.objectType == "index" && l.accept("on") {
 		d.subject = l.next().name()
 	}
+	d.listsColumns = d.action == "create" && d.objectType == "table" && !virtual && l.accept("(")
+	d.addsColumn = d.action == "alter" && l.accept("add") && !l.accept("constraint") && !l.accept("check")
 	// The authorizer refuses these two in the temporary schema.
 	d.temporary = d.temporary && !virtual && d.objectType != "trigger"
 }

@@ -308,10 +308,10 @@ func TestAlterColumn(t *testing.T) {
 	s.want(`PRAGMA integrity_check`, "ok")
 }
 
-func TestAQuotedNameIsAStringOnlyWhereAValueStands(t *testing.T) {
+func TestAQuotedNameIsAStringOnlyWhereNoColumnCanHaveGone(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(a CHECK (a IN ("x", "it's", "y")), b); INSERT INTO t VALUES`+strings.Repeat(`("x", 1), `, 500)+`("it's", "b");
-		UPDATE t SET a = "y", b = "a" WHERE a <> "x"; ALTER TABLE t RENAME TO u`)
-	s.want(`SELECT * FROM u WHERE a LIKE "y%"`, "y|it's")
+		UPDATE t SET a = 'y', b = "a" WHERE a <> 'x'; CREATE INDEX i ON t(b) WHERE a = "x"; ALTER TABLE t RENAME TO u`)
+	s.want(`SELECT * FROM u WHERE a LIKE 'y%'`, "y|it's")
 	for _, sql := range []string{`SELECT "gone" FROM u`, `DELETE FROM u WHERE "gone" IS NOT NULL`, `INSERT INTO u SELECT a, "gone" FROM u`, `SELECT sum("gone") FROM u`} {
 		wantFailure(t, s.try(admin, sql), failure.SQL, "no such column")
 	}

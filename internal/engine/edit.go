@@ -1,16 +1,9 @@
 package engine
 
 import (
-	"errors"
-	"fmt"
-	"reflect"
-	"slices"
-	"strings"
-
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/failure"
 )
 
 // An edit carries out a change of schema that tools send and that this build of SQLite refuses. Each one writes the
@@ -54,6 +47,13 @@ func (c *conn) configured(switches map[sqlite3.DBConfig]bool, fn func() error) e
 		_, _ = c.db.Config(option, value)
 	}
 	return err
+}
+
+// reloadSchema makes SQLite read the schema again. It also makes it forget that the transaction has changed the
+// schema, so that from then on it wouldn't do so by itself after a ROLLBACK TO.
+func (c *conn) reloadSchema() error {
+	c.reloaded = true
+	return c.exec("PRAGMA writable_schema = RESET")
 }
 
 func (c *conn) writeSchema(sql string, args ...any) error {
@@ -101,7 +101,7 @@ func (c *conn) loadDumpedTables() error {
 	c.dumped = false
 	c.members.clear()
 	clear(c.tables)
-	err := c.exec("PRAGMA writable_schema = RESET")
+	err := c.reloadSchema()
 	if err == nil {
 		err = checkVirtualTables(c.query)
 	}
@@ -109,126 +109,10 @@ func (c *conn) loadDumpedTables() error {
 	return err
 }
 
-// columnEditOf recognizes libSQL's ALTER TABLE t ALTER COLUMN c TO c ..., which replaces a column's whole definition.
-func columnEditOf(sql string) edit {
-	l := lexer{text: sql[:cutStatement(sql).end]}
-	l.skipSemicolons()
-	if !l.accept("alter") || !l.accept("table") {
+// reloadAfter follows a statement about savepoints, in a transaction that has had the schema reloaded.
+func (c *conn) reloadAfter(sql string) error {
+	if verb, _ := savepointOf(sql); verb != "rollback" {
 		return nil
 	}
-	table := l.qualifiedName()
-	if !l.accept("alter") {
-		return nil
-	}
-	l.accept("column")
-	column := l.next().name()
-	if !l.accept("to") {
-		return nil
-	}
-	replacement := l.text[l.end+spaceLen(l.text[l.end:]):]
-	return func(c *conn) error { return c.replaceColumn(table, column, replacement) }
-}
-
-func (c *conn) replaceColumn(table, column, replacement string) error {
-	if isSystem(table) || isInternal(table) {
-		return errSystem(table)
-	}
-	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE`, table)
-	if err != nil {
-		return err
-	} else if len(found) == 0 {
-		return failure.New(failure.SQL, "no such table: %s", table)
-	}
-	create := text(found[0][0])
-	start, end := findColumn(create, column)
-	if start == end {
-		return failure.New(failure.SQL, "no such column: %s", column)
-	}
-	if _, end := findColumn("("+replacement+")", column); end != 1+len(replacement) {
-		return failure.New(failure.SQL, "TO must be followed by one definition of the column %s: to rename it, use RENAME COLUMN", column)
-	}
-	layout, err := c.layoutOf(table)
-	if err != nil {
-		return err
-	}
-	// A row that is older than the column takes its value from the default, and the new type may store a value in
-	// another way. So the rows are written before the change and after it.
-	name := sqlite3.QuoteIdentifier(column)
-	rewrite := "UPDATE OR ABORT main." + sqlite3.QuoteIdentifier(table) + " SET " + name + " = " + name
-	for _, step := range []func() error{
-		func() error { return c.rewriteRows(rewrite) },
-		func() error {
-			return c.writeSchema(`UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE`,
-				create[:start]+replacement+create[end:], table)
-		},
-		func() error { return c.exec("PRAGMA writable_schema = RESET") },
-		func() error { return c.keepsLayout(table, layout) },
-		func() error { return c.rewriteRows(rewrite) },
-		func() error { return verifyChecks(c.query, table, create[:start]+replacement+create[end:]) },
-	} {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	c.checkForeignKeys = true
-	return nil
-}
-
-// rewriteRows runs an update that changes no value, so neither triggers nor the checks that ask who writes apply.
-func (c *conn) rewriteRows(update string) error {
-	return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_ENABLE_TRIGGER: false, sqlite3.DBCONFIG_ENABLE_FKEY: false}, func() error {
-		return c.withoutChecks(func() error { return c.exec(update) })
-	})
-}
-
-// findColumn locates a column's definition in the first parentheses of sql. start equals end if there is none.
-func findColumn(sql, column string) (start, end int) {
-	l := lexer{text: sql}
-	for depth, first := 0, false; ; {
-		t := l.next()
-		switch {
-		case t.kind == tokenEnd, t.kind == tokenUnclosed:
-			return 0, 0
-		case depth == 1 && (t.is(",") || t.is(")")) && start > 0:
-			return start, end
-		case first && t.name() == column:
-			start = l.start
-		case t.is("("):
-			depth++
-		case t.is(")"):
-			depth--
-		}
-		end, first = l.end, depth == 1 && (t.is("(") || t.is(","))
-	}
-}
-
-// layoutOf describes all that decides where a table's rows and index entries are stored.
-func (c *conn) layoutOf(table string) (layout []any, err error) {
-	const indexName, columnName, columnInKey = 1, 1, 5
-	clear(c.tables)
-	t, err := c.describeTable(table)
-	if err != nil {
-		return nil, err
-	}
-	columns, err := c.query(pragmaOn("table_xinfo", table))
-	for _, column := range columns {
-		layout = append(layout, caps.Fold(text(column[columnName])), column[columnInKey:])
-	}
-	indexes, listing := c.query(pragmaOn("index_list", table))
-	keys := []string{t.rowIDColumn, fmt.Sprint(t.autoIncrement)}
-	for _, index := range indexes {
-		key, describing := c.query(pragmaOn("index_xinfo", text(index[indexName])))
-		keys, err = append(keys, strings.ToLower(fmt.Sprint(index[indexName:], key))), errors.Join(err, describing)
-	}
-	slices.Sort(keys) // loading the schema may list the indexes in another order
-	return append(layout, keys), errors.Join(err, listing)
-}
-
-func (c *conn) keepsLayout(table string, before []any) error {
-	after, err := c.layoutOf(table)
-	if err != nil || !reflect.DeepEqual(before, after) {
-		return failure.New(failure.SQL, "ALTER COLUMN needs a valid definition that changes no PRIMARY KEY, UNIQUE, indexed collation or "+
-			"generated column: copy the rows of %s to a new table instead", table)
-	}
-	return nil
+	return c.reloadSchema()
 }

@@ -54,7 +54,7 @@ func withoutSystemTables(sql string, s *shape) string {
 // screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.
 //
 // SQLite takes a string for a name wherever a name belongs. In a definition, which isn't resolved until it is used, the
-// prefix is therefore refused in any form. In other statements, [conn.screenPrivateStrings] tells names from data.
+// prefix is therefore refused in any form. In other statements, [conn.screenPrivateTables] tells names from data.
 func screenPrivateNames(l lexer, definition bool) error {
 	for t := l.next(); t.kind != tokenEnd; t = l.next() {
 		if len(t.text) < len(privatePrefix) {
@@ -69,45 +69,33 @@ func screenPrivateNames(l lexer, definition bool) error {
 
 func (t token) isPrivate() bool { return IsPrivate(strings.TrimLeft(t.text, "'\"`[")) }
 
-// screenPrivateStrings refuses a statement in which a string names a private table. It compiles the statement with
-// those strings changed: only if one was a table's name does SQLite then miss that table.
-func (c *conn) screenPrivateStrings(sql string) error {
-	const mark = "strand_unknown_"
-	var changed []byte
+// hasPrivateString reports whether a statement has a string that may be the name of a private table, or only data.
+func hasPrivateString(sql string) bool {
 	l := lexer{text: sql}
 	for t := l.next(); t.kind != tokenEnd; t = l.next() {
 		if t.kind == tokenString && t.isPrivate() {
-			if changed == nil {
-				changed = slices.Clone([]byte(sql))
-			}
-			copy(changed[l.start+1:], mark) // which is as long as privatePrefix
+			return true
 		}
 	}
-	if changed == nil {
-		return nil
-	}
-	stmt, _, err := c.db.PrepareFlags(string(changed), sqlite3.PREPARE_DONT_LOG)
-	_ = stmt.Close() // it never ran
-	if err = c.world.explain(err); err != nil {
-		if _, name, missed := strings.Cut(err.Error(), mark); missed {
-			return errPrivate(privatePrefix + name)
-		}
-	}
-	return err
+	return false
 }
 
-// screenStoredNames refuses a statement that reads a private table through a view or trigger. No such definition can be
-// made now, but the first release let some through, so a strand may hold one. It can still be dropped.
-func (c *conn) screenStoredNames(p *prepared) error {
+// screenPrivateTables refuses a statement whose code opens a private table. It may name one by a string, or reach it through
+// a view or trigger. No such definition can be made now, but the first release let some through, so a strand may hold one.
+// It can still be dropped.
+func (c *conn) screenPrivateTables(p *prepared) error {
 	if c.namesPrivate == nil {
 		if err := c.findPrivateViews(); err != nil {
 			return err
 		}
 	}
-	if !*c.namesPrivate || p.stmt == nil || p.explain || p.pragma != "" || p.class == classSchema && p.action != "create" {
+	if p.stmt == nil || p.pragma != "" || p.class == classSchema && p.action != "create" && p.verb == "" || !*c.namesPrivate && !hasPrivateString(p.text) {
 		return nil
 	}
-	tables, err := c.tablesOpened(p)
+	l := lexer{text: p.text}
+	l.skipSemicolons()
+	l.acceptExplain()
+	tables, err := c.tablesOpened(&prepared{text: p.text[l.end:], params: p.params})
 	if i := slices.IndexFunc(tables, IsPrivate); i >= 0 {
 		return errPrivate(tables[i])
 	}

@@ -28,7 +28,11 @@ func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp
 	if err != nil {
 		return nil, nil, err
 	}
-	file, err := importInto(ctx, path, filepath.Join(dir, "pages"))
+	var file *pageFile
+	target := filepath.Join(dir, "pages")
+	if _, err = importInto(ctx, path, target); err == nil {
+		file, err = openPageFile(target)
+	}
 	if err != nil {
 		_ = os.RemoveAll(dir)
 		return nil, nil, describeImportError(ctx, path, err)
@@ -56,10 +60,11 @@ func describeImportError(ctx context.Context, path string, err error) error {
 	return failure.New(code, "import %s: %v", path, err)
 }
 
-func importInto(ctx context.Context, path, target string) (*pageFile, error) {
+// importInto also reports whether the input is a strand's export, or a dump of one.
+func importInto(ctx context.Context, path, target string) (exported bool, err error) {
 	input, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	defer func() { _ = input.Close() }() // only read
 	script := bufio.NewReader(input)
@@ -77,12 +82,14 @@ func importInto(ctx context.Context, path, target string) (*pageFile, error) {
 		})
 	}
 	if err == nil {
-		err = withFile(ctx, target, "rwc", (*plainFile).becomeStrand)
+		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
+			if exported, err = f.isExport(); err != nil {
+				return err
+			}
+			return f.becomeStrand(exported)
+		})
 	}
-	if err != nil {
-		return nil, err
-	}
-	return openPageFile(target)
+	return exported, err
 }
 
 // seekable returns a path at which SQLite can open input. What comes through a pipe is first copied to spare.
@@ -179,21 +186,24 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, v
 }
 
 // becomeStrand checks an imported file and clears the way for the system's tables.
-func (f *plainFile) becomeStrand() error {
+func (f *plainFile) becomeStrand(exported bool) error {
 	if err := f.dropAll(systemPrefix); err != nil {
 		return err
 	}
 	// Renaming a column makes SQLite put every double-quoted string of the schema in single quotes.
 	// With writable_schema it passes over a view that is broken already.
-	if err := f.exec(`PRAGMA writable_schema=ON; BEGIN; CREATE TABLE strand_quotes(a); ALTER TABLE strand_quotes RENAME a TO b;
-		DROP TABLE strand_quotes; COMMIT; PRAGMA writable_schema=RESET`); err != nil {
-		return err
+	// In a strand's own views and triggers, such a word is a column that has gone, and must stay an error.
+	if !exported {
+		if err := f.exec(`PRAGMA writable_schema=ON; BEGIN; CREATE TABLE strand_quotes(a); ALTER TABLE strand_quotes RENAME a TO b;
+			DROP TABLE strand_quotes; COMMIT; PRAGMA writable_schema=RESET`); err != nil {
+			return err
+		}
 	}
-	// A check that asks who writes held only as its row was written, and would pass for damage. The others follow below.
+	// A check that asks who writes, or when, held only as its row was written, and would pass for damage. The others follow below.
 	if err := f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
 		return err
 	}
-	problems, err := f.query(`PRAGMA quick_check(1)`)
+	problems, err := f.query(`PRAGMA integrity_check(1)`)
 	if err != nil {
 		return err
 	}
@@ -202,7 +212,7 @@ func (f *plainFile) becomeStrand() error {
 	}
 	tables, err := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
 	for _, table := range tables {
-		if err := verifyChecks(f.query, text(table[0]), text(table[1])); errors.Is(err, failure.Rejected) {
+		if err := verifyChecks(f.query, text(table[0]), checksIn(text(table[1]), check.isFact)); errors.Is(err, failure.Rejected) {
 			return failure.New(failure.Invalid, "%v", err)
 		} else if err != nil {
 			return err

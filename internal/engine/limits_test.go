@@ -256,7 +256,8 @@ func TestWaitingSpendsNoneOfTheBudget(t *testing.T) {
 func TestALongScriptTakesLinearTime(t *testing.T) {
 	texts, err := Split(strings.Repeat(`BEGIN; INSERT INTO t VALUES(0); ROLLBACK; BEGIN; SAVEPOINT a; INSERT INTO t VALUES(1); COMMIT;`, 30_000))
 	must(t, err)
-	flat, _ := new(Session).Flatten(texts)
+	flat, err := new(Session).Flattened(texts)
+	must(t, err)
 	statements := make([]Statement, len(flat))
 	for i, sql := range flat {
 		statements[i] = stmt(sql)

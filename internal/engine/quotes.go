@@ -9,9 +9,9 @@ import (
 )
 
 // Most builds of SQLite take a double-quoted word that names no column for a string, and people's scripts rely on it.
-// But programs quote every name, and a column that a migration has dropped would silently become text in their queries.
-// So the word is a string only where it stands as a plain value, and programs put a parameter: on the right of an
-// operator, or in a list of values.
+// But programs quote every name, and a column that a migration has renamed would silently become text in their statements.
+// So the word is a string only where no migration can have taken a column away: in the rows of VALUES, where none is
+// in scope, and in the definition of a table or of its indexes, in the transaction that gives the table its columns.
 
 // maxRequotes bounds how often one statement is compiled again.
 const maxRequotes = 100
@@ -20,6 +20,23 @@ const maxRequotes = 100
 type quotedValue struct {
 	start, end int
 	certain    bool // no column is in scope there
+}
+
+// definesOwnColumns reports whether every column that a statement can name was defined by it, or in its transaction.
+func (c *conn) definesOwnColumns(d *definition) bool {
+	return d.listsColumns || d.subject != "" && slices.Contains(c.newTables, d.subject)
+}
+
+// noteNewTable precedes a statement of classSchema.
+func (c *conn) noteNewTable(d *definition) error {
+	if !d.listsColumns {
+		return nil
+	}
+	idle, err := c.changesNothing(d)
+	if !idle {
+		c.newTables = append(c.newTables, d.object)
+	}
+	return err
 }
 
 // missingQuoted returns the double-quoted word that SQLite has failed to find as a column, if that is the error.
@@ -32,13 +49,14 @@ func missingQuoted(err error) string {
 }
 
 // requote returns sql with the word that SQLite has just failed to find in single quotes, if it may be a string.
-func requote(sql string, err error) (string, bool) {
+// ownColumns says that the word can't be a column that has gone.
+func requote(sql string, ownColumns bool, err error) (string, bool) {
 	e, ok := errors.AsType[*sqlite3.Error](err)
 	if !ok || e.SQL() == "" || missingQuoted(err) == "" {
 		return "", false
 	}
 	at, values := len(sql)-len(e.SQL()), quotedValues(sql)
-	if !slices.ContainsFunc(values, func(v quotedValue) bool { return v.start == at }) {
+	if !slices.ContainsFunc(values, func(v quotedValue) bool { return v.start == at && (v.certain || ownColumns) }) {
 		return "", false
 	}
 	var changed strings.Builder

@@ -41,9 +41,11 @@ func (c *conn) beginRestore() error {
 		return forbidden("restoring a strand needs the admin capability")
 	}
 	c.startSchemaWork() // which also throws the connection away afterwards
+	c.restoring = true
+	_, quotes := c.db.Config(sqlite3.DBCONFIG_DQS_DDL, true) // as when a stored schema is loaded
 	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-	return errors.Join(triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"))
+	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"))
 }
 
 // Backup is a file that has been checked, and can be restored. Close it.
@@ -51,6 +53,8 @@ type Backup struct {
 	path, dir string
 	// members are those of the strand that the file is an export of, if it is one.
 	members [][]any
+	// exported says that a strand has held what the file does, so that it is put back even if it breaks a foreign key.
+	exported bool
 }
 
 // OpenBackup takes whatever [Import] does. Its copies live in a folder under tmpDir.
@@ -60,10 +64,7 @@ func OpenBackup(ctx context.Context, path, tmpDir string) (*Backup, error) {
 		return nil, err
 	}
 	b := &Backup{path: path, dir: dir}
-	file, err := importInto(ctx, path, b.wanted())
-	if err == nil {
-		err = file.Close()
-	}
+	b.exported, err = importInto(ctx, path, b.wanted())
 	if info, _ := os.Stat(path); err == nil && info != nil && info.Mode().IsRegular() && isDatabase(path) {
 		err = withFile(ctx, path, "ro", func(f *plainFile) error {
 			b.members, _ = f.query(`SELECT id FROM strand_members`) // an ordinary database has none
@@ -91,7 +92,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		if err := f.exec(`ATTACH ` + sqlite3.Quote(held) + ` AS held`); err != nil {
 			return err
 		}
-		r := &restore{file: f}
+		r := &restore{file: f, exported: b.exported}
 		if err := errors.Join(b.checkOrigin(f), r.listObjects()); err != nil {
 			return err
 		}
@@ -137,6 +138,7 @@ func (o object) quoted() string { return sqlite3.QuoteIdentifier(o.name) }
 // restore writes one program. Its connection has the file as main, and the strand's snapshot as held.
 type restore struct {
 	file         *plainFile
+	exported     bool
 	wanted, held []object
 	steps        stepWriter
 	args         []byte
@@ -233,6 +235,10 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	if r.err == nil {
 		r.err = r.putSettings()
 	}
+	if !r.exported {
+		r.add(`SELECT require(0, printf('FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s', "table", parent))
+			FROM pragma_foreign_key_check`)
+	}
 	return r.steps.steps, r.err
 }
 
@@ -255,35 +261,52 @@ func (r *restore) putRows(table object, kept bool) error {
 		return err
 	}
 	name, keys, all := table.quoted(), strings.Join(key, ", "), strings.Join(columns, ", ")
-	// Values that compare equal may differ in case or in type.
+	// Values that compare equal may differ in case, in type or, if they are zero, in sign.
+	const kind = "iif(%[1]s = 0 AND typeof(%[1]s) = 'real', atan2(%[1]s, -1), typeof(%[1]s))"
 	var own, theirs []string
 	for _, c := range columns {
-		own, theirs = append(own, "a."+c+" COLLATE BINARY", "typeof(a."+c+")"), append(theirs, "b."+c, "typeof(b."+c+")")
+		own, theirs = append(own, "a."+c+" COLLATE BINARY", fmt.Sprintf(kind, "a."+c)), append(theirs, "b."+c, fmt.Sprintf(kind, "b."+c))
 	}
 	lackedBy := func(schema string) string {
-		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (a.%s) AND (%s) IS (%s))",
-			schema, name, strings.Join(key, ", b."), strings.Join(key, ", a."), strings.Join(own, ", "), strings.Join(theirs, ", "))
+		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (a.%s) AND %s)",
+			schema, name, strings.Join(key, ", b."), strings.Join(key, ", a."), allSame(own, theirs))
 	}
 	missing := "SELECT " + all + " FROM main." + name + " a"
-	if kept {
+	switch {
+	case kept && key == nil:
+		r.add("DELETE FROM main." + name)
+	case kept:
 		missing += lackedBy("held")
-		if err := r.copyRows("SELECT "+keys+" FROM held."+name+" a"+lackedBy("main"), "DELETE FROM main."+name+" WHERE ("+keys+") IN (SELECT * FROM (VALUES %s))"); err != nil {
+		remove := "DELETE FROM main." + name + " WHERE (" + keys + ") IN (SELECT * FROM (VALUES %s))"
+		if err := r.copyRows("SELECT "+keys+" FROM held."+name+" a"+lackedBy("main"), remove); err != nil {
 			return err
 		}
 	}
 	return r.copyRows(missing, "INSERT INTO main."+name+"("+all+") VALUES %s")
 }
 
-// columnsOf returns the quoted columns that identify a row, and all those that make it up, a hidden row id included.
+// allSame compares two lists of values, in parts, since a row value holds no more than a table has columns at most.
+func allSame(own, theirs []string) string {
+	const part = 500
+	var tests []string
+	for i := 0; i < len(own); i += part {
+		end := min(i+part, len(own))
+		tests = append(tests, "(("+strings.Join(own[i:end], ", ")+") IS ("+strings.Join(theirs[i:end], ", ")+")) IS TRUE")
+	}
+	return strings.Join(tests, " AND ")
+}
+
+// columnsOf returns the quoted columns that identify a row, each with the collation under which it does, and all those that
+// make it up, a hidden row id included. There is no key if the table's columns have taken every name of its row id.
 func (r *restore) columnsOf(table object) (key, columns []string, err error) {
 	if columns, err = r.file.storedColumns("main", table.name); err != nil {
 		return nil, nil, err
 	}
 	name := sqlite3.Quote(table.name)
-	rows, err := r.file.query(`SELECT c.name FROM pragma_table_list(` + name + `) t, pragma_table_info(` + name + `, 'main') c
-		WHERE t.schema = 'main' AND t.wr AND c.pk`)
+	// index_xinfo describes a table only if it is WITHOUT ROWID.
+	rows, err := r.file.query(`SELECT name, coll FROM pragma_index_xinfo(` + name + `, 'main') WHERE key`)
 	for _, row := range rows {
-		key = append(key, sqlite3.QuoteIdentifier(text(row[0])))
+		key = append(key, sqlite3.QuoteIdentifier(text(row[0]))+" COLLATE "+sqlite3.QuoteIdentifier(text(row[1])))
 	}
 	if err != nil || key != nil {
 		return key, columns, err
@@ -291,7 +314,7 @@ func (r *restore) columnsOf(table object) (key, columns []string, err error) {
 	rows, err = r.file.query(`SELECT column1 FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
 		WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(` + name + `, 'main'))`)
 	if len(rows) == 0 {
-		return nil, nil, errors.Join(err, failure.New(failure.Invalid, "the columns of %s take every name of its row id: rename one", table.name))
+		return nil, columns, err
 	}
 	rowID := text(rows[0][0])
 	return []string{rowID}, append([]string{rowID}, columns...), nil
@@ -338,13 +361,15 @@ func (r *restore) copyRows(query, template string) error {
 	return r.err
 }
 
-// putSettings restores AUTOINCREMENT's counters, and the version by which migration tools go.
+// putSettings restores AUTOINCREMENT's counters, the version by which migration tools go, and the application's mark.
 func (r *restore) putSettings() error {
-	rows, err := r.file.query(`SELECT user_version, EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence') FROM pragma_user_version`)
+	rows, err := r.file.query(`SELECT user_version, EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence'), application_id
+		FROM pragma_user_version, pragma_application_id`)
 	if err != nil {
 		return err
 	}
 	r.add(fmt.Sprint("PRAGMA user_version = ", rows[0][0]))
+	r.add(fmt.Sprint("PRAGMA application_id = ", rows[0][2]))
 	if rows[0][1] == int64(0) {
 		return r.err
 	}

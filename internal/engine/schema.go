@@ -7,7 +7,6 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/failure"
 )
 
 // startSchemaWork notes that the transaction has begun a permitted change to the schema or to a setting,
@@ -45,6 +44,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if p.pragma != "" {
 		// Switching defer_foreign_keys off makes SQLite forget the violations that it has counted.
 		c.checkForeignKeys = c.checkForeignKeys || p.pragma == "defer_foreign_keys"
+		c.deferring = c.deferring || p.pragma == "defer_foreign_keys"
 		return c.execute(p, args, &c.out)
 	}
 	// Reading the whole schema after each statement would make a long migration quadratic.
@@ -56,7 +56,14 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 			return err
 		}
 	}
-	if err := c.execute(p, args, &c.out); err != nil {
+	if err := c.noteNewTable(&p.definition); err != nil {
+		return err
+	}
+	if p.addsColumn {
+		if err := c.addColumn(p, args); err != nil {
+			return err
+		}
+	} else if err := c.execute(p, args, &c.out); err != nil {
 		return err
 	}
 	if p.edit != nil {
@@ -68,7 +75,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if err := c.checkTemporaryNames(); err != nil {
 		return err
 	}
-	if p.action == "create" && (p.objectType == "view" || p.objectType == "trigger") && strings.Contains(p.sql, `"`) {
+	if p.action == "create" && (p.objectType == "view" || p.objectType == "trigger") && !c.restoring && strings.Contains(p.sql, `"`) {
 		c.quotedBodies = append(c.quotedBodies, p.object)
 	}
 	if p.searchTable != "" {
@@ -130,25 +137,6 @@ func checkSystemReferences(query queryFunc) error {
 		}
 	}
 	return nil
-}
-
-// verifyForeignKeys checks every row, after a transaction in which SQLite didn't.
-func (c *conn) verifyForeignKeys() error {
-	stmt, _, err := c.db.Prepare(`PRAGMA main.foreign_key_check`)
-	if err != nil {
-		return c.world.explain(err)
-	}
-	violated := stmt.Step()
-	if violated {
-		f := failure.New(failure.Rejected, "FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s",
-			stmt.ColumnText(0), stmt.ColumnText(2))
-		f.SQLite = int(sqlite3.CONSTRAINT_FOREIGNKEY)
-		_ = stmt.Close()
-		return f
-	}
-	err = stmt.Err()
-	_ = stmt.Close() // only repeats err
-	return c.world.explain(err)
 }
 
 // text returns a value that is known to be a string or NULL.

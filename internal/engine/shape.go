@@ -22,6 +22,7 @@ const (
 type shape struct {
 	class    class
 	kind     Kind
+	ending   ending // of one of a script's transactions
 	explain  bool
 	analyze  bool   // it changes statistics
 	pragma   string // the name, if this is one
@@ -36,12 +37,15 @@ type shape struct {
 	override string   // the conflict clause, if it can keep part of the work or erase rows
 	upsert   bool     // ON CONFLICT DO ...
 	columns  []string // of an INSERT; nil means all
+	source   int      // where an INSERT's VALUES or SELECT starts
+	copies   bool     // that is SELECT * FROM ...
+	joins    bool     // UPDATE ... FROM
 }
 
 func shapeOf(sql string) shape {
 	l := lexer{text: sql}
 	l.skipSemicolons()
-	s := shape{kind: Classify(sql), explain: l.acceptExplain()}
+	s := shape{kind: Classify(sql), ending: endingOf(sql), explain: l.acceptExplain()}
 	t := l.next()
 	if t.is("with") {
 		t = l.skipCommonTables()
@@ -96,6 +100,7 @@ func (s *shape) readChange(l *lexer, verb token) {
 	}
 	_ = l.accept("into") || l.accept("from")
 	if s.table = l.qualifiedName(); s.verb != caps.Insert {
+		s.joins = s.verb == caps.Update && hasFrom(*l)
 		return
 	}
 	if l.accept("as") {
@@ -104,6 +109,8 @@ func (s *shape) readChange(l *lexer, verb token) {
 	for more := l.accept("("); more; more = l.accept(",") {
 		s.columns = append(s.columns, l.next().name())
 	}
+	l.accept(")")
+	s.source, s.copies = l.end, s.columns == nil && selectsAll(*l)
 	// Both words are reserved, so in an INSERT they can only follow ON CONFLICT ... DO.
 	for t := l.next(); t.kind != tokenEnd && !s.upsert; t = l.next() {
 		s.upsert = t.is("update") || t.is("nothing")
@@ -127,6 +134,8 @@ func screen(sql string, s *shape) error {
 		return unsupported("VACUUM", "free pages are reused, and export writes a copy")
 	case s.explain && s.pragma != "":
 		return unsupported("EXPLAIN PRAGMA", "some pragmas act while they are explained")
+	case (s.class == classChange || s.createsTemporary()) && raises(l):
+		return failure.New(failure.SQL, "RAISE() may only be used within a trigger: use require()")
 	case s.pragma != "" && s.standIn() == "":
 		if reason := forbidPragma(s.pragma, s.hasValue); reason != nil {
 			return reason

@@ -34,6 +34,11 @@ type prepared struct {
 	searchTable   string   // the FTS5 table that it creates
 	target        *table   // of an INSERT, once it has been looked up
 	scanned       []string // see tablesScanned
+	fills         []string // those of writes that it inserts into or updates
+
+	noting        *prepared // see compileNoting
+	copiesRecords bool      // see planCopy
+	skippedChecks []check
 
 	wanted   bool // by a cache, when it was compiled
 	cached   bool
@@ -79,9 +84,10 @@ func (s *statementCache) wants(p *prepared) bool {
 	return false
 }
 
-// add keeps p if it was wanted. Pragmas are never kept, since some act when they are prepared, nor is a definition that had nothing to do.
+// add keeps p if it was wanted. Pragmas are never kept, since some act when they are prepared, nor is a definition that had nothing to do,
+// nor a copy, whose code depends on the rows that were there.
 func (s *statementCache) add(p *prepared) {
-	if !p.wanted || p.pragma != "" || p.action != "" {
+	if !p.wanted || p.pragma != "" || p.action != "" || p.copies {
 		return
 	}
 	if len(s.bySQL) >= maxCached {
@@ -113,6 +119,9 @@ func (s *statementCache) clear() {
 func (p *prepared) release() {
 	if !p.cached {
 		_ = p.stmt.Close() // only repeats the last step's error
+		if p.noting != nil {
+			p.noting.release()
+		}
 	}
 }
 
@@ -125,7 +134,7 @@ func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err err
 	c.compiling = p
 	p.stmt, tail, err = c.db.PrepareFlags(p.text, flags)
 	for range maxRequotes {
-		requoted, ok := requote(p.text, err)
+		requoted, ok := requote(p.text, err != nil && c.definesOwnColumns(&p.definition), err)
 		if !ok {
 			break
 		}

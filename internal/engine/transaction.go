@@ -19,10 +19,14 @@ type transaction struct {
 	written  []string // the tables that may have changed
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
+	newTables    []string // those that it has created from a list of columns
 
 	schemaChanged    bool
 	hasTemporary     bool // a temporary object has been defined
 	dumped           bool // a dump's virtual tables wait for loadDumpedTables
+	restoring        bool // it puts a file back as it is, whatever is wrong with that
+	reloaded         bool // see reloadSchema
+	deferring        bool // defer_foreign_keys has been set since the script's last transaction ended
 	foreignKeysOff   bool
 	keysStayOff      bool // once they are off, as in a SQLite transaction; a script without BEGIN can switch them on again
 	checkForeignKeys bool // at the commit, because they weren't enforced throughout
@@ -64,7 +68,7 @@ func (c *conn) commit() error {
 	if err := c.checkQuotedBodies(); err != nil {
 		return err
 	}
-	if c.checkForeignKeys {
+	if c.checkForeignKeys && !c.restoring {
 		if err := c.verifyForeignKeys(); err != nil {
 			return err
 		}
@@ -110,8 +114,8 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	if err := allow(c, &p.shape); err != nil {
 		return nil, err
 	}
-	if p.class != classSchema && p.pragma == "" {
-		if err := c.screenPrivateStrings(p.text); err != nil {
+	if p.copies && p.class == classChange && c.world.env.Caps.Has(caps.Write) {
+		if err := c.planCopy(p); err != nil {
 			return nil, err
 		}
 	}
@@ -120,7 +124,7 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 		return nil, err
 	}
 	if err = p.screenCompiled(tail); err == nil {
-		err = c.screenStoredNames(p)
+		err = c.screenPrivateTables(p)
 	}
 	if err != nil {
 		p.release()
@@ -169,9 +173,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 	c.world.statement++
 	c.world.refusal = nil
 	if p, err = c.prepare(sql, (*conn).admit); err == nil {
-		// SQLite keeps part of a statement after RAISE(FAIL), and after some errors of type. Someone who may only
-		// write through a trigger could commit half of it.
-		if mayContinue && (p.class == classSchema || p.class == classChange && !c.world.env.Caps.Has(caps.Write)) {
+		if mayContinue && c.mustBeAtomic(p) {
 			e, err = c.performAtomically(p, args)
 		} else {
 			e, err = c.perform(p, args)
@@ -228,14 +230,19 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	switch {
 	case p.class == classSchema:
 		err = c.changeSchema(p, args)
-	case p.inspectsIntegrity(): // a row isn't damaged just because its reader couldn't have written it
-		err = c.withoutChecks(func() error { return c.execute(p, args, &c.out) })
+	case p.class == classChange:
+		err = c.change(p, args)
+	case p.inspectsIntegrity():
+		err = c.inspect(p, args)
 	default:
 		if err = c.execute(p, args, &c.out); err == nil && p.pragma != "" {
 			err = c.applyPragma(p)
-		} else if err == nil && p.sql == undoPart {
-			err = c.exec(releasePart)
+		} else if err == nil && p.kind == Savepoint && c.reloaded {
+			err = c.reloadAfter(p.sql)
 		}
+	}
+	if err == nil && p.ending != goesOn {
+		err = c.endPart(p)
 	}
 	if c.rows.violation != nil {
 		return e, c.rows.violation

@@ -58,13 +58,22 @@ const exportedMembers = "CREATE TABLE strand_members(id TEXT PRIMARY KEY, name T
 // exportedTables are the system's tables that an export holds.
 var exportedTables = []string{"strand_members", "strand_devices", "strand_invitations"}
 
+func (f *plainFile) isExport() (bool, error) {
+	found, err := f.query(`SELECT 1 FROM sqlite_schema WHERE instr(sql, ` + sqlite3.Quote(exportedMembers) + `) = 1`)
+	return len(found) > 0, err
+}
+
 // checkUsable names every object of a file that would be lost in a strand, or fail there though it works in SQLite.
+// A strand can hold a view, trigger or foreign key that fails when it is used, so its export may too.
 func (f *plainFile) checkUsable() error {
 	objects, err := f.query(`SELECT type, name, tbl_name, sql, rootpage FROM sqlite_schema WHERE sql NOT NULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\'`)
 	if err != nil {
 		return err
 	}
-	isExport := slices.ContainsFunc(objects, func(o []any) bool { return strings.HasPrefix(text(o[3]), exportedMembers) })
+	isExport, err := f.isExport()
+	if err != nil {
+		return err
+	}
 	var found unusable
 	for _, o := range objects {
 		objectType, name, table, sql := text(o[0]), text(o[1]), text(o[2]), lexer{text: text(o[3])}
@@ -75,7 +84,8 @@ func (f *plainFile) checkUsable() error {
 		case screenDefinition(sql) != nil:
 			found.add(objectType, name, screenDefinition(sql))
 		case objectType == "table" && o[4] != int64(0):
-			found.add(objectType, name, f.tryTable(name))
+			found.add(objectType, name, f.tryTable(name, isExport))
+		case isExport && objectType != "table":
 		case objectType == "trigger":
 			found.add(objectType, name, f.tryTrigger(name, table))
 		case objectType != "index": // which is tried with its table
@@ -135,13 +145,17 @@ func (f *plainFile) compile(sql string) error {
 }
 
 // tryTable compiles an insert, which uses the table's defaults, checks, indexes and foreign keys.
-func (f *plainFile) tryTable(name string) error {
-	if err := f.enforce(true, false); err != nil {
+// Of an export's table it only asks what a strand does as it creates one.
+func (f *plainFile) tryTable(name string, exported bool) error {
+	if err := f.enforce(!exported, false); err != nil {
 		return err
 	}
 	err := f.compile("INSERT INTO " + sqlite3.QuoteIdentifier(name) + " DEFAULT VALUES")
 	if err != nil && strings.HasPrefix(err.Error(), "no such table: main."+systemPrefix) {
 		return nil // the strand will have it
+	}
+	if exported && strings.HasPrefix(errorText(err), "unknown function") { // in a default
+		return nil
 	}
 	return err
 }

@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+// A transaction in which SQLite didn't enforce foreign keys may add no orphan. It isn't blamed for those that it found:
+// an import keeps what its file held, and so does a restore.
+
+// foreignKey is one constraint of a table. If parent is empty, it stands for those of the table that can't be checked.
+type foreignKey struct {
+	child, parent string
+	id            int64
+}
+
+// brokenKeys lists the foreign keys that a row breaks, and gives the reason for refusing each.
+func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
+	tables, err := c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND sql LIKE '%references%'`)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, row := range tables {
+		table := text(row[0])
+		c.trusted = true
+		stmt, _, err := c.db.Prepare(pragmaOn("foreign_key_check", table))
+		c.trusted = false
+		if err = c.world.explain(err); strings.HasPrefix(errorText(err), "foreign key mismatch") {
+			keys, reasons = append(keys, foreignKey{child: caps.Fold(table)}), append(reasons, err)
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		for seen := map[int64]bool{}; stmt.Step(); {
+			if id := stmt.ColumnInt64(3); !seen[id] {
+				seen[id] = true
+				keys = append(keys, foreignKey{caps.Fold(table), caps.Fold(stmt.ColumnText(2)), id})
+				reasons = append(reasons, errForeignKey(fmt.Sprintf("a row of %s refers to a missing row of %s", table, stmt.ColumnText(2))))
+			}
+		}
+		err = stmt.Err()
+		if _ = stmt.Close(); err != nil { // closing only repeats err
+			return nil, nil, c.world.explain(err)
+		}
+	}
+	return keys, reasons, nil
+}
+
+func errForeignKey(detail string) error {
+	f := failure.New(failure.Rejected, "FOREIGN KEY constraint failed: %s", detail)
+	f.SQLite = int(sqlite3.CONSTRAINT_FOREIGNKEY)
+	return f
+}
+
+// orphans counts the rows that break a key, by the values that they refer to. Row ids won't do, as a rebuild may change them.
+// It stops after limit different values, unless that is negative.
+func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
+	const keyID, from, to, columnName, columnInKey = 0, 3, 4, 1, 5
+	if key.parent == "" {
+		return map[string]int64{"mismatch": 1}, nil
+	}
+	parts, listing := c.query(pragmaOn("foreign_key_list", key.child))
+	parent, describing := c.query(pragmaOn("table_xinfo", key.parent))
+	if err := errors.Join(listing, describing); err != nil {
+		return nil, err
+	}
+	var values, given, matches []string
+	for _, part := range parts {
+		if part[keyID] != key.id {
+			continue
+		}
+		own, theirs := "c."+sqlite3.QuoteIdentifier(text(part[from])), text(part[to])
+		for _, column := range parent {
+			if part[to] == nil && column[columnInKey] == int64(len(values)+1) {
+				theirs = text(column[columnName])
+			}
+		}
+		values, given = append(values, "hex("+own+")"), append(given, own+" NOT NULL")
+		matches = append(matches, "p."+sqlite3.QuoteIdentifier(theirs)+" = +"+own) // by the parent's affinity and collation
+	}
+	if parent != nil {
+		given = append(given, "NOT EXISTS (SELECT 1 FROM main."+sqlite3.QuoteIdentifier(key.parent)+" p WHERE "+strings.Join(matches, " AND ")+")")
+	}
+	rows, err := c.query(fmt.Sprintf("SELECT %s, count(*) FROM main.%s c WHERE %s GROUP BY 1 LIMIT %d",
+		strings.Join(values, " || ' ' || "), sqlite3.QuoteIdentifier(key.child), strings.Join(given, " AND "), limit))
+	counts := map[string]int64{}
+	for _, row := range rows {
+		counts[text(row[0])], _ = row[1].(int64)
+	}
+	return counts, err
+}
+
+// oldOrphan is a value that rows referred to in vain before the transaction.
+type oldOrphan struct {
+	child, parent string
+	rows          int64
+}
+
+// oldOrphans are those of the state on which a transaction began.
+type oldOrphans struct {
+	byValue map[string][]oldOrphan
+	tables  map[string]bool
+}
+
+// findOldOrphans reads the state beneath the transaction, on a connection of its own, within the transaction's time.
+func (c *conn) findOldOrphans() (old oldOrphans, err error) {
+	before, err := openConn(c.file.base, c.file.spareDir)
+	if err != nil {
+		return old, err
+	}
+	defer before.close()
+	old = oldOrphans{map[string][]oldOrphan{}, map[string]bool{}}
+	err = before.guard(c.watchdog, func() error {
+		tables, listing := before.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table'`)
+		for _, table := range tables {
+			old.tables[caps.Fold(text(table[0]))] = true
+		}
+		keys, _, checking := before.brokenKeys()
+		for _, key := range keys {
+			old.tables[key.parent] = true // which may have been dropped
+			counts, err := before.orphans(key, -1)
+			if err != nil {
+				return err
+			}
+			for value, rows := range counts {
+				old.byValue[value] = append(old.byValue[value], oldOrphan{key.child, key.parent, rows})
+			}
+		}
+		return errors.Join(listing, checking)
+	})
+	return old, err
+}
+
+// cover sets rows against the old orphans of their value, and reports whether there were enough.
+// A table whose name is new may be any of the old ones, renamed.
+func (o oldOrphans) cover(key foreignKey, value string, rows int64) bool {
+	for i, old := range o.byValue[value] {
+		if (old.child == key.child || !o.tables[key.child]) && (old.parent == key.parent || !o.tables[key.parent]) {
+			taken := min(rows, old.rows)
+			o.byValue[value][i].rows, rows = old.rows-taken, rows-taken
+		}
+	}
+	return rows == 0
+}
+
+// verifyForeignKeys checks every row, after a transaction in which SQLite didn't.
+func (c *conn) verifyForeignKeys() error {
+	keys, reasons, err := c.brokenKeys()
+	if keys == nil {
+		return err
+	}
+	old, err := c.findOldOrphans()
+	if err != nil {
+		return err
+	}
+	for i, key := range keys {
+		if len(old.byValue) == 0 {
+			return reasons[i]
+		}
+		counts, err := c.orphans(key, len(old.byValue)+1)
+		if err != nil {
+			return err
+		}
+		for value, rows := range counts {
+			if !old.cover(key, value, rows) {
+				return reasons[i]
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
+)
+
+// A member without write may not choose a row id. The preupdate hook shows only the id that a row ended up with, and
+// nothing of a row that was skipped, though that raises AUTOINCREMENT's counter too. So such a member's INSERT runs in a
+// form that passes each id that it gives through a function of ours.
+
+const noteGivenID = "strand_given_id"
+
+// idRange spans the row ids that a statement has given.
+type idRange struct {
+	any       bool
+	low, high int64
+}
+
+func (r *idRange) add(id int64) {
+	if !r.any {
+		*r = idRange{true, id, id}
+	}
+	r.low, r.high = min(r.low, id), max(r.high, id)
+}
+
+func (r idRange) holds(id int64) bool { return r.any && r.low <= id && id <= r.high }
+
+// noteGivenID returns an id as the integer that it has noted, so that SQLite can't read it as another.
+func (c *conn) noteGivenID(ctx sqlite3.Context, args ...sqlite3.Value) {
+	if c.rows.reach < math.MaxInt64 {
+		c.rows.reach++
+	}
+	switch id := args[0]; {
+	case id.Type() == sqlite3.NULL:
+	case id.NumericType() == sqlite3.INTEGER,
+		id.Type() == sqlite3.FLOAT && id.Float() == math.Trunc(id.Float()) && math.Abs(id.Float()) < math.MaxInt64:
+		c.rows.given.add(id.Int64())
+		ctx.ResultInt64(id.Int64())
+	default:
+		ctx.ResultError(sqlite3.MISMATCH)
+	}
+}
+
+// compileNoting gives an INSERT that names its table's row id the form that notes the ids given.
+func (c *conn) compileNoting(p *prepared) error {
+	s := shapeOf(p.text)
+	l := lexer{text: p.text, end: s.source}
+	if ahead := l; p.noting != nil || ahead.accept("default") {
+		return nil
+	}
+	columns := p.columns
+	if columns == nil {
+		stored, err := c.query(pragmaOn("table_info", p.table)) // which leaves out generated columns
+		if err != nil {
+			return err
+		}
+		for _, column := range stored {
+			columns = append(columns, caps.Fold(text(column[1])))
+		}
+	}
+	names, values := make([]string, len(columns)), make([]string, len(columns))
+	for i, column := range columns {
+		names[i] = fmt.Sprint("c", i)
+		if values[i] = names[i]; column == p.target.rowIDColumn {
+			values[i] = noteGivenID + "(" + names[i] + ")"
+		}
+	}
+	end := endOfSource(l)
+	noting := &prepared{shape: p.shape, sql: p.sql}
+	noting.text = fmt.Sprintf("%s WITH strand_given(%s) AS (%s) SELECT %s FROM strand_given WHERE 1 %s",
+		p.text[:s.source], strings.Join(names, ", "), p.text[s.source:end], strings.Join(values, ", "), p.text[end:])
+	noting.copies = false
+	if _, err := c.compile(noting, &c.members); err != nil {
+		return err
+	}
+	p.noting = noting
+	return nil
+}
