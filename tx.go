@@ -61,7 +61,7 @@ func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *
 			refusal = cmp.Or(refusal, inner.Err())
 		}
 		if refusal != nil && !inner.Ran() {
-			return txn.Receipt{}, nil
+			return txn.Receipt{}, inner.CheckKey(ctx)
 		}
 		return inner.Finish(ctx, refusal == nil)
 	})
@@ -191,15 +191,17 @@ func (t *Tx) CommitWith(ctx context.Context, last []Statement) (Reply, error) {
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.
 //
-// It fails only if the transaction is [Chained]. It then waits to learn whether what the transaction saw, its errors
-// included, is current. Any error, such as [ErrConflict], means that nothing may be concluded from it.
+// If the transaction is [Chained], it waits to learn whether what the transaction saw, its errors
+// included, is current. Likewise with a [Key], to learn that no earlier attempt has an outcome.
+// Any error, such as [ErrConflict], means that nothing may be concluded from it.
 func (t *Tx) Rollback() error {
 	if t.managed || t.ended {
 		return nil
 	}
 	defer t.end()
 	if !t.chained || !t.inner.Ran() {
-		return nil
+		t.inner.Close()
+		return t.inner.CheckKey(t.ctx)
 	}
 	_, err := t.inner.Finish(t.ctx, false)
 	return err

@@ -15,8 +15,10 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 	outcomes := make([]hrana.Outcome, len(steps))
 	for i := 0; i < len(steps); i++ {
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
+			i = s.checkSkipped(ctx, steps, i, outcomes)
 			continue
 		}
+		s.reach(&steps[i].Stmt, &steps[i].Stmt)
 		if s.upcoming = (hrana.Stmt{}); i+1 < len(steps) {
 			s.upcoming = steps[i+1].Stmt
 		}
@@ -77,6 +79,7 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 // runChain fills in the outcomes of c's steps. A failure undoes the results before it, but a client would take a
 // missing result for a skipped step and never look at the error, so those steps get results with no columns.
 func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
+	s.reach(&steps[c.begin].Stmt, &steps[c.commit].Stmt)
 	reply, err := s.runAlone(ctx, c.statements, c.writes)
 	s.concludeChain(c, reply, err, steps, outcomes)
 }

@@ -120,10 +120,11 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 }
 
 func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, requests []hrana.Request, header http.Header) hrana.Reply {
-	stream.turn = turn{key: key}
-	stream.keyTransaction()
+	stream.turn = turn{keyring: stream.newKeyring(key, requests)}
+	stream.keyTransaction(true)
 	responses := make([]hrana.Response, len(requests))
 	stream.handleAll(ctx, requests, responses)
+	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {
 		setStamp(header, stamp)
 	}

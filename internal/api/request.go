@@ -58,7 +58,7 @@ func recycle(buffer *bytes.Buffer) {
 	}
 }
 
-var errTimeout = failure.New(failure.Overloaded, "the time that the request allowed ran out; nothing was committed")
+var errTimeout = failure.New(failure.Overloaded, "the time that the request allowed ran out")
 
 // withTimeout returns r with the deadline that it names, if it does.
 func withTimeout(r *http.Request) (_ *http.Request, cancel func(), _ error) {
@@ -98,7 +98,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	return errSwamped()
 }
 
-var errHungUp = failure.New(failure.Invalid, "the client closed its side of the connection before the request was done; nothing was committed")
+var errHungUp = failure.New(failure.Invalid, "the client closed its side of the connection before the request was done")
 
 // checkAwaited returns an error if nobody waits for a request any more. Its body must have been read.
 // Package http notices a closed connection only in the background, which on a busy node is after the commit.

@@ -44,10 +44,7 @@ func (s *stream) applySettings(ctx context.Context, tx *strandline.Tx) error {
 
 // commitAlone commits a one-shot transaction with the stream's settings. Its results and errors leave those out.
 func (s *stream) commitAlone(ctx context.Context, statements []strandline.Statement) (strandline.Reply, error) {
-	var opts []strandline.Option
-	if s.key != "" {
-		opts = append(opts, strandline.Key(s.nextKey()))
-	}
+	opts := s.oneShotKey(statements)
 	prelude := s.session.Prelude()
 	if prelude != nil {
 		statements = append(each(prelude, bare), statements...)
@@ -81,6 +78,7 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	for i, text := range texts {
 		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
 	}
+	s.placeScript(steps)
 	outcomes := s.batch(ctx, steps)
 	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
 		return outcomes[i].Err.Failure()
@@ -103,7 +101,9 @@ func (s *stream) runWhole(ctx context.Context, texts []string) (done bool, err e
 	if !whole || len(texts) < 2 || !slices.ContainsFunc(texts, engine.Writes) {
 		return false, nil
 	}
-	if _, err = s.runAlone(ctx, each(flat, bare), true); err == nil {
+	s.divisible = true
+	_, err = s.runAlone(ctx, each(flat, bare), true)
+	if s.divisible = false; err == nil {
 		s.session = after
 		return true, nil
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -40,10 +39,9 @@ type stream struct {
 
 // turn is what a stream knows only during one HTTP request.
 type turn struct {
-	key        string     // the Idempotency-Key
+	keyring
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
-	keysUsed   int
-	ran        bool // a statement has reached the database
+	ran        bool       // a statement has reached the database
 	replyBytes int
 	last       strandline.Stamp
 	stamped    bool
@@ -84,14 +82,6 @@ func (s *stream) stamp() (strandline.Stamp, bool) {
 	return s.last, s.stamped
 }
 
-// nextKey gives each transaction of a request its own key. No header holds a newline, so these collide with none.
-func (t *turn) nextKey() string {
-	if t.keysUsed++; t.keysUsed == 1 {
-		return t.key
-	}
-	return t.key + "\n" + strconv.Itoa(t.keysUsed)
-}
-
 func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 	var err error
 	response := hrana.Response{Op: q.Op}
@@ -99,10 +89,12 @@ func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 	case s.closed:
 		err = failure.New(failure.Invalid, "the stream is closed")
 	case q.Op == hrana.Execute:
+		s.reach(&q.Stmt, &q.Stmt)
 		response.Result, err = s.execute(ctx, &q.Stmt)
 	case q.Op == hrana.Batch:
 		response.Steps = s.batch(ctx, q.Steps)
 	case q.Op == hrana.Sequence:
+		s.reach(&q.Stmt, &q.Stmt)
 		err = s.sequence(ctx, &q.Stmt)
 	case q.Op == hrana.Describe:
 		response.Description, err = s.describe(ctx, &q.Stmt)

@@ -60,17 +60,9 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	}
 	if s.unbegun = err; err == nil {
 		s.tx, s.optimistic, s.keyed = tx, optimistic, false
-		s.keyTransaction()
+		s.keyTransaction(false)
 	}
 	return err
-}
-
-// keyTransaction gives the open transaction the first Idempotency-Key that any of its requests carries.
-func (s *stream) keyTransaction() {
-	if s.tx != nil && !s.keyed && s.key != "" {
-		s.tx.SetKey(s.nextKey())
-		s.keyed = true
-	}
 }
 
 func (s *stream) commit(ctx context.Context) error {

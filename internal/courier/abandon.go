@@ -72,6 +72,7 @@ func (m *machine) spareCancellations(d *delivery) (until time.Time) {
 		case o.Verdict.GetFailure() != nil:
 			p.Verdict, p.Index = o.Verdict, o.Index
 		case o.Verdict != nil:
+		case o.copies == 0 && p.tx.GetKey() != "": // only the leader knows whether an earlier attempt committed
 		case o.copies == 0:
 			p.Verdict = &wire.Verdict{Failure: o.refusal}
 		default:

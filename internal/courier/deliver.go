@@ -217,7 +217,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	s := d.submit
 	out := &wire.Submit{
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
-		JoinedAt: m.joinedAt(), DeadlineMs: m.clocks.deadlineMs(d.deadline),
+		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline),
 	}
 	if slices.Contains(m.retired, s.GetIncarnation()) {
 		out.Floor = 0

@@ -134,14 +134,19 @@ func (n *Node) join(ctx context.Context, l invite.Link, memberName string, noCop
 func (n *Node) invited(l invite.Link, memberName string, noCopy bool) (s *strand.Strand, isNew bool, err error) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
+	var former string
 	if slot := n.slotOf(l.Strand); slot != nil {
 		if s, err = n.open(slot); err != nil || !s.Removed() {
 			return s, false, err
 		}
+		former = s.Member()
 		// The outbox stays, since the application may not have seen its last rejections.
 		if err := n.drop(s); err != nil {
 			return nil, false, err
 		}
+	}
+	if err := outbox.Disown(n.device.Disk, l.Strand, former, n.device.Logger); err != nil {
+		return nil, false, err
 	}
 	m, err := join.Invited(l, n.freeName(l.Name), memberName)
 	if err != nil {

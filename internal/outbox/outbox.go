@@ -4,7 +4,6 @@ package outbox
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -77,11 +76,13 @@ type Options struct {
 	Applied uint64
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
+	// Removed reports whether the device has been told of its removal. It may be nil.
+	Removed func() bool
 	// Sending is called before writes leave, and Committed with the log index of each commit, before the outbox shows it.
 	// Both may be nil.
 	Sending   func()
 	Committed func(index uint64)
-	// Settled is called with each verdict, once it is on disk.
+	// Settled is called with each verdict, once it is on disk, but for those of a former membership.
 	Settled func(ID, courier.Answer)
 }
 
@@ -99,9 +100,10 @@ type Outbox struct {
 	mu sync.Mutex
 	// last is the newest id given out. Each run has its own incarnation, so no copy of the device can repeat one.
 	last     ID
-	ordinal  uint64   // of the newest entry
-	waiting  []uint64 // the ordinals of entries with no verdict, in order
-	failures int      // in a row
+	ordinal  uint64 // of the newest entry
+	failures int    // in a row
+	// waiting holds the ordinals of queued writes with no verdict, in order, and doubts those of direct transactions.
+	waiting, doubts []uint64
 	// strayParts says that a later ordinal may have the parts of a program whose entry never followed.
 	strayParts bool
 	// committed holds the ordinals of the queued writes that have committed, in order, but for those being rechecked.
@@ -138,20 +140,6 @@ func storeKey(strand ids.Strand, kind byte, parts ...uint64) []byte {
 	return key
 }
 
-// indexKeys returns the keys that point to an entry.
-func (o *Outbox) indexKeys(w *wire.QueuedWrite) [][]byte {
-	keys := [][]byte{storeKey(o.Strand, byID, w.GetIncarnation(), w.GetTransaction().GetSequence())}
-	if key := w.GetTransaction().GetKey(); key != "" {
-		keys = append(keys, o.keyIndex(key))
-	}
-	return keys
-}
-
-func (o *Outbox) keyIndex(key string) []byte {
-	sum := sha256.Sum256([]byte(key))
-	return append(storeKey(o.Strand, byKey), sum[:]...)
-}
-
 // Open loads the outbox. It sends nothing until the first Kick or Add.
 func Open(options Options) (*Outbox, error) {
 	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}, awaited: map[uint64]*task.Signal{}}
@@ -159,9 +147,12 @@ func Open(options Options) (*Outbox, error) {
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
+	if err := o.mend(); err != nil {
+		return o, err
+	}
 	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		if o.ordinal = ordinal; awaitsVerdict(w) {
-			o.waiting = append(o.waiting, ordinal)
+			o.line(w, ordinal)
 		} else if isCommittedInOrder(w) {
 			o.committed, o.unconfirmed = append(o.committed, ordinal), w.GetVerdict().GetPosition() > o.Applied
 		}
@@ -175,6 +166,19 @@ func Open(options Options) (*Outbox, error) {
 		return false
 	})
 }
+
+// line puts an entry among those that await a verdict. The caller holds o.mu.
+func (o *Outbox) line(w *wire.QueuedWrite, ordinal uint64) {
+	line := &o.waiting
+	if !w.GetOrdered() && w.GetTransaction().GetCause() != wire.Cause_CAUSE_DAMAGE { // which may have been a queued write
+		line = &o.doubts
+	}
+	at, _ := slices.BinarySearch(*line, ordinal)
+	*line = slices.Insert(*line, at, ordinal)
+}
+
+// unsettled counts the entries that await a verdict. The caller holds o.mu.
+func (o *Outbox) unsettled() int { return len(o.waiting) + len(o.doubts) }
 
 // Close stops sending. Only Settle may change the outbox afterwards, and only until another opens the same records.
 func (o *Outbox) Close() {
@@ -215,20 +219,9 @@ func (o *Outbox) load(ordinal uint64) (*wire.QueuedWrite, error) {
 	return w, wire.Unmarshal(saved, w)
 }
 
-// lookUp follows an index key. It returns a nil entry if there is none.
-func (o *Outbox) lookUp(index []byte) (uint64, *wire.QueuedWrite, error) {
-	found, err := o.Disk.Get(index)
-	if found == nil || err != nil {
-		return 0, nil, err
-	}
-	ordinal := binary.BigEndian.Uint64(found)
-	w, err := o.load(ordinal)
-	return ordinal, w, err
-}
-
 func (o *Outbox) find(text string) (uint64, *wire.QueuedWrite, error) {
 	if id, ok := parseID(text); ok {
-		if ordinal, w, err := o.lookUp(storeKey(o.Strand, byID, id.Incarnation, id.Sequence)); w != nil || err != nil {
+		if ordinal, w, err := o.withID(id); w != nil || err != nil {
 			return ordinal, w, err
 		}
 	}
@@ -240,7 +233,10 @@ func idOf(w *wire.QueuedWrite) ID { return ID{w.GetIncarnation(), w.GetTransacti
 // Add queues a one-shot program, and returns its id once it is on disk. With a key that is already in the outbox,
 // it returns that write's id.
 func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, error) {
-	tx := &wire.Transaction{Program: program, Key: wire.Text(key)}
+	tx := &wire.Transaction{Program: program}
+	if err := tx.SetKey(key); err != nil {
+		return "", err
+	}
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
@@ -270,10 +266,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction) (_ ID, err error) {
 		}
 	}()
 	if tx.GetKey() != "" {
-		ordinal, earlier, err := o.lookUp(o.keyIndex(tx.GetKey()))
-		if err == nil {
-			err = o.loadParts(ordinal, earlier)
-		}
+		earlier, err := o.withKey(tx.GetKey())
 		if earlier != nil && !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()) {
 			err = failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
 		}
@@ -296,10 +289,11 @@ func (o *Outbox) enqueue(tx *wire.Transaction) (_ ID, err error) {
 }
 
 // Settle takes over a transaction whose outcome is unknown. The leader will say that it committed, or see to it that
-// it never does.
-func (o *Outbox) Settle(id ID) error {
+// it never does. If it has a key, an earlier attempt's outcome is its own.
+func (o *Outbox) Settle(id ID, tx *wire.Transaction) error {
+	doubt := cancellationOf(&wire.QueuedWrite{Transaction: tx})
 	o.mu.Lock()
-	err := o.insertDoubt(id) // which reads nothing, so that only a disk that takes no writes can fail it
+	err := o.insertDoubt(id, doubt) // which reads nothing, so that only a disk that takes no writes can fail it
 	o.mu.Unlock()
 	if err != nil {
 		return err
@@ -310,9 +304,9 @@ func (o *Outbox) Settle(id ID) error {
 // settleUnrecorded is Settle for a transaction that the outbox may have after all.
 func (o *Outbox) settleUnrecorded(id ID) error {
 	o.mu.Lock()
-	_, known, err := o.lookUp(storeKey(o.Strand, byID, id.Incarnation, id.Sequence))
+	_, known, err := o.withID(id)
 	if known == nil && err == nil && o.ctx.Err() == nil {
-		err = o.insertDoubt(id)
+		err = o.insertDoubt(id, &wire.Transaction{Cancel: true})
 	}
 	o.mu.Unlock()
 	if err != nil {
@@ -321,8 +315,9 @@ func (o *Outbox) settleUnrecorded(id ID) error {
 	return o.announce()
 }
 
-func (o *Outbox) insertDoubt(id ID) error {
-	return o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
+func (o *Outbox) insertDoubt(id ID, cancellation *wire.Transaction) error {
+	cancellation.Sequence = id.Sequence
+	return o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: cancellation})
 }
 
 func (o *Outbox) insert(w *wire.QueuedWrite) error {
@@ -331,14 +326,12 @@ func (o *Outbox) insert(w *wire.QueuedWrite) error {
 	if err := o.storeParts(ordinal, w); err != nil {
 		return err
 	}
-	batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
-	for _, key := range o.indexKeys(w) {
-		batch.Set(key, binary.BigEndian.AppendUint64(nil, ordinal))
-	}
+	o.put(batch, ordinal, w)
 	if err := batch.Commit(false); err != nil {
 		return err
 	}
-	o.ordinal, o.waiting, o.strayParts = ordinal, append(o.waiting, ordinal), false
+	o.ordinal, o.strayParts = ordinal, false
+	o.line(w, ordinal)
 	return nil
 }
 
@@ -389,7 +382,7 @@ func describe(w *wire.QueuedWrite) Write {
 func (o *Outbox) Waiting() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.waiting)
+	return o.unsettled()
 }
 
 // Changed returns a channel that is closed at the next change.
@@ -434,11 +427,8 @@ func (o *Outbox) Dismiss(id string) error {
 		if w.GetRecheck() {
 			return failure.New(failure.CatchingUp, "write %s is being checked against the recovered strand; try again soon", id)
 		}
-		for _, key := range append(o.indexKeys(w), storeKey(o.Strand, byOrdinal, ordinal)) {
-			batch.Delete(key)
-		}
-		if w.GetProgramBytes() > 0 {
-			o.deleteParts(ordinal, batch)
+		if err := o.remove(batch, ordinal, w); err != nil {
+			return err
 		}
 		if i, found := slices.BinarySearch(o.committed, ordinal); found {
 			o.committed = slices.Delete(o.committed, i, i+1)

@@ -54,8 +54,8 @@ func (o *Outbox) loadParts(ordinal uint64, w *wire.QueuedWrite) error {
 	})
 	if xxh3.Hash(program) == w.GetProgramHash() {
 		w.Transaction.Program = program
-	} else {
-		w.Transaction.Cancel = true
+	} else if !w.GetTransaction().GetCancel() {
+		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
 	}
 	return err
 }

@@ -39,7 +39,7 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 	}
 	listed, _ := o.List()
 	prospects, _ := o.Prospects()
-	_, m, _ := o.oldest(func() {})
+	_, m, _ := o.oldest(&o.waiting, func() {})
 	for i, got := range [][]byte{listed[0].Program, prospects[0].GetTransaction().GetProgram(), m.GetTransactions()[0].GetProgram()} {
 		if !bytes.Equal(got, program) {
 			t.Errorf("reader %d got %d other bytes", i, len(got))
@@ -47,7 +47,7 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 	}
 
 	change(storeKey(o.Strand, byPart, 1, 2), make([]byte, partBytes))
-	if _, m, _ = o.oldest(func() {}); !m.GetTransactions()[0].GetCancel() || m.GetTransactions()[0].GetProgram() != nil {
+	if _, m, _ = o.oldest(&o.waiting, func() {}); !m.GetTransactions()[0].GetCancel() || m.GetTransactions()[0].GetProgram() != nil {
 		t.Error("a damaged program would be sent")
 	}
 }
@@ -71,7 +71,7 @@ func TestStrayPartsSpoilNoLaterWriteWhenTheEntriesBeforeThemHaveGone(t *testing.
 			t.Fatal(err)
 		}
 	}
-	if _, m, _ := o.oldest(func() {}); m.GetTransactions()[1].GetCancel() || o.countParts() != 2 {
+	if _, m, _ := o.oldest(&o.waiting, func() {}); m.GetTransactions()[1].GetCancel() || o.countParts() != 2 {
 		t.Errorf("the large write is cancelled, or the outbox has %d parts", o.countParts())
 	}
 }

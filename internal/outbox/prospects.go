@@ -9,7 +9,7 @@ func (o *Outbox) Prospects() (writes []*wire.QueuedWrite, err error) {
 	now := o.Now().UnixMilli()
 	err = o.eachWhole(func(w *wire.QueuedWrite) {
 		tx, verdict := w.GetTransaction(), w.GetVerdict()
-		waits := verdict == nil && !tx.GetCancel() && (tx.GetExpiresMs() == 0 || now <= tx.GetExpiresMs())
+		waits := verdict == nil && !tx.GetCancel() && !w.GetFormer() && (tx.GetExpiresMs() == 0 || now <= tx.GetExpiresMs())
 		if w.GetOrdered() && (waits || verdict != nil && verdict.GetFailure() == nil) {
 			writes = append(writes, w)
 		}

@@ -28,12 +28,13 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	}
 	batch := o.Disk.NewBatch()
 	var again []uint64
+	var entries []*wire.QueuedWrite
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		v := w.GetVerdict()
 		if !awaitsVerdict(w) && (v.GetFailure() != nil || v.GetPosition() > after || v.GetPosition() == 0) {
 			w.Recheck = true
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
-			again = append(again, ordinal)
+			again, entries = append(again, ordinal), append(entries, w)
 		}
 	})
 	if err != nil || len(again) == 0 {
@@ -46,8 +47,9 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 		_, found := slices.BinarySearch(again, ordinal)
 		return found
 	})
-	o.waiting = slices.Concat(o.waiting, again)
-	slices.Sort(o.waiting)
+	for i, w := range entries {
+		o.line(w, again[i])
+	}
 	o.changed.Broadcast()
 	return resume, nil
 }

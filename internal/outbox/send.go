@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -17,6 +19,8 @@ const (
 	// One message carries this many writes or bytes, whichever comes first.
 	writesPerMessage = 256
 	bytesPerMessage  = 512 << 10
+	// bytesIfRemoved is well within what voters take from a stranger. bytesPerWrite is more than a write adds to its program and key.
+	bytesIfRemoved, bytesPerWrite = 32 << 10, 128
 
 	// More than smallBacklog writes start with just one, so that a leader whom a crowd has come back to can put off the rest.
 	smallBacklog = 8
@@ -26,7 +30,7 @@ const (
 func (o *Outbox) Kick() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.waiting) > 0 || o.unconfirmed {
+	if o.unsettled() > 0 || o.unconfirmed {
 		o.sender.Kick()
 	}
 }
@@ -39,12 +43,9 @@ func (o *Outbox) send() {
 		o.retry.Reset(hold)
 		return
 	}
-	err := o.confirm()
-	if err == nil {
-		err = o.sendOldest()
-	}
-	if errors.Is(err, failure.Conflict) {
-		err = o.sendLostAgain()
+	err := o.sendOldest(&o.doubts) // they have no order, so no queued write that is held up may keep them waiting
+	if !errors.Is(err, failure.NoQuorum) {
+		err = cmp.Or(o.sendQueued(), err)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -56,18 +57,29 @@ func (o *Outbox) send() {
 		return
 	}
 	o.failures = 0
-	if len(o.waiting) > 0 && o.held == 0 {
+	if o.unsettled() > 0 && o.held == 0 {
 		o.sender.Kick()
 	} else {
 		o.underWay = false
 	}
 }
 
-// sendOldest delivers a run of writes of one incarnation. The next run waits for it, which keeps them in order.
-func (o *Outbox) sendOldest() error {
+func (o *Outbox) sendQueued() error {
+	err := o.confirm()
+	if err == nil {
+		err = o.sendOldest(&o.waiting)
+	}
+	if errors.Is(err, failure.Conflict) {
+		err = o.sendLostAgain()
+	}
+	return err
+}
+
+// sendOldest delivers a run of a line's writes, of one incarnation. The next run waits for it, which keeps them in order.
+func (o *Outbox) sendOldest(line *[]uint64) error {
 	ctx, recall := context.WithCancel(o.ctx)
 	defer recall()
-	ordinals, m, err := o.oldest(recall)
+	ordinals, m, err := o.oldest(line, recall)
 	if err != nil || len(ordinals) == 0 {
 		return err
 	}
@@ -84,7 +96,7 @@ func (o *Outbox) sendOldest() error {
 			o.Committed(answer.Index)
 		}
 	}
-	if err := o.record(ordinals, answers); err != nil {
+	if err := o.record(line, ordinals, answers); err != nil {
 		return err
 	}
 	// The next message tells the leader to forget these verdicts, so they must be safe here first.
@@ -92,31 +104,41 @@ func (o *Outbox) sendOldest() error {
 		return err
 	}
 	for i, answer := range answers {
-		if answer.Verdict != nil {
-			o.Settled(ID{m.GetIncarnation(), m.GetTransactions()[i].GetSequence()}, answer)
-			o.wake(ordinals[i])
+		if answer.Verdict == nil {
+			continue
 		}
+		if m.GetJoinedAt() == 0 {
+			o.Settled(ID{m.GetIncarnation(), m.GetTransactions()[i].GetSequence()}, answer)
+		}
+		o.wake(ordinals[i])
 	}
 	o.underWay = o.underWay || (m.GetBacklog() && undelivered == nil)
 	o.changed.Broadcast()
 	return undelivered
 }
 
-func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.Submit, err error) {
+// formerJoin is the position at which a former membership is said to have begun. Any later one began after it.
+const formerJoin = 1
+
+func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []uint64, m *wire.Submit, err error) {
+	removed, limit := o.Removed != nil && o.Removed(), bytesPerMessage
+	if removed {
+		limit = bytesIfRemoved
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.held > 0 {
 		return nil, nil, nil
 	}
 	o.recall, o.outdated = recall, false
-	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(o.waiting) > smallBacklog
+	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(*line) > smallBacklog
 	if opening {
 		count = 1
 	} else if time.Since(o.Courier.Appointment()) < timing.LoadMemory {
 		// Each message becomes a burst in the feed, so they stay small for a while after being put off.
 		count = smallBacklog
 	}
-	for _, ordinal := range o.waiting[:min(len(o.waiting), count)] {
+	for _, ordinal := range (*line)[:min(len(*line), count)] {
 		w, err := o.load(ordinal)
 		if err != nil {
 			return nil, nil, err
@@ -124,22 +146,22 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 		if m != nil && bytes+int(w.GetProgramBytes()) > bytesPerMessage {
 			break
 		}
-		if err := o.loadParts(ordinal, w); err != nil {
+		tx, err := o.outgoing(ordinal, w, removed)
+		if err != nil {
 			return nil, nil, err
 		}
-		tx := w.GetTransaction()
-		if goesAsCancellation(w) {
-			tx.Cancel, tx.Program = true, nil
-		}
-		if bytes += len(tx.GetProgram()); m == nil {
+		if bytes += len(tx.GetProgram()) + len(tx.GetKey()) + bytesPerWrite; m == nil {
 			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered(), Backlog: opening}
+			if w.GetFormer() {
+				m.JoinedAt = formerJoin
+			}
 			if w.GetOrdered() {
 				m.Floor = tx.GetSequence()
 				if tx.After, err = o.committedBefore(ordinal); err != nil {
 					return nil, nil, err
 				}
 			}
-		} else if w.GetIncarnation() != m.GetIncarnation() || bytes > bytesPerMessage || skips(m, tx) {
+		} else if bytes > limit || !follows(m, w) {
 			break
 		}
 		ordinals, m.Transactions = append(ordinals, ordinal), append(m.Transactions, tx)
@@ -147,12 +169,43 @@ func (o *Outbox) oldest(recall context.CancelFunc) (ordinals []uint64, m *wire.S
 	return ordinals, m, nil
 }
 
-// skips reports a gap before a queued write, which only a damaged disk leaves.
-func skips(m *wire.Submit, tx *wire.Transaction) bool {
-	return m.GetOrdered() && tx.GetSequence() != m.GetFloor()+uint64(len(m.GetTransactions()))
+// follows reports whether an entry can go next in a message. Only a damaged disk leaves a gap before a queued write.
+func follows(m *wire.Submit, w *wire.QueuedWrite) bool {
+	return w.GetIncarnation() == m.GetIncarnation() && w.GetOrdered() == m.GetOrdered() && w.GetFormer() == (m.GetJoinedAt() != 0) &&
+		(!m.GetOrdered() || w.GetTransaction().GetSequence() == m.GetFloor()+uint64(len(m.GetTransactions())))
 }
 
-func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
+// outgoing returns what is sent for an entry. A removed device's write can't run, so its program needn't travel.
+func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*wire.Transaction, error) {
+	if !goesAsCancellation(w) && (removed || w.GetFormer()) {
+		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_REMOVAL
+	}
+	if !goesAsCancellation(w) {
+		if err := o.loadParts(ordinal, w); err != nil || !goesAsCancellation(w) {
+			return w.GetTransaction(), err
+		}
+	}
+	return cancellationOf(w), nil
+}
+
+// cancellationOf returns what settles an entry's transaction without running it. It carries the transaction's key and
+// digest, so that the leader can tell whether the same has committed under another id.
+func cancellationOf(w *wire.QueuedWrite) *wire.Transaction {
+	tx := w.GetTransaction()
+	c := &wire.Transaction{Sequence: tx.GetSequence(), Cancel: true, Cause: tx.GetCause(), Key: tx.GetKey(), Part: tx.GetPart(), Member: tx.GetMember()}
+	switch {
+	case tx.GetKey() == "":
+	case tx.GetDigest() != 0:
+		c.Digest = tx.GetDigest()
+	case w.GetProgramBytes() > 0:
+		c.Digest = sequencer.KeyDigestOf(w.GetProgramHash(), nil)
+	default:
+		c.Digest = sequencer.KeyDigest(tx)
+	}
+	return c
+}
+
+func (o *Outbox) record(line *[]uint64, ordinals []uint64, answers []courier.Answer) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.outdated {
@@ -184,8 +237,8 @@ func (o *Outbox) record(ordinals []uint64, answers []courier.Answer) error {
 		}
 	}
 	left := slices.DeleteFunc(slices.Clone(ordinals), func(n uint64) bool { return slices.Contains(done, n) })
-	o.waiting = o.waiting[len(done):]
-	copy(o.waiting, left)
+	*line = (*line)[len(done):]
+	copy(*line, left)
 	return nil
 }
 

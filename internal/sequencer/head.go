@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	mathrand "math/rand/v2"
+	"syscall"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
@@ -27,8 +29,6 @@ const (
 	MaxStrandPages = 8 << 30 / pages.Size
 	// MaxDirtyPages bounds the pages that it changes at 500 MiB. [pages.MaxDelta] bounds those changes once they are compressed.
 	MaxDirtyPages = 500 << 20 / pages.Size
-	// MaxKey bounds an idempotency key, in bytes.
-	MaxKey = 256
 
 	// firstBudget is how long a program may hold up the strand before it has to prove, elsewhere, that it ends.
 	firstBudget = 50 * time.Millisecond
@@ -150,8 +150,32 @@ func (h *head) runNext() (bool, error) {
 // errNoVerdict says that a program is on trial, or has been refused.
 var errNoVerdict = errors.New("the program has no verdict yet")
 
-// judge finds a transaction's verdict: the one that it already has, or a new one.
+// judge gives a job its verdict, or refuses it. It fails only if the head can't be used any more. Devices send a
+// transaction until it is answered, so if one could end the tenure it would end every other too.
 func (h *head) judge(j *job) error {
+	err := h.findVerdict(j)
+	if err == nil || j.committed || isDiskFault(err) {
+		return err
+	}
+	if engine.IsShortage(err) {
+		h.Short(err)
+	} else {
+		h.Logger.Warn("a transaction could not be judged, and was refused", "device", j.from, "error", err)
+		err = failure.New(failure.Internal, "the leader could not judge the transaction: %v", err)
+	}
+	h.refuse(err, j)
+	return nil
+}
+
+// isDiskFault reports whether another voter would do better at any job.
+func isDiskFault(err error) bool {
+	_, system := errors.AsType[syscall.Errno](err)
+	_, file := errors.AsType[*fs.PathError](err)
+	return system || file || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrSnapshotExpired)
+}
+
+// findVerdict finds the verdict that a transaction already has, or a new one.
+func (h *head) findVerdict(j *job) error {
 	if j.tx.GetOp() != nil && !j.tx.GetCancel() && roster.IsRedeem(j.tx.GetOp()) {
 		// A stranger may leave no trace, and redeeming twice from one device does no harm.
 		verdict, err := h.runOp(j)
@@ -179,8 +203,11 @@ func (h *head) judge(j *job) error {
 		return err
 	case verdict != nil:
 	case denial != nil:
-		verdict = &wire.Verdict{Failure: wire.FailureOf(denial)}
-		h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
+		return h.deny(j, denial)
+	case j.tx.GetCancel() && j.tx.GetCause() == wire.Cause_CAUSE_QUESTION:
+		// Its device forgets it whatever the answer, so it leaves no trace.
+		verdict, err = h.memory.recallKey(member, j.tx)
+		verdict, h.open.uncertain = cmp.Or(verdict, endUnrun(j)), true
 	default:
 		var lacking error
 		if lacking, err = h.memory.lacksEarlierWrite(j); err != nil {
@@ -201,47 +228,97 @@ func (h *head) judge(j *job) error {
 	return h.answer(j, verdict, err)
 }
 
-func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
-	if err == nil && verdict.GetResultsLost() && !j.submit.GetOrdered() {
-		verdict.Results, err = h.memory.results(verdict.GetPosition())
-		verdict.ResultsLost = verdict.GetResults() == nil
-	}
-	if err == nil {
-		verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
-		if j.chain != nil {
-			j.chain.add(j, verdict)
-		} else {
-			h.open.add(j.from, verdict)
+// deny answers a removed device. Its write may have committed under its key, and it would pay again if it weren't told.
+// Nothing else that happened after its removal is its business.
+func (h *head) deny(j *job, denial error) error {
+	device := h.roster.Devices[j.from]
+	h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
+	verdict := &wire.Verdict{Failure: wire.FailureOf(denial)}
+	// A device's former member is known only by its own word, so it must know the whole write as well as the key.
+	if former := j.tx.GetMember(); j.tx.GetKey() != "" && (former == "" || standsFor(j.tx) != withdrawn) {
+		first, err := h.memory.recallKey(cmp.Or(former, device.Member), j.tx)
+		switch {
+		case err != nil:
+			return err
+		case first == nil || first.GetFailure() != nil:
+		case former == "" && device.Removed && first.GetPosition() < device.Since:
+			return h.answer(j, first, nil)
+		default:
+			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil}
 		}
 	}
-	return err
+	h.hand(j, verdict)
+	return nil
+}
+
+// answer hands a verdict on with its results, unless there was an error.
+func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
+	if err != nil {
+		return err
+	}
+	if j.submit.GetOrdered() && j.tx.GetCancel() {
+		verdict.Results = nil
+	} else if verdict.GetResultsLost() && !j.submit.GetOrdered() {
+		if verdict.Results, err = h.memory.results(verdict.GetPosition()); isDiskFault(err) {
+			return err
+		}
+		verdict.ResultsLost = verdict.GetResults() == nil
+	}
+	h.hand(j, verdict)
+	return nil
+}
+
+// hand puts a verdict with those that leave once the open batch has committed.
+func (h *head) hand(j *job, verdict *wire.Verdict) {
+	verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
+	if j.chain != nil {
+		j.chain.add(j, verdict)
+	} else {
+		h.open.add(j.from, verdict)
+	}
 }
 
 func rejection(code failure.Code, message string) *wire.Verdict {
 	return &wire.Verdict{Failure: &wire.Failure{Code: string(code), Message: message}}
 }
 
-// runOnce runs a transaction that has no verdict yet, unless its idempotency key has one.
+// endUnrun returns the verdict of a cancellation that has found none.
+func endUnrun(j *job) *wire.Verdict {
+	switch cause := j.tx.GetCause(); {
+	case cause == wire.Cause_CAUSE_DAMAGE:
+		return rejection(failure.Rejected, "damage to this device's disk took the write before it had committed; make it again")
+	case cause == wire.Cause_CAUSE_REMOVAL:
+		return rejection(failure.Rejected, "this device had been told of its removal, so it did not send the write")
+	case j.submit.GetOrdered():
+		return rejection(failure.Rejected, "cancelled")
+	}
+	return rejection(failure.NoQuorum, "the transaction never reached a quorum, and now never will")
+}
+
+// runOnce ends a transaction that has no verdict yet: with its idempotency key's, or else with one that becomes the key's.
 func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 	tx := j.tx
-	if len(tx.GetKey()) > MaxKey {
-		return rejection(failure.TooLarge, "an idempotency key may have at most 256 bytes"), nil
+	if len(wire.RequestKey(tx.GetKey())) > wire.MaxKey {
+		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
 	}
-	keyed := tx.GetKey() != "" && !tx.GetCancel()
-	if keyed {
-		if verdict, err := h.memory.recallKey(env.Member, tx); verdict != nil || err != nil {
+	if tx.GetKey() != "" {
+		verdict, err := h.memory.recallKey(env.Member, tx)
+		if err == nil && verdict != nil && isWithdrawal(tx) {
+			err = h.memory.sealKey(env.Member, tx.GetKey())
+		}
+		if verdict != nil || err != nil {
 			return verdict, err
 		}
 	}
 	var verdict *wire.Verdict
 	var err error
 	switch {
-	case tx.GetCancel() && j.submit.GetOrdered():
-		return rejection(failure.Rejected, "cancelled"), nil
+	case tx.GetCancel() && (!j.submit.GetOrdered() || tx.GetCause() != wire.Cause_CAUSE_UNWANTED):
+		return endUnrun(j), nil // nobody has given the write up, so it may be made again under its key
 	case tx.GetCancel():
-		return rejection(failure.NoQuorum, "the transaction never reached a quorum, and now never will"), nil
+		verdict = endUnrun(j)
 	case tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs():
-		return rejection(failure.Rejected, "expired before it could be sent"), nil
+		verdict = rejection(failure.Rejected, "expired before it could be sent")
 	case isWithdrawal(tx):
 		verdict = rejection(failure.Rejected, "no transaction had committed under this key when it was withdrawn, and now none will")
 	case tx.GetOp() != nil:
@@ -251,7 +328,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 			verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
 		}
 	}
-	if err == nil && keyed && !verdict.GetFailure().Is(failure.Conflict) {
+	if err == nil && tx.GetKey() != "" && !verdict.GetFailure().Is(failure.Conflict) {
 		err = h.memory.recordKey(env.Member, tx, verdict)
 	}
 	return verdict, err
@@ -285,6 +362,7 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	case store.MayPass(o.Err) && len(council.Devices(h.Replica.State().Council())) == 1:
 		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
 	default:
+		j.committed = o.Wrote
 		verdict, err := h.conclude(o)
 		if err == nil && o.Wrote && j.isLarge(o.Results) {
 			err = h.storeResults(o.Results, min(j.maxPages, h.Room.MaxPages()))
@@ -311,6 +389,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 		return cmp.Or(err, h.checkJoinersRoom(j, done))
 	})
 	if h.open.uncertain = true; err == nil {
+		j.committed = true
 		h.changeRoster(done)
 		if err := h.lapseInvitations(latest); err != nil { // which starts timing a new one
 			return nil, err

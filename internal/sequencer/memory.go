@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// KeyLifetime is how long an idempotency key is remembered.
-	KeyLifetime = 30 * 24 * time.Hour
 	// maxReason bounds the text of a rejection that is stored.
 	maxReason = 512
 	// A session's row is padded to a multiple of this, so that SQLite overwrites it in place and the delta stays small.
@@ -217,6 +215,12 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 	case j.submit.GetOrdered(): // every rejection is kept, so it committed
 		position, err := m.positionOf(s, sequence)
 		return &wire.Verdict{Position: position}, err
+	case j.tx.GetCause() == wire.Cause_CAUSE_DAMAGE: // and it may have been a queued write, which committed if it has a position
+		position, err := m.positionOf(s, sequence)
+		if position == 0 {
+			return rejection(failure.UnknownOutcome, "damage to this device's disk took the write, and the strand no longer knows how it ended"), err
+		}
+		return &wire.Verdict{Position: position}, err
 	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
 		return rejection(failure.NoQuorum, "the transaction did not commit, and now never will"), nil
 	default:
@@ -247,20 +251,23 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 			return err
 		}
 	}
-	s.Floor, s.Highest = max(s.GetFloor(), j.submit.GetFloor()), max(s.GetHighest(), o.GetSequence())
-	confirmed, _ := s.find(s.GetFloor())
+	floor := max(s.GetFloor(), j.submit.GetFloor())
+	confirmed, _ := s.find(floor)
 	if j.submit.GetOrdered() {
 		if err := m.keepPositions(s, s.GetOutcomes()[:confirmed]); err != nil {
 			return err
 		}
 	}
-	s.Outcomes = s.GetOutcomes()[confirmed:]
+	if j.tx.GetCancel() || j.submit.GetOrdered() && o.GetFailure() != nil {
+		if err := m.keepForEver(s, o, o.GetSequence()); err != nil {
+			return err
+		}
+	}
+	// The session changes last, so that a job that is refused for an error above leaves no verdict.
+	s.Floor, s.Highest, s.Outcomes = floor, max(s.GetHighest(), o.GetSequence()), s.GetOutcomes()[confirmed:]
 	at, _ := s.find(o.GetSequence())
 	s.Outcomes = slices.Insert(s.Outcomes, at, o)
 	m.markDirty(s)
-	if j.tx.GetCancel() || j.submit.GetOrdered() && o.GetFailure() != nil {
-		return m.keepForEver(s, o, o.GetSequence())
-	}
 	return nil
 }
 

@@ -2,14 +2,10 @@ package sequencer
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -85,46 +81,4 @@ func (r *recentResults) backfill() error {
 		}
 	}
 	return nil
-}
-
-// isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
-func isWithdrawal(tx *wire.Transaction) bool {
-	return tx.GetKey() != "" && len(tx.GetProgram()) == 0 && tx.GetOp() == nil
-}
-
-// recallKey returns the verdict that a member's idempotency key already has, or nil.
-func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
-	row, err := m.row(`SELECT digest, verdict FROM strand_private_keys WHERE name = ?`, shortName([]byte(member), []byte(tx.GetKey())))
-	if row == nil || err != nil {
-		return nil, err
-	}
-	first := new(wire.Verdict)
-	switch err, used := wire.Unmarshal(column[[]byte](row, 1), first), uint64(column[int64](row, 0)); {
-	case err != nil, used == digest(tx), used == digest(nil):
-		return first, err
-	case isWithdrawal(tx):
-		return &wire.Verdict{Position: first.GetPosition(), Failure: first.GetFailure()}, nil
-	}
-	outcome := fmt.Sprintf("committed at position %d", first.GetPosition())
-	if first.GetFailure() != nil {
-		outcome = "was rejected"
-	}
-	return rejection(failure.Invalid, "this idempotency key was already used for a different transaction, or for one that read other answers, which "+outcome), nil
-}
-
-// recordKey stores a verdict under its key, and drops the oldest keys faster than they are added.
-func (m *memory) recordKey(member string, tx *wire.Transaction, v *wire.Verdict) error {
-	kept := &wire.Verdict{Position: v.GetPosition(), Failure: brief(v.GetFailure()), Results: v.GetResults()}
-	if size := len(kept.GetResults()); size > maxKeptResults || size > 0 && strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
-		kept.Results, kept.ResultsLost = nil, true
-	}
-	return m.writer.System(func(s engine.System) error {
-		err := s.Exec(`DELETE FROM strand_private_keys WHERE id < (SELECT min(id) + 2 FROM strand_private_keys) AND at < ?`,
-			m.clock.Add(-KeyLifetime).Unix())
-		if err != nil {
-			return err
-		}
-		return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) VALUES(?, ?, ?, ?)`,
-			shortName([]byte(member), []byte(tx.GetKey())), int64(digest(tx)), m.clock.Unix(), wire.Marshal(kept))
-	})
 }

@@ -11,10 +11,8 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Finish closes the transaction. If commit is set, its writes are committed. Either way, what it saw is validated
-// unless its level makes that needless. After a conflict, the next attempt can begin at once.
-// The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
-func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
+// finish is [Tx.Finish], but for asking after a key that it has not sent.
+func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 	defer t.Close()
 	if t.remote != nil {
 		return t.finishRemote(ctx, commit)
@@ -29,7 +27,11 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	if index, err := t.checkAfterWaking(ctx); err != nil {
 		return Receipt{Index: index}, err
 	}
-	m, began, tx := t.manager, time.Now(), t.transaction(t.local.Program(write), write)
+	tx, err := t.transaction(t.local.Program(write), write)
+	if err != nil {
+		return Receipt{}, err
+	}
+	m, began := t.manager, time.Now()
 	receipt, err := m.submitter.track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
@@ -88,12 +90,12 @@ func renumber(err error, before int) error {
 	return &renumbered
 }
 
-func (t *Tx) transaction(program []byte, write bool) *wire.Transaction {
+func (t *Tx) transaction(program []byte, write bool) (*wire.Transaction, error) {
 	tx := &wire.Transaction{Program: program}
-	if write {
-		tx.Key = wire.Text(t.options.Key)
+	if t.sentKey = write; write {
+		return tx, tx.SetKey(t.options.Key)
 	}
-	return tx
+	return tx, nil
 }
 
 func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Receipt, error) {
@@ -157,8 +159,8 @@ func (t *Tx) awaitVerdictsState(ctx context.Context, began time.Time, index uint
 // finishRemote needs the leader only for writes, since a voter shows fresh, committed data.
 func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	r, submitter := t.remote, t.manager.submitter
-	if !commit && r.deferred > r.Statements() {
-		_ = r.flush(ctx) // the decision rested on their success
+	if (!commit || t.options.Key != "") && r.deferred > r.Statements() {
+		_ = r.flush(ctx) // the decision rested on their success, and a key that was set since would keep their failure
 	}
 	if err := r.Err(); failure.BeginAgain(err) {
 		return Receipt{Index: r.needs}, err
@@ -166,7 +168,10 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	if !commit || r.readOnly || !r.Wrote() && !r.Waiting() {
 		return Receipt{Position: r.position, Index: r.needs}, nil
 	}
-	tx := t.transaction(r.Program(true), true)
+	tx, err := t.transaction(r.Program(true), true)
+	if err != nil {
+		return Receipt{}, err
+	}
 	t.release()
 	receipt, err := submitter.track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return submitter.submit(ctx, tx, true) })
 	if err == nil {

@@ -49,7 +49,7 @@ type Submitter struct {
 func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err error) {
 	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
-		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend,
+		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
 		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Committed: s.Own.Acknowledge, Settled: s.settled,
 	})
 	return s, err
@@ -58,16 +58,23 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 // Submit sends a transaction to the leader and waits for its verdict.
 // Any error but unknown_outcome means that it has not committed and never will.
 func (s *Submitter) Submit(ctx context.Context, r Request) (Receipt, error) {
-	tx := r.transaction()
+	tx := &wire.Transaction{Program: r.Program, Op: r.Op}
+	if err := tx.SetKey(r.Key); err != nil {
+		return Receipt{}, err
+	}
 	if err := s.Courier.Refusal(ctx, tx); err != nil {
 		s.Device.Metrics.Observe(err, 0)
-		return Receipt{}, err
+		return Receipt{}, r.unasked(err)
 	}
 	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, tx, !r.Harmless) })
 }
 
-func (r Request) transaction() *wire.Transaction {
-	return &wire.Transaction{Program: r.Program, Op: r.Op, Key: wire.Text(r.Key)}
+// unasked words an error that is no verdict on the request's key.
+func (r Request) unasked(err error) error {
+	if r.Key == "" {
+		return err
+	}
+	return failure.OfOneAttempt(err)
 }
 
 // request runs deliver, which gets a verdict by any means, as one of the device's requests.
@@ -78,15 +85,15 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	}
 	defer done()
 	if !s.Joined() && !s.Removed() {
-		return Receipt{}, errJoining
+		return Receipt{}, r.unasked(errJoining)
 	}
 	began := time.Now()
 	receipt, err := deliver(ctx)
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
 	}
-	if r.Key != "" && errors.Is(err, failure.NoQuorum) {
-		err = failure.New(failure.NoQuorum, "%v; an earlier attempt under this key, if there was one, may still have committed", err)
+	if receipt.Index == 0 || errors.Is(err, failure.Removed) {
+		err = r.unasked(err)
 	}
 	s.Device.Metrics.Observe(err, time.Since(began))
 	return receipt, err
@@ -106,7 +113,7 @@ func (s *Submitter) SubmitOwn(ctx context.Context, tx *wire.Transaction) (Receip
 // submit hands a transaction in doubt to the outbox if settle is set. Otherwise it must be harmless to repeat.
 func (s *Submitter) submit(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
 	if s.Removed() {
-		return Receipt{}, local.ErrRemoved
+		return s.answerRemoved(ctx, tx)
 	}
 	return s.deliver(ctx, tx, settle)
 }
@@ -124,7 +131,7 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 	}
 	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
 	answers, err := s.Courier.Deliver(ctx, m)
-	receipt, err := s.conclude(idIn(m, 0), answers[0], err, settle)
+	receipt, err := s.conclude(m, 0, answers[0], err, settle)
 	if err == nil {
 		committedAt = receipt.Index
 	}
@@ -140,10 +147,10 @@ func idIn(m *wire.Submit, i int) outbox.ID {
 }
 
 // conclude turns what became of a transaction into what its caller is told.
-func (s *Submitter) conclude(id outbox.ID, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
-	verdict := answer.Verdict
+func (s *Submitter) conclude(m *wire.Submit, i int, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
+	id, verdict := idIn(m, i), answer.Verdict
 	if answer.InDoubt || verdict.GetResultsLost() {
-		return Receipt{}, s.doubt(id, undelivered, settle)
+		return Receipt{}, s.doubt(id, m.GetTransactions()[i], undelivered, settle)
 	}
 	s.settled(id, answer)
 	if verdict == nil {
@@ -162,7 +169,7 @@ func receiptOf(position, index uint64, results []byte, err error) (Receipt, erro
 	return Receipt{Position: position, Index: index, Results: results}, nil
 }
 
-func (s *Submitter) doubt(id outbox.ID, cause error, settle bool) error {
+func (s *Submitter) doubt(id outbox.ID, tx *wire.Transaction, cause error, settle bool) error {
 	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results are no longer kept (id %s)", id)
 	if cause != nil {
 		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
@@ -170,10 +177,14 @@ func (s *Submitter) doubt(id outbox.ID, cause error, settle bool) error {
 	e.ID = id.String()
 	if !settle {
 		s.direct.release(id)
-	} else if err := s.Outbox.Settle(id); err != nil {
+	} else if err := s.Outbox.Settle(id, tx); err != nil {
 		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
 		e.ID = id.Unrecorded()
-		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. Wait there for %s once the node runs again", err, e.ID)
+		advice := "Wait there for " + e.ID
+		if tx.GetKey() != "" { // the id alone speaks only for this attempt
+			advice = "Repeat it under its key, or withdraw that,"
+		}
+		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. %s once the node runs again", err, advice)
 	}
 	return e
 }
@@ -216,5 +227,5 @@ func (s *Submitter) prepareChain(txs []*wire.Transaction) (*chainDelivery, error
 
 // conclude must be called once for each transaction. undelivered is why it may have no verdict.
 func (d *chainDelivery) conclude(i int, undelivered error, writes bool) (Receipt, error) {
-	return d.submitter.conclude(idIn(d.submit, i), d.Collect(i), undelivered, writes)
+	return d.submitter.conclude(d.submit, i, d.Collect(i), undelivered, writes)
 }

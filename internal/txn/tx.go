@@ -14,6 +14,8 @@ type Tx struct {
 	options Options
 	ran     bool
 	closed  bool
+	// sentKey says that it has been sent as a write, with its key if it has one.
+	sentKey bool
 
 	// It runs either on a local snapshot,
 	reading *Reading

@@ -1,5 +1,72 @@
 package wire
 
-// AutomaticKey starts the idempotency keys that the command line makes for itself. Their results are kept no longer than
-// those of a write with no key, so that what a DELETE returned doesn't stay in the strand.
-const AutomaticKey = "strandline-automatic-"
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+const (
+	// AutomaticKey starts the idempotency keys that the command line makes for itself. Their results are kept no longer than
+	// those of a write with no key, so that what a DELETE returned doesn't stay in the strand.
+	AutomaticKey = "strandline-automatic-"
+	// MaxKey bounds an idempotency key, in bytes.
+	MaxKey = 256
+
+	// partMark is in no key that [CheckKey] passes.
+	partMark = "\xffpart\xff"
+)
+
+// keyNumber is what a request's later transactions add to its key. No header holds a newline.
+var keyNumber = regexp.MustCompile(`\n[0-9]{1,10}$`)
+
+// NumberedKey returns the key under which a request's nth transaction travels, counting from 1.
+func NumberedKey(key string, n int) string {
+	if n == 1 {
+		return key
+	}
+	return key + "\n" + strconv.Itoa(n)
+}
+
+// RequestKey reverses [NumberedKey].
+func RequestKey(numbered string) string {
+	if at := strings.LastIndexByte(numbered, '\n'); at >= 0 && keyNumber.MatchString(numbered[at:]) {
+		return numbered[:at]
+	}
+	return numbered
+}
+
+// CheckKey refuses a key that could be taken for another. U+FFFD is what JSON and the phones' bindings make of any bytes
+// that are not text, before the key gets here.
+func CheckKey(key string) error {
+	switch {
+	case len(key) > MaxKey:
+		return failure.New(failure.TooLarge, "an idempotency key may have at most %d bytes", MaxKey)
+	case strings.ContainsRune(key, utf8.RuneError):
+		return failure.New(failure.Invalid, "an idempotency key must be UTF-8 text with no U+FFFD, and %q is not: "+
+			"write other bytes in hex or base64, and keep to ASCII in a header, which most clients send as Latin-1", key)
+	case RequestKey(key) != key:
+		return failure.New(failure.Invalid, "an idempotency key can't end in a line of digits, as %q does", key)
+	}
+	return nil
+}
+
+// PartKey packs what [Transaction.SetKey] needs for the nth transaction of a request, which covers a part of it.
+// It is a string so that it passes through the public API as any key does. The key must have passed [CheckKey].
+func PartKey(key string, n int, part *KeyPart) string {
+	return NumberedKey(key, n) + partMark + string(Marshal(part))
+}
+
+// SetKey takes an application's key, which may be empty, or one from [PartKey].
+func (x *Transaction) SetKey(key string) error {
+	numbered, packed, isPart := strings.Cut(key, partMark)
+	if part := new(KeyPart); isPart && Unmarshal([]byte(packed), part) == nil {
+		x.Key, x.Part = numbered, part
+		return CheckKey(RequestKey(numbered))
+	}
+	x.Key = key
+	return CheckKey(key)
+}

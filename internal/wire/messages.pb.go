@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Cause int32
+
+const (
+	// The user has cancelled a queued write, which ends its key too, or a direct one is in doubt.
+	Cause_CAUSE_UNWANTED Cause = 0
+	// There is no transaction. The sender only asks for its key's outcome, and nothing is kept.
+	Cause_CAUSE_QUESTION Cause = 1
+	// Damage has taken the program.
+	Cause_CAUSE_DAMAGE Cause = 2
+	// The sender knows that the membership which queued the write has ended.
+	Cause_CAUSE_REMOVAL Cause = 3
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0: "CAUSE_UNWANTED",
+		1: "CAUSE_QUESTION",
+		2: "CAUSE_DAMAGE",
+		3: "CAUSE_REMOVAL",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNWANTED": 0,
+		"CAUSE_QUESTION": 1,
+		"CAUSE_DAMAGE":   2,
+		"CAUSE_REMOVAL":  3,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_messages_proto_enumTypes[0].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_messages_proto_enumTypes[0]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{0}
+}
+
 type Probe_Need int32
 
 const (
@@ -57,11 +113,11 @@ func (x Probe_Need) String() string {
 }
 
 func (Probe_Need) Descriptor() protoreflect.EnumDescriptor {
-	return file_messages_proto_enumTypes[0].Descriptor()
+	return file_messages_proto_enumTypes[1].Descriptor()
 }
 
 func (Probe_Need) Type() protoreflect.EnumType {
-	return &file_messages_proto_enumTypes[0]
+	return &file_messages_proto_enumTypes[1]
 }
 
 func (x Probe_Need) Number() protoreflect.EnumNumber {
@@ -1069,7 +1125,15 @@ type Transaction struct {
 	// With a redemption: what the joiner's clock says, in Unix seconds.
 	Clock int64 `protobuf:"varint,41,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a queued write: the latest one that its device holds as committed. If the strand lacks that, this one is refused as a conflict.
-	After         *TransactionId `protobuf:"bytes,40,opt,name=after,proto3" json:"after,omitempty"`
+	After *TransactionId `protobuf:"bytes,40,opt,name=after,proto3" json:"after,omitempty"`
+	// With a key: the part of its request that the transaction spans, unless that is all of it.
+	Part *KeyPart `protobuf:"bytes,60,opt,name=part,proto3" json:"part,omitempty"`
+	// With a cancellation that has a key: the key digest of the transaction that it settles.
+	Digest uint64 `protobuf:"fixed64,61,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With a cancellation: why it is sent.
+	Cause Cause `protobuf:"varint,62,opt,name=cause,proto3,enum=strandline.wire.Cause" json:"cause,omitempty"`
+	// With a write of a former membership: the member whose key it has.
+	Member        string `protobuf:"bytes,63,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1238,115 @@ func (x *Transaction) GetAfter() *TransactionId {
 	return nil
 }
 
+func (x *Transaction) GetPart() *KeyPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Transaction) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Transaction) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNWANTED
+}
+
+func (x *Transaction) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+// KeyPart places a transaction among the others of its request. Places count from 1.
+type KeyPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// 0 if it reaches the end of the request.
+	Last uint32 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// How many the request has.
+	Places uint32 `protobuf:"varint,3,opt,name=places,proto3" json:"places,omitempty"`
+	// If it is rejected it uses up only its first place, since its statements may then run apart.
+	Divisible bool `protobuf:"varint,4,opt,name=divisible,proto3" json:"divisible,omitempty"`
+	// How many earlier transactions of this attempt had the same statements.
+	Twins         uint32 `protobuf:"varint,5,opt,name=twins,proto3" json:"twins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyPart) Reset() {
+	*x = KeyPart{}
+	mi := &file_messages_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPart) ProtoMessage() {}
+
+func (x *KeyPart) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPart.ProtoReflect.Descriptor instead.
+func (*KeyPart) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *KeyPart) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *KeyPart) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *KeyPart) GetPlaces() uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return 0
+}
+
+func (x *KeyPart) GetDivisible() bool {
+	if x != nil {
+		return x.Divisible
+	}
+	return false
+}
+
+func (x *KeyPart) GetTwins() uint32 {
+	if x != nil {
+		return x.Twins
+	}
+	return 0
+}
+
 type Verdicts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which the verdicts hold, or 0 for refusals.
@@ -1194,7 +1367,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1379,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1392,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdicts) GetIndex() uint64 {
@@ -1297,7 +1470,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1482,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1495,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Verdict) GetIncarnation() uint64 {
@@ -1412,7 +1585,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1597,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1610,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Check) GetTransactions() []*TransactionId {
@@ -1458,7 +1631,7 @@ type TransactionId struct {
 
 func (x *TransactionId) Reset() {
 	*x = TransactionId{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1643,7 @@ func (x *TransactionId) String() string {
 func (*TransactionId) ProtoMessage() {}
 
 func (x *TransactionId) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1656,7 @@ func (x *TransactionId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
 func (*TransactionId) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{12}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionId) GetIncarnation() uint64 {
@@ -1532,7 +1705,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1717,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1730,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13}
+	return file_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Follow) GetApplied() uint64 {
@@ -1645,7 +1818,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1830,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1843,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{14}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Feed) GetEntries() []*Entry {
@@ -1736,7 +1909,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1921,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1934,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -1830,7 +2003,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2015,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2028,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Peer) GetStamp() *Stamp {
@@ -1959,7 +2132,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2144,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2157,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -2041,7 +2214,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2226,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2239,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -2097,7 +2270,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2282,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2295,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Claim) GetDevice() []byte {
@@ -2180,7 +2353,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2365,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2378,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2404,7 +2577,7 @@ type Appeal struct {
 
 func (x *Appeal) Reset() {
 	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2589,7 @@ func (x *Appeal) String() string {
 func (*Appeal) ProtoMessage() {}
 
 func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2602,7 @@ func (x *Appeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
 func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Appeal) GetHistory() uint64 {
@@ -2463,7 +2636,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2648,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2661,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -2518,7 +2691,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2703,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2716,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -2607,7 +2780,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2792,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2805,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2669,7 +2842,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2854,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2867,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2742,7 +2915,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2927,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2940,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2863,7 +3036,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3048,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3061,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -2909,7 +3082,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3094,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3107,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ticket) GetName() string {
@@ -2989,7 +3162,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3174,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3187,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3118,7 +3291,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\"\x9f\x02\n" +
+	"deadlineMs\"\xab\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3131,7 +3304,17 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x14\n" +
 	"\x05clock\x18) \x01(\x03R\x05clock\x124\n" +
-	"\x05after\x18( \x01(\v2\x1e.strandline.wire.TransactionIdR\x05after\"\xd8\x01\n" +
+	"\x05after\x18( \x01(\v2\x1e.strandline.wire.TransactionIdR\x05after\x12,\n" +
+	"\x04part\x18< \x01(\v2\x18.strandline.wire.KeyPartR\x04part\x12\x16\n" +
+	"\x06digest\x18= \x01(\x06R\x06digest\x12,\n" +
+	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
+	"\x06member\x18? \x01(\tR\x06member\"\x7f\n" +
+	"\aKeyPart\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +
+	"\x06places\x18\x03 \x01(\rR\x06places\x12\x1c\n" +
+	"\tdivisible\x18\x04 \x01(\bR\tdivisible\x12\x14\n" +
+	"\x05twins\x18\x05 \x01(\rR\x05twins\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -3282,7 +3465,12 @@ const file_messages_proto_rawDesc = "" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12 \n" +
 	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"%\n" +
 	"\vWhereabouts\x12\x16\n" +
-	"\x06relays\x18\x01 \x03(\tR\x06relaysB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\x06relays\x18\x01 \x03(\tR\x06relays*T\n" +
+	"\x05Cause\x12\x12\n" +
+	"\x0eCAUSE_UNWANTED\x10\x00\x12\x12\n" +
+	"\x0eCAUSE_QUESTION\x10\x01\x12\x10\n" +
+	"\fCAUSE_DAMAGE\x10\x02\x12\x11\n" +
+	"\rCAUSE_REMOVAL\x10\x03B0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_messages_proto_rawDescOnce sync.Once
@@ -3296,88 +3484,92 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_messages_proto_goTypes = []any{
-	(Probe_Need)(0),       // 0: strandline.wire.Probe.Need
-	(*Envelope)(nil),      // 1: strandline.wire.Envelope
-	(*Failure)(nil),       // 2: strandline.wire.Failure
-	(*Council)(nil),       // 3: strandline.wire.Council
-	(*Signature)(nil),     // 4: strandline.wire.Signature
-	(*Probe)(nil),         // 5: strandline.wire.Probe
-	(*Standing)(nil),      // 6: strandline.wire.Standing
-	(*Summons)(nil),       // 7: strandline.wire.Summons
-	(*Submit)(nil),        // 8: strandline.wire.Submit
-	(*Transaction)(nil),   // 9: strandline.wire.Transaction
-	(*Verdicts)(nil),      // 10: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 11: strandline.wire.Verdict
-	(*Check)(nil),         // 12: strandline.wire.Check
-	(*TransactionId)(nil), // 13: strandline.wire.TransactionId
-	(*Follow)(nil),        // 14: strandline.wire.Follow
-	(*Feed)(nil),          // 15: strandline.wire.Feed
-	(*Entry)(nil),         // 16: strandline.wire.Entry
-	(*Peer)(nil),          // 17: strandline.wire.Peer
-	(*Stamp)(nil),         // 18: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 19: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 20: strandline.wire.Claim
-	(*Call)(nil),          // 21: strandline.wire.Call
-	(*Appeal)(nil),        // 22: strandline.wire.Appeal
-	(*Outline)(nil),       // 23: strandline.wire.Outline
-	(*Step)(nil),          // 24: strandline.wire.Step
-	(*LogAfter)(nil),      // 25: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 26: strandline.wire.Enlist
-	(*Reply)(nil),         // 27: strandline.wire.Reply
-	(*Unknown)(nil),       // 28: strandline.wire.Unknown
-	(*Ticket)(nil),        // 29: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 30: strandline.wire.Whereabouts
+	(Cause)(0),            // 0: strandline.wire.Cause
+	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
+	(*Envelope)(nil),      // 2: strandline.wire.Envelope
+	(*Failure)(nil),       // 3: strandline.wire.Failure
+	(*Council)(nil),       // 4: strandline.wire.Council
+	(*Signature)(nil),     // 5: strandline.wire.Signature
+	(*Probe)(nil),         // 6: strandline.wire.Probe
+	(*Standing)(nil),      // 7: strandline.wire.Standing
+	(*Summons)(nil),       // 8: strandline.wire.Summons
+	(*Submit)(nil),        // 9: strandline.wire.Submit
+	(*Transaction)(nil),   // 10: strandline.wire.Transaction
+	(*KeyPart)(nil),       // 11: strandline.wire.KeyPart
+	(*Verdicts)(nil),      // 12: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 13: strandline.wire.Verdict
+	(*Check)(nil),         // 14: strandline.wire.Check
+	(*TransactionId)(nil), // 15: strandline.wire.TransactionId
+	(*Follow)(nil),        // 16: strandline.wire.Follow
+	(*Feed)(nil),          // 17: strandline.wire.Feed
+	(*Entry)(nil),         // 18: strandline.wire.Entry
+	(*Peer)(nil),          // 19: strandline.wire.Peer
+	(*Stamp)(nil),         // 20: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 21: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 22: strandline.wire.Claim
+	(*Call)(nil),          // 23: strandline.wire.Call
+	(*Appeal)(nil),        // 24: strandline.wire.Appeal
+	(*Outline)(nil),       // 25: strandline.wire.Outline
+	(*Step)(nil),          // 26: strandline.wire.Step
+	(*LogAfter)(nil),      // 27: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 28: strandline.wire.Enlist
+	(*Reply)(nil),         // 29: strandline.wire.Reply
+	(*Unknown)(nil),       // 30: strandline.wire.Unknown
+	(*Ticket)(nil),        // 31: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 32: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
-	5,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
-	6,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
-	8,  // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	10, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	12, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	14, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	15, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	17, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	21, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	27, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	28, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	29, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	19, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	7,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	4,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	0,  // 15: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	3,  // 16: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	2,  // 17: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	18, // 18: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	18, // 19: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	9,  // 20: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	13, // 21: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	11, // 22: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	2,  // 23: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	13, // 24: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	16, // 25: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	18, // 26: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	3,  // 27: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	20, // 28: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
-	18, // 29: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	26, // 30: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	24, // 31: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	23, // 32: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	25, // 33: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	25, // 34: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	22, // 35: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	20, // 36: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	4,  // 37: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	2,  // 38: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	3,  // 39: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	3,  // 40: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
+	7,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
+	9,  // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
+	12, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	14, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	16, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	17, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	19, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	23, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	29, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	30, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	31, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	21, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	8,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	5,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	1,  // 15: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	4,  // 16: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	3,  // 17: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	20, // 18: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	20, // 19: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	10, // 20: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	15, // 21: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	11, // 22: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
+	0,  // 23: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	13, // 24: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 25: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	15, // 26: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	18, // 27: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	20, // 28: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 29: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	22, // 30: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
+	20, // 31: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	28, // 32: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	26, // 33: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	25, // 34: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	27, // 35: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	27, // 36: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	24, // 37: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	22, // 38: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	5,  // 39: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 40: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 41: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 42: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3402,9 +3594,9 @@ func file_messages_proto_init() {
 		(*Envelope_Summons)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[14].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[20].OneofWrappers = []any{
+	file_messages_proto_msgTypes[15].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[21].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -3421,8 +3613,8 @@ func file_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   30,
+			NumEnums:      2,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -999,12 +999,14 @@ func (x *PositionRun) GetSteps() []int64 {
 
 // Outcome is a verdict as it is stored. One that is kept for ever covers every number from its sequence to its row's.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Digest        uint32                 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	HasResults    bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest     uint32                 `protobuf:"fixed32,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	HasResults bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	// The results themselves, if they are only a few counts.
+	Results       []byte `protobuf:"bytes,60,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1076,13 @@ func (x *Outcome) GetHasResults() bool {
 	return false
 }
 
+func (x *Outcome) GetResults() []byte {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // QueuedWrite is an entry of the outbox.
 type QueuedWrite struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1085,8 +1094,10 @@ type QueuedWrite struct {
 	// The verdict may be of a history that the strand has left, so the write is being sent again.
 	Recheck bool `protobuf:"varint,30,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// If set, the transaction's program is stored in parts, and this is its size and its XXH3.
-	ProgramBytes  uint32 `protobuf:"varint,31,opt,name=program_bytes,json=programBytes,proto3" json:"program_bytes,omitempty"`
-	ProgramHash   uint64 `protobuf:"fixed64,32,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
+	ProgramBytes uint32 `protobuf:"varint,31,opt,name=program_bytes,json=programBytes,proto3" json:"program_bytes,omitempty"`
+	ProgramHash  uint64 `protobuf:"fixed64,32,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
+	// It was made under a membership that has ended, and the device has begun another since.
+	Former        bool `protobuf:"varint,60,opt,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1186,13 @@ func (x *QueuedWrite) GetProgramHash() uint64 {
 		return x.ProgramHash
 	}
 	return 0
+}
+
+func (x *QueuedWrite) GetFormer() bool {
+	if x != nil {
+		return x.Former
+	}
+	return false
 }
 
 var File_records_proto protoreflect.FileDescriptor
@@ -1278,14 +1296,15 @@ const file_records_proto_rawDesc = "" +
 	"\tpositions\x18\x06 \x01(\v2\x1c.strandline.wire.PositionRunR\tpositions\"9\n" +
 	"\vPositionRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xae\x01\n" +
+	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xc8\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
-	"hasResults\"\xbc\x02\n" +
+	"hasResults\x12\x18\n" +
+	"\aresults\x18< \x01(\fR\aresults\"\xd4\x02\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1294,7 +1313,8 @@ const file_records_proto_rawDesc = "" +
 	"\averdict\x18\x05 \x01(\v2\x18.strandline.wire.VerdictR\averdict\x12\x18\n" +
 	"\arecheck\x18\x1e \x01(\bR\arecheck\x12#\n" +
 	"\rprogram_bytes\x18\x1f \x01(\rR\fprogramBytes\x12!\n" +
-	"\fprogram_hash\x18  \x01(\x06R\vprogramHashB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\fprogram_hash\x18  \x01(\x06R\vprogramHash\x12\x16\n" +
+	"\x06former\x18< \x01(\bR\x06formerB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once

@@ -1,0 +1,26 @@
+package failure
+
+import (
+	"errors"
+	"fmt"
+)
+
+// KeyUsed refuses a transaction whose idempotency key has another's outcome.
+func KeyUsed(committed bool, position uint64) *Error {
+	outcome := "was rejected"
+	if committed {
+		outcome = fmt.Sprintf("committed at position %d", position)
+	}
+	return New(Invalid, "this idempotency key was already used for a different transaction, or for one that read other answers, which %s", outcome)
+}
+
+// OfOneAttempt words the failure of an attempt that couldn't ask for its idempotency key's outcome.
+func OfOneAttempt(err error) error {
+	f, ok := errors.AsType[*Error](err)
+	if !ok || f.Code == UnknownOutcome {
+		return err
+	}
+	worded := *f
+	worded.Message = err.Error() + "; an earlier attempt under this key, if there was one, may still have committed"
+	return &worded
+}

@@ -1,0 +1,265 @@
+package sequencer
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A member's idempotency key has one outcome, which every way of ending a transaction asks for.
+//
+// A request of several writes has one for each part. Its statements have places, which are the same in every attempt, and a
+// transaction uses up all those that it spans, so no statement can commit twice however a repeat groups or skips them.
+// A transaction with no part spans them all. docs/formats/protocol.md describes the rows.
+
+const (
+	// KeyLifetime is how long an idempotency key is remembered.
+	KeyLifetime = 30 * 24 * time.Hour
+
+	// lastPlace ends a part that reaches the end of its request.
+	lastPlace = math.MaxUint32
+	// maxUses bounds the rows of one key that are read at a time.
+	maxUses = 4096
+	// numberGap is how many numbers in a row may have been given to transactions that left no row.
+	numberGap = 64
+)
+
+// withdrawn is the digest of a withdrawal, which has no program.
+var withdrawn = digest(nil)
+
+// KeyDigest tells a transaction from others under its key. Unlike [digest], it is the same when the application runs it again.
+func KeyDigest(tx *wire.Transaction) uint64 {
+	return KeyDigestOf(engine.HashOfWork(tx.GetProgram()), tx.GetOp())
+}
+
+// KeyDigestOf is [KeyDigest] for a program that is known by its [engine.HashOfWork].
+func KeyDigestOf(program uint64, op []byte) uint64 { return program + 3*xxh3.Hash(op) }
+
+// isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
+func isWithdrawal(tx *wire.Transaction) bool {
+	return tx.GetKey() != "" && !tx.GetCancel() && len(tx.GetProgram()) == 0 && tx.GetOp() == nil
+}
+
+// standsFor returns the key digest of a transaction, or of the one that a cancellation settles.
+func standsFor(tx *wire.Transaction) uint64 {
+	switch {
+	case !tx.GetCancel():
+		return KeyDigest(tx)
+	case tx.GetDigest() == 0 && tx.GetCause() == wire.Cause_CAUSE_UNWANTED: // its device doesn't say
+		return withdrawn
+	}
+	return tx.GetDigest()
+}
+
+// keyName is the name of a key's row, and starts those of its parts.
+type keyName []byte
+
+func nameOf(member, key string) keyName { return shortName([]byte(member), []byte(key)) }
+
+// part puts the last place first, so that a search for a place lands on the row that may span it.
+func (n keyName) part(first, last uint32) keyName {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(slices.Clip(n), last), first)
+}
+
+// seal names the row by which a withdrawal closes the places that no transaction has used. It sorts after every part.
+func (n keyName) seal() keyName { return n.part(lastPlace, lastPlace) }
+
+func placesOf(part *wire.KeyPart) (first, last uint32) {
+	first = min(max(part.GetFirst(), 1), lastPlace-1)
+	return first, max(first, cmp.Or(part.GetLast(), lastPlace))
+}
+
+// use is a row of the table of keys, without its verdict.
+type use struct {
+	id     int64
+	name   keyName
+	digest uint64
+	// twin says that it is the row of an earlier write of the same request, with the same statements.
+	twin bool
+}
+
+func (m *memory) usesBetween(from, to keyName, limit uint32) (uses []use, err error) {
+	err = m.writer.System(func(s engine.System) error {
+		rows, err := s.Query(`SELECT id, name, digest FROM strand_private_keys WHERE name BETWEEN ? AND ? ORDER BY name LIMIT ?`,
+			[]byte(from), []byte(to), int64(min(limit, maxUses)))
+		for _, row := range rows {
+			uses = append(uses, use{id: column[int64](row, 0), name: column[[]byte](row, 1), digest: uint64(column[int64](row, 2))})
+		}
+		return err
+	})
+	return uses, err
+}
+
+// usesOfWhole returns the rows that bear on a transaction with no part.
+func (m *memory) usesOfWhole(member string, tx *wire.Transaction) ([]use, error) {
+	name := nameOf(member, tx.GetKey())
+	uses, err := m.usesBetween(name, name.seal(), maxUses)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(uses, func(u use) bool { return len(u.name) > len(name) && u.digest != withdrawn }) {
+		return slices.DeleteFunc(uses, func(u use) bool { return len(u.name) == len(name) }), nil // it only echoes a part
+	}
+	var more []use
+	if key := wire.RequestKey(tx.GetKey()); key != tx.GetKey() { // its device names no parts
+		more, err = m.withdrawalsOf(nameOf(member, key))
+	} else if standsFor(tx) == withdrawn {
+		more, err = m.numberedUses(member, key, 2, 0)
+	}
+	return append(uses, more...), err
+}
+
+func (m *memory) withdrawalsOf(name keyName) ([]use, error) {
+	uses, err := m.usesBetween(name, name.seal(), maxUses)
+	return slices.DeleteFunc(uses, func(u use) bool { return u.digest != withdrawn }), err
+}
+
+// usesOfPart returns the rows that bear on a transaction that spans a part of its request.
+func (m *memory) usesOfPart(member string, tx *wire.Transaction) ([]use, error) {
+	key, part := wire.RequestKey(tx.GetKey()), tx.GetPart()
+	name := nameOf(member, key)
+	first, last := placesOf(part)
+	final := name.part(lastPlace-1, lastPlace)
+	uses, err := m.usesBetween(name.part(0, first), final, last-first+1) // parts never overlap, so no more can
+	if err != nil {
+		return nil, err
+	}
+	hasParts := len(uses) > 0
+	uses = slices.DeleteFunc(uses, func(u use) bool {
+		return bytes.Compare(u.name[len(name)+4:], binary.BigEndian.AppendUint32(nil, last)) > 0
+	})
+	if !hasParts {
+		earlier, err := m.usesBetween(name.part(0, 0), final, 1)
+		if err == nil && len(earlier) == 0 {
+			uses, err = m.unplacedUses(member, key, tx)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	seal, err := m.usesBetween(name.seal(), name.seal(), 1)
+	return append(uses, seal...), err
+}
+
+// unplacedUses returns the rows of a key that has no parts. They may be those of an attempt whose device or leader knew of
+// none, and which statements that ran is not known. So a write either finds its own among them, or doesn't run.
+func (m *memory) unplacedUses(member, key string, tx *wire.Transaction) ([]use, error) {
+	uses, err := m.numberedUses(member, key, 1, tx.GetPart().GetPlaces())
+	twins, own := tx.GetPart().GetTwins(), standsFor(tx)
+	for i := range uses {
+		if twins > 0 && uses[i].digest == own {
+			uses[i].twin, twins = true, twins-1
+		}
+	}
+	return uses, err
+}
+
+// numberedUses returns the rows under a key's numbers, in order. places bounds those, unless it is 0.
+func (m *memory) numberedUses(member, key string, from int, places uint32) (uses []use, _ error) {
+	end := int(min(cmp.Or(places, numberGap), maxUses))
+	for n := from; n <= end; n++ {
+		name := nameOf(member, wire.NumberedKey(key, n))
+		found, err := m.usesBetween(name, name, 1)
+		if err != nil {
+			return nil, err
+		}
+		if uses = append(uses, found...); len(found) > 0 && len(uses) < maxUses {
+			end = max(end, n+numberGap)
+		}
+	}
+	return uses, nil
+}
+
+func (m *memory) verdictOfUse(u use) (*wire.Verdict, error) {
+	row, err := m.row(`SELECT verdict FROM strand_private_keys WHERE id = ?`, u.id)
+	if err != nil {
+		return nil, err
+	}
+	verdict := new(wire.Verdict)
+	return verdict, wire.Unmarshal(column[[]byte](row, 0), verdict)
+}
+
+// recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.
+func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
+	find := m.usesOfWhole
+	if tx.GetPart() != nil {
+		find = m.usesOfPart
+	}
+	uses, err := find(member, tx)
+	if len(uses) == 0 || err != nil {
+		return nil, err
+	}
+	own, exact := standsFor(tx), digest(tx) // rows were once stored under the second
+	if i := slices.IndexFunc(uses, func(u use) bool { return !u.twin && u.digest != withdrawn && (u.digest == own || u.digest == exact) }); i >= 0 {
+		return m.verdictOfUse(uses[i])
+	}
+	others := slices.DeleteFunc(slices.Clone(uses), func(u use) bool { return u.digest == withdrawn })
+	if len(others) == 0 {
+		return m.verdictOfUse(uses[0])
+	}
+	outcome, err := m.outcomeOf(others)
+	switch {
+	case err != nil:
+		return nil, err
+	case own == withdrawn:
+		return &wire.Verdict{Position: outcome.GetPosition(), Failure: outcome.GetFailure()}, nil
+	}
+	return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(outcome.GetFailure() == nil, outcome.GetPosition()))}, nil
+}
+
+// outcomeOf sums up a request as its last commit, or else its first rejection.
+func (m *memory) outcomeOf(uses []use) (verdict *wire.Verdict, err error) {
+	for _, u := range slices.Backward(uses) {
+		if verdict, err = m.verdictOfUse(u); err != nil || verdict.GetFailure() == nil {
+			break
+		}
+	}
+	return verdict, err
+}
+
+// recordKey stores the verdict of a transaction for which its key was free.
+func (m *memory) recordKey(member string, tx *wire.Transaction, v *wire.Verdict) error {
+	kept := &wire.Verdict{Position: v.GetPosition(), Failure: brief(v.GetFailure()), Results: v.GetResults()}
+	bare := &wire.Verdict{Position: kept.GetPosition(), Failure: kept.GetFailure(), ResultsLost: len(v.GetResults()) > 0}
+	if len(kept.GetResults()) > maxKeptResults || strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
+		kept = bare
+	}
+	name, own := nameOf(member, tx.GetKey()), standsFor(tx)
+	return m.writer.System(func(s engine.System) error {
+		if tx.GetPart() == nil {
+			return m.insertUse(s, name, own, kept)
+		}
+		first, last := placesOf(tx.GetPart())
+		if tx.GetPart().GetDivisible() && v.GetFailure() != nil {
+			last = first
+		}
+		// A voter that knows of no parts may lead next, and looks under the numbered key.
+		return cmp.Or(m.insertUse(s, name, own, bare), m.insertUse(s, nameOf(member, wire.RequestKey(tx.GetKey())).part(first, last), own, kept))
+	})
+}
+
+// sealKey keeps the rest of a request from committing under a key that has an outcome.
+func (m *memory) sealKey(member, key string) error {
+	return m.writer.System(func(s engine.System) error {
+		return m.insertUse(s, nameOf(member, key).seal(), withdrawn, rejection(failure.Rejected, "the key was withdrawn before this write came, so it will never commit"))
+	})
+}
+
+// insertUse leaves a row that is already there as it is. It drops the oldest rows faster than they are added.
+func (m *memory) insertUse(s engine.System, name keyName, digest uint64, v *wire.Verdict) error {
+	err := s.Exec(`DELETE FROM strand_private_keys WHERE id < (SELECT min(id) + 2 FROM strand_private_keys) AND at < ?`, m.clock.Add(-KeyLifetime).Unix())
+	if err != nil {
+		return err
+	}
+	return s.Exec(`INSERT OR IGNORE INTO strand_private_keys(name, digest, at, verdict) VALUES(?, ?, ?, ?)`, []byte(name), int64(digest), m.clock.Unix(), wire.Marshal(v))
+}

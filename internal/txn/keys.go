@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// Finish closes the transaction. If commit is set, its writes are committed. Either way, what it saw is validated
+// unless its level makes that needless. After a conflict, the next attempt can begin at once.
+// The receipt's index, unless it is 0, covers every commit acknowledged before the transaction began.
+//
+// One that has a key fails if it writes nothing and the key has an outcome. It may be a repeat that has declined because
+// it saw what its own first attempt wrote.
+func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
+	receipt, err := t.finish(ctx, commit)
+	if err == nil && !t.sentKey {
+		err = t.CheckKey(ctx)
+	}
+	return receipt, err
+}
+
+// AsksKey reports whether the transaction asks for its key's outcome however it ends. Nobody repeats one under an automatic key.
+func (t *Tx) AsksKey() bool {
+	o := t.options
+	return o.Key != "" && !o.ReadOnly && !strings.HasPrefix(o.Key, wire.AutomaticKey)
+}
+
+// CheckKey fails unless the transaction's key is known to have no outcome. It leaves the key as it is.
+func (t *Tx) CheckKey(ctx context.Context) error {
+	if !t.AsksKey() {
+		return nil
+	}
+	return t.manager.submitter.CheckKey(ctx, t.options.Key)
+}
+
+// CheckKey fails unless a key is known to have no outcome. It leaves the key as it is.
+func (s *Submitter) CheckKey(ctx context.Context, key string) error {
+	question := new(wire.Transaction)
+	if err := question.SetKey(key); err != nil {
+		return err
+	}
+	ctx, done, err := s.Bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if !s.Joined() {
+		return failure.OfOneAttempt(errJoining)
+	}
+	receipt, err := s.ask(ctx, question)
+	switch {
+	case receipt.Index != 0 && errors.Is(err, failure.NoQuorum): // the verdict of a cancellation that found none
+		return nil
+	case receipt.Index == 0 || errors.Is(err, failure.Removed):
+		return failure.OfOneAttempt(err)
+	}
+	return err
+}
+
+// ask returns the verdict that a transaction's key would give it. The transaction has no program, and nothing runs.
+func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receipt, error) {
+	question.Cancel, question.Cause = true, wire.Cause_CAUSE_QUESTION
+	m, err := s.direct.number(question)
+	if err != nil {
+		return Receipt{}, err
+	}
+	defer s.direct.release(idIn(m, 0))
+	asked := s.Membership()
+	answers, err := s.Courier.Deliver(ctx, m)
+	v := answers[0].Verdict
+	switch {
+	case v == nil:
+		return Receipt{}, err
+	case v.GetResultsLost():
+		return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but its results can't be given again", v.GetPosition())
+	}
+	s.HeedRemoval(asked, v.GetFailure().Err())
+	return receiptOf(v.GetPosition(), answers[0].Index, v.GetResults(), v.GetFailure().Err())
+}
+
+// answerRemoved ends a transaction of a device that knows of its removal. An earlier attempt may have committed before that.
+func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
+	if tx.GetKey() != "" && s.Joined() {
+		receipt, err := s.ask(ctx, &wire.Transaction{Key: tx.GetKey(), Part: tx.GetPart(), Digest: sequencer.KeyDigest(tx)})
+		if err == nil || errors.Is(err, failure.UnknownOutcome) {
+			return receipt, err
+		}
+	}
+	return Receipt{}, local.ErrRemoved
+}
