@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -76,6 +77,8 @@ type rowWatch struct {
 	replacing []string // the tables that its own OR REPLACE reaches, through triggers too
 	erased    []string // the tables that may have lost a row in that way
 
+	nodes map[string]map[int64]bool // see noteNode
+
 	// violation is the first row that shouldn't have changed. The hook can't stop a statement, so it is undone afterwards.
 	violation *failure.Error
 }
@@ -138,7 +141,7 @@ func (c *conn) change(p *prepared, args []byte) error {
 	if w.violation == nil && w.given.any && w.checkIDs && p.target.autoIncrement && w.given.high > w.reach {
 		w.violation = errChosenRowID(w.table) // in a row that was skipped
 	}
-	if err := c.checkErased(); err != nil {
+	if err := cmp.Or(c.checkErased(), c.clearNodes()); err != nil {
 		c.ended = true
 		return err
 	}
@@ -181,6 +184,9 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 		if table := caps.Fold(row.Table); slices.Contains(w.replacing, table) || table == w.table && row.Depth() == 0 {
 			w.erased = addName(w.erased, table)
 		}
+	}
+	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {
+		w.noteNode(row.Table, row.NewRowID)
 	}
 	switch {
 	case c.trusted || w.violation != nil:

@@ -2,6 +2,10 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"strconv"
 	"testing"
 )
 
@@ -35,4 +39,57 @@ func TestASearchTableMayKeepDeletedWords(t *testing.T) {
 	s := newStrand(t, create+`INSERT INTO t(t, rank) VALUES('secure-delete', 0)`)
 	s.exec(create)
 	s.want(`SELECT v FROM t_config WHERE k = 'secure-delete'`, "0")
+}
+
+// SQLite leaves copies of rows behind as it moves them within and between pages.
+func TestRowsThatHaveMovedLeaveNoTrace(t *testing.T) {
+	const fill = `; INSERT INTO t(id, body) SELECT value * 1237 % 3001, printf('secret%05d %.*c', value * 1237 % 3001, value * 37 % 100 + iif(value % 97, 0, 6000), 'x')
+		FROM generate_series(1, 3000); UPDATE t SET note = 'read by ada and ben' WHERE id % 3 = 0`
+	secret := regexp.MustCompile(`secret(\d{5})`)
+	for name, schema := range map[string]string{
+		"table":   `CREATE TABLE t(id INTEGER PRIMARY KEY, body, note)`,
+		"indexed": `CREATE TABLE t(id, body, note); CREATE INDEX i ON t(body, note)`,
+		"keyed":   `CREATE TABLE t(id, body PRIMARY KEY, note) WITHOUT ROWID`,
+	} {
+		for origin, start := range map[string]func(*testing.T) *testStrand{
+			"written":  func(t *testing.T) *testStrand { return newStrand(t, schema+fill) },
+			"imported": func(t *testing.T) *testStrand { return importStrand(t, writeFile(t, schema+fill)) },
+		} {
+			t.Run(name+" "+origin, func(t *testing.T) {
+				s := start(t)
+				s.exec(`DELETE FROM t WHERE id % 2 = 1`)
+				for n, page := range s.head.Changes.Pages {
+					for _, match := range secret.FindAllSubmatch(page[:], -1) {
+						if id, _ := strconv.Atoi(string(match[1])); id%2 == 1 {
+							t.Errorf("page %d holds row %d", n, id)
+						}
+					}
+				}
+				s.want(`SELECT count(*), integrity_check FROM t, pragma_integrity_check WHERE body LIKE printf('secret%05d %%x', id)`, "1500|ok")
+			})
+		}
+	}
+}
+
+func TestDeletedPlacesLeaveNoTrace(t *testing.T) {
+	const first = 51507000
+	for _, columns := range []string{`id, south, north`, `id, south, north, west, east, +name, +note`} {
+		s := newStrand(t, `CREATE VIRTUAL TABLE "My Places" USING RTree_i32(`+columns+`); CREATE TABLE plain_node(nodeno INTEGER PRIMARY KEY, data);
+			CREATE VIEW forget AS SELECT 0 AS id; CREATE TRIGGER f INSTEAD OF INSERT ON forget BEGIN DELETE FROM "my places" WHERE id = NEW.id; END;
+			INSERT INTO plain_node VALUES(1, x'00000000ff')`+
+			fmt.Sprintf(`; INSERT INTO "my places"(id, south, north) SELECT value, %d + value, %[1]d + value FROM generate_series(1, 300)`, first))
+		must(t, s.tryAnyhow(member("eve", "insert:forget"), `INSERT INTO forget SELECT value FROM generate_series(2, 300, 2)`))
+		s.exec(`UPDATE "my places" SET south = 0, north = 0 WHERE id = 299; DELETE FROM "my places" WHERE id BETWEEN 50 AND 250; ALTER TABLE "my places" RENAME TO places`)
+		for id := range uint32(301) {
+			place := binary.BigEndian.AppendUint32(nil, first+id)
+			held := false
+			for _, page := range s.head.Changes.Pages {
+				held = held || bytes.Contains(page[:], place)
+			}
+			if kept := id%2 == 1 && id != 299 && (id < 50 || id > 250); held != kept {
+				t.Errorf("place %d: in the pages %v, in the table %v", id, held, kept)
+			}
+		}
+		s.want(`SELECT count(*), rtreecheck('places'), (SELECT hex(data) FROM plain_node) FROM places WHERE south >= 0`, "50|ok|00000000FF")
+	}
 }

@@ -156,7 +156,9 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 		}
 		f.written[n] = page
 	}
-	return copy(page[:], p), nil
+	copy(page[:], p)
+	clearUnused(n, page)
+	return len(p), nil
 }
 
 func (f *file) checkLimits(n uint32) error {

@@ -240,5 +240,6 @@ func (f *pageFile) Count() uint32 { return f.count }
 
 func (f *pageFile) Read(n uint32, dst *pages.Page) error {
 	_, err := f.ReadAt(dst[:], int64(n)*pages.Size)
+	clearUnused(n, dst)
 	return err
 }
