@@ -2563,14 +2563,16 @@ func (*Call_Appeal) isCall_Request() {}
 
 func (*Call_RollCall) isCall_Request() {}
 
-// Appeal asks a voter that was said to be lost whether it disputes a recovery.
+// Appeal asks a voter that was said to be lost whether it confirms or disputes a recovery.
 type Appeal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest council that the asker knows of the history that the recovery went on from.
 	History uint64 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
 	Number  uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The device that made the recovery.
-	Founder       []byte `protobuf:"bytes,3,opt,name=founder,proto3" json:"founder,omitempty"`
+	Founder []byte `protobuf:"bytes,3,opt,name=founder,proto3" json:"founder,omitempty"`
+	// The recovery's first council. Without it, a voter confirms nothing.
+	Recovery      *Council `protobuf:"bytes,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2622,6 +2624,13 @@ func (x *Appeal) GetNumber() uint64 {
 func (x *Appeal) GetFounder() []byte {
 	if x != nil {
 		return x.Founder
+	}
+	return nil
+}
+
+func (x *Appeal) GetRecovery() *Council {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -2907,8 +2916,10 @@ type Reply struct {
 	History  uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
 	Councils []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
 	// To an appeal: by a fresh read, the founder had no right to recover the strand; and the asker has been removed.
-	Disputed      bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
-	Removed       bool `protobuf:"varint,33,opt,name=removed,proto3" json:"removed,omitempty"`
+	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Removed  bool `protobuf:"varint,33,opt,name=removed,proto3" json:"removed,omitempty"`
+	// To an appeal: by a fresh read, now or before the sender followed the recovery, its founder had that right.
+	Confirmed     bool `protobuf:"varint,34,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3023,6 +3034,13 @@ func (x *Reply) GetDisputed() bool {
 func (x *Reply) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *Reply) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -3420,11 +3438,12 @@ const file_messages_proto_rawDesc = "" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12,\n" +
 	"\x05claim\x18) \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
-	"\arequest\"T\n" +
+	"\arequest\"\x8a\x01\n" +
 	"\x06Appeal\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\afounder\x18\x03 \x01(\fR\afounder\"\x1f\n" +
+	"\afounder\x18\x03 \x01(\fR\afounder\x124\n" +
+	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\x1f\n" +
 	"\aOutline\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xb7\x01\n" +
 	"\x04Step\x12\x18\n" +
@@ -3442,7 +3461,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xe2\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x80\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -3455,7 +3474,8 @@ const file_messages_proto_rawDesc = "" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
 	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x1a\n" +
 	"\bdisputed\x18  \x01(\bR\bdisputed\x12\x18\n" +
-	"\aremoved\x18! \x01(\bR\aremoved\"\t\n" +
+	"\aremoved\x18! \x01(\bR\aremoved\x12\x1c\n" +
+	"\tconfirmed\x18\" \x01(\bR\tconfirmed\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3561,15 +3581,16 @@ var file_messages_proto_depIdxs = []int32{
 	27, // 36: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
 	24, // 37: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
 	22, // 38: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	5,  // 39: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 40: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 41: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 42: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 39: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
+	5,  // 40: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 41: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 42: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 43: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

@@ -554,6 +554,8 @@ type Membership struct {
 	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
 	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
+	// The latest recoveries that the device has confirmed as a voter, each with the history that it voted in.
+	Confirmed []*Appeal `protobuf:"bytes,32,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
 	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
 	// The device keeps no replica, and the one that it had may still have to be deleted.
@@ -749,6 +751,13 @@ func (x *Membership) GetOpenAppeals() []*OpenAppeal {
 	return nil
 }
 
+func (x *Membership) GetConfirmed() []*Appeal {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
 func (x *Membership) GetRelayHints() []string {
 	if x != nil {
 		return x.RelayHints
@@ -785,8 +794,10 @@ type OpenAppeal struct {
 	Founder []byte   `protobuf:"bytes,2,opt,name=founder,proto3" json:"founder,omitempty"`
 	Relays  []string `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
 	// The discovery keys under which their successors publish.
-	Secrets       [][]byte `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
-	SinceMs       int64    `protobuf:"varint,5,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	Secrets [][]byte `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	SinceMs int64    `protobuf:"varint,5,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// The recovery's first council. Earlier releases kept none.
+	Recovery      *Council `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +865,13 @@ func (x *OpenAppeal) GetSinceMs() int64 {
 		return x.SinceMs
 	}
 	return 0
+}
+
+func (x *OpenAppeal) GetRecovery() *Council {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
 }
 
 // Session is what the leader remembers of one incarnation.
@@ -1244,7 +1262,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xce\x06\n" +
+	"\x04KEPT\x10\x02\"\x85\a\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1273,20 +1291,22 @@ const file_records_proto_rawDesc = "" +
 	"\vfloor_index\x18) \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
 	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12>\n" +
-	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x12\x1f\n" +
+	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x125\n" +
+	"\tconfirmed\x18  \x03(\v2\x17.strandline.wire.AppealR\tconfirmed\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
 	"relayHints\x12\x17\n" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
-	"\aoutline\x184 \x01(\fR\aoutline\"\xa5\x01\n" +
+	"\aoutline\x184 \x01(\fR\aoutline\"\xdb\x01\n" +
 	"\n" +
 	"OpenAppeal\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +
 	"\afounder\x18\x02 \x01(\fR\afounder\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
 	"\asecrets\x18\x04 \x03(\fR\asecrets\x12\x19\n" +
-	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\"\xdf\x01\n" +
+	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\x124\n" +
+	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\xdf\x01\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
@@ -1346,9 +1366,10 @@ var file_records_proto_goTypes = []any{
 	(*QueuedWrite)(nil),      // 12: strandline.wire.QueuedWrite
 	(*Council)(nil),          // 13: strandline.wire.Council
 	(*Claim)(nil),            // 14: strandline.wire.Claim
-	(*Failure)(nil),          // 15: strandline.wire.Failure
-	(*Transaction)(nil),      // 16: strandline.wire.Transaction
-	(*Verdict)(nil),          // 17: strandline.wire.Verdict
+	(*Appeal)(nil),           // 15: strandline.wire.Appeal
+	(*Failure)(nil),          // 16: strandline.wire.Failure
+	(*Transaction)(nil),      // 17: strandline.wire.Transaction
+	(*Verdict)(nil),          // 18: strandline.wire.Verdict
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
@@ -1358,17 +1379,19 @@ var file_records_proto_depIdxs = []int32{
 	13, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
 	14, // 5: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
 	8,  // 6: strandline.wire.Membership.open_appeals:type_name -> strandline.wire.OpenAppeal
-	13, // 7: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
-	11, // 8: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	10, // 9: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	15, // 10: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	16, // 11: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	17, // 12: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 7: strandline.wire.Membership.confirmed:type_name -> strandline.wire.Appeal
+	13, // 8: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
+	13, // 9: strandline.wire.OpenAppeal.recovery:type_name -> strandline.wire.Council
+	11, // 10: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	10, // 11: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	16, // 12: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	17, // 13: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	18, // 14: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
