@@ -203,6 +203,9 @@ func (h *head) propose(b *batch) {
 		h.Replica.Prepare(h.sum, after, b.changes)
 		index, err = h.Propose(wire.MarshalEntry(entry, &b.results))
 	}
+	if err != nil && h.ctx.Err() == nil {
+		h.Logger.Warn("a batch could not be proposed, so the sequencer is starting over", "error", err)
+	}
 	if err != nil || index == 0 {
 		h.cancel()
 		return

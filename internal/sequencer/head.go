@@ -48,6 +48,9 @@ type head struct {
 	memory   *memory
 	seeds    *mathrand.ChaCha8
 
+	// unswept says that the last sweep stopped before it had finished.
+	unswept bool
+
 	turn    *turn
 	round   round
 	open    *batch
@@ -127,15 +130,8 @@ func (h *head) runNext() (bool, error) {
 	if h.Cores.Work != nil {
 		h.Cores.Work()
 	}
-	if h.open == nil {
-		earliest, latest := h.Now()
-		now := h.clock.read(earliest, latest)
-		h.clock.set(now)
-		h.batching.Store(true)
-		h.open = newBatch(began, h.memory.advanceClock(now))
-		if err := h.lapseInvitations(latest); err != nil {
-			return false, err
-		}
+	if err := h.openBatch(began); err != nil {
+		return false, err
 	}
 	if j.chain != nil {
 		return true, h.judgeInRound(j)
@@ -145,6 +141,19 @@ func (h *head) runNext() (bool, error) {
 	h.queue.charge(j, h.endWork())
 	h.mu.Unlock()
 	return true, err
+}
+
+// openBatch starts a batch, unless one is open.
+func (h *head) openBatch(began time.Time) error {
+	if h.open != nil {
+		return nil
+	}
+	earliest, latest := h.Now()
+	now := h.clock.read(earliest, latest)
+	h.clock.set(now)
+	h.batching.Store(true)
+	h.open = newBatch(began, h.memory.advanceClock(now))
+	return h.lapseInvitations(latest)
 }
 
 // errNoVerdict says that a program is on trial, or has been refused.
@@ -340,10 +349,7 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	if h.Oversized.holds(j.tx) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
-	if _, err := h.sweepResults(largeResultLife); err != nil {
-		return nil, err
-	}
-	if err := h.sweepStages(j); err != nil {
+	if err := h.sweep(j, sweepPages); err != nil {
 		return nil, err
 	}
 	if j.tried != nil {

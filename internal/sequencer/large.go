@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -36,6 +35,8 @@ type largeResults struct {
 	// oldest is the first row, while there is one.
 	oldest   int64
 	oldestAt time.Time
+	// endedBy is a time up to which they go sooner, because a device has joined.
+	endedBy time.Time
 }
 
 func resultRow(position uint64) int64 { return firstResultRow + int64(position)*rowsPerResult }
@@ -50,6 +51,14 @@ func (j *job) isLarge(results []byte) bool {
 func (h *head) storeResults(results []byte, maxPages uint32) error {
 	if needed, free := uint32(len(results)/pages.Size), h.writer.FreePages(); needed > free && h.writer.Size()+needed-free >= maxPages {
 		return nil
+	}
+	// The new rows take the pages of the old, so making room for them adds little to the batch.
+	for most := h.writer.Dirty() + len(results)/pages.Size; h.writer.Dirty() <= most; {
+		if deleted, err := h.sweepResult(len(results)); err != nil {
+			return err
+		} else if !deleted {
+			break
+		}
 	}
 	h.large.counted = false
 	row := resultRow(h.position)
@@ -78,30 +87,20 @@ func (m *memory) storedResults(position uint64) (results []byte, err error) {
 	return results, nil
 }
 
-// sweepForJoiner keeps a new device from copying the results of calls that have ended, which may hold deleted rows,
-// and the bytes of writes that will never run.
-func (h *head) sweepForJoiner(j *job) error {
-	for {
-		if deleted, err := h.sweepResults(awaitedFor); err != nil || !deleted {
-			return errors.Join(err, h.sweepStages(j))
-		}
-	}
-}
-
-// sweepResults deletes the oldest row if it has outlived life. One for each program keeps batches small.
-func (h *head) sweepResults(life time.Duration) (deleted bool, _ error) {
+// sweepResult deletes the oldest row if it has expired, or if the rows would pass their limit with so many bytes more.
+func (h *head) sweepResult(adding int) (deleted bool, _ error) {
 	l := &h.large
 	if !l.counted {
 		row, err := h.memory.row(`SELECT min(id), name, sum(length(state)) FROM strand_private_sessions WHERE id < ?`, int64(lastResultRow))
 		if err != nil {
 			return false, err
 		}
-		*l = largeResults{counted: true, oldest: column[int64](row, 0), bytes: column[int64](row, 2)}
+		l.counted, l.oldest, l.bytes, l.oldestAt = true, column[int64](row, 0), column[int64](row, 2), time.Time{}
 		if name := column[[]byte](row, 1); len(name) == 16 {
 			l.oldestAt = time.Unix(int64(binary.BigEndian.Uint64(name[8:])), 0)
 		}
 	}
-	if l.bytes == 0 || l.bytes <= maxLargeResultBytes && h.open.now.Sub(l.oldestAt) < life {
+	if l.bytes == 0 || l.bytes+int64(adding) <= maxLargeResultBytes && h.open.now.Sub(l.oldestAt) < largeResultLife && l.oldestAt.After(l.endedBy) {
 		return false, nil
 	}
 	l.counted = false

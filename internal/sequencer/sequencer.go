@@ -221,6 +221,9 @@ func (s *Sequencer) runHead() error {
 	for s.ctx.Err() == nil {
 		untilRound := h.schedule()
 		ran, err := h.runNext()
+		if !ran && err == nil {
+			ran, err = h.resumeSweep()
+		}
 		if err != nil {
 			return err
 		}

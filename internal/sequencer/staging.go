@@ -22,8 +22,9 @@ const (
 	firstChunk, minChunk, maxChunk = 16 << 10, inlineShared, 512 << 10
 
 	// Chunks have the rows with negative ids in the table of sessions, so that no strand's schema has to change.
-	insertChunk  = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
-	deleteChunks = `DELETE FROM strand_private_sessions WHERE id BETWEEN ? AND ?`
+	insertChunk   = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
+	firstChunkRow = `SELECT min(id) FROM strand_private_sessions WHERE id BETWEEN ? AND ?`
+	deleteChunks  = `DELETE FROM strand_private_sessions WHERE id BETWEEN ? AND ?`
 	// A row's last bytes go in whole overflow pages if what comes before them is enough to stay in the leaf, which takes 489.
 	chunkPadding = 512
 	// rowsPerStage is more chunks than the largest write takes.
@@ -82,9 +83,12 @@ func (st *stage) nextChunk() []byte {
 type stages struct {
 	active  []*stage
 	lastRow int64
-	// swept says that the rows which earlier leaders left have been deleted.
-	swept bool
+	// leftovers are rows of writes that will never run. Once surveyed, they include those of earlier leaders.
+	leftovers []rowRange
+	surveyed  bool
 }
+
+type rowRange struct{ first, last int64 }
 
 // stageChunk writes a job's next chunk, and holds the job until that has committed. It reports whether there was one.
 func (h *head) stageChunk(st *stage) (bool, error) {
@@ -139,21 +143,42 @@ func (h *head) parcelOf(st *stage) func() (*pages.Parcel, error) {
 	return open
 }
 
-// sweepStages frees the chunks of writes that will never run, because their callers or their leaders have gone.
-func (h *head) sweepStages(running *job) error {
-	if !h.stages.swept {
-		h.stages.swept = true
-		return h.deleteRows(lastResultRow, -1)
-	}
-	for _, st := range h.stages.active {
-		h.mu.Lock()
-		waiting := h.queue.queued[st.job.id()] == st.job
-		h.mu.Unlock()
-		if !waiting && st.job != running {
-			return h.unstage(st)
+// findLeftovers notes the chunks of writes that will never run, because their callers or their leaders have gone.
+func (h *head) findLeftovers(running *job) error {
+	s := &h.stages
+	if !s.surveyed {
+		row, err := h.memory.row(firstChunkRow, int64(lastResultRow), int64(-1))
+		if err != nil {
+			return err
+		}
+		if s.surveyed, s.lastRow = true, column[int64](row, 0); s.lastRow != 0 {
+			s.leftovers = append(s.leftovers, rowRange{s.lastRow, -1})
 		}
 	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s.active = slices.DeleteFunc(s.active, func(st *stage) bool {
+		gone := h.queue.queued[st.job.id()] != st.job && st.job != running
+		if gone {
+			s.leftovers = append(s.leftovers, rowRange{st.firstRow, st.nextRow - 1})
+		}
+		return gone
+	})
 	return nil
+}
+
+// sweepChunk deletes one chunk that is left over, and reports whether there was one.
+func (h *head) sweepChunk() (deleted bool, _ error) {
+	for s := &h.stages; len(s.leftovers) > 0; s.leftovers = s.leftovers[1:] {
+		row, err := h.memory.row(firstChunkRow, s.leftovers[0].first, s.leftovers[0].last)
+		if err != nil {
+			return false, err
+		}
+		if id := column[int64](row, 0); id != 0 {
+			return true, h.deleteRows(id, id)
+		}
+	}
+	return false, nil
 }
 
 func (h *head) deleteRows(first, last int64) error {
