@@ -15,15 +15,25 @@ At `ae54dc6` a dozen ordinary inputs broke it in silence. Nearly all had one cau
 With keys off and each statement committing alone, the state after `DROP TABLE parent` has orphans, and the commit's check refuses it.
 
 - *Drop the check,* as SQLite does. Then one member's stray pragma leaves orphans in everyone's ledger. Not built.
-- *Run the script as one transaction.* Chosen. `Session.Flatten` turns inner `BEGIN … COMMIT` into nothing and `BEGIN … ROLLBACK` into a savepoint, keeping statement numbers.
+- *Run the script as one transaction.* Chosen. `Session.Flattened` turns inner `BEGIN … COMMIT` into nothing and `BEGIN … ROLLBACK` into a savepoint, keeping statement numbers.
   Hrana's `sequence` tries that first too, which makes 100,000 statements one commit. If it is refused and needs no state, it runs again step by step, to keep the prefix that SQLite would.
 
 Sent one statement at a time, such a rebuild still fails, with the foreign key's error.
 
+## Where a script's transactions end
+
+A transaction's end does more than keep or undo its writes: it checks deferred keys, ends `defer_foreign_keys`, and closes every savepoint. The rewriting dropped each of those in some shape.
+
+- *Have the engine follow `BEGIN` and `COMMIT` itself.* Simplest, but a leader of the last release would refuse every such script during an upgrade.
+- *Mark the ends with comments.* Chosen. An older leader ignores them, and the usual `BEGIN … COMMIT` is the same program as before, so its key still matches.
+
+In SQLite a statement outside any transaction is one of its own, and is marked so too. A script with no `BEGIN` or `SAVEPOINT` is the exception. It has always been one transaction here,
+migrations rely on that when they defer their keys, and marking it would change the program of nearly every keyed script. All that it gains is to pass where the shell would stop at a key that the script goes on to mend.
+
 ## Double-quoted strings
 
 Most builds read `SET colour = "blue"` as a string, and scripts rely on it. Switching that on is one call, but ORMs quote every name: after a migration, an old app's
-`SELECT "dropped"` would return the word, and a rebuild would copy it into every row. So the word is a string only where it stands as a plain value, which is where a program puts a parameter.
+`SELECT "dropped"` would return the word, and a rebuild would copy it into every row. We first allowed it wherever a plain value stands, which [was not enough](bug-queued-write-misreads-column.md). It is now a string only where no column can have gone.
 SQLite's error gives the offset, and the engine requotes that token and compiles again. Rows of `VALUES` are done in one pass, since no column is in scope there.
 
 A trigger's body gives no offset. An import lets SQLite requote the whole schema, which it does on any `RENAME COLUMN`. A transaction is refused at its commit, by name.
@@ -43,7 +53,7 @@ by a subquery changes unnamed columns' names. A common table expression named `s
 ## Private tables by another name
 
 The authorizer isn't told of a table that is only joined with `USING`, and SQLite takes a string wherever a name belongs. The first screen guessed from the token before, and missed
-`, 'name'` and `('name')`. Now SQLite decides: the statement is compiled with those strings changed, and fails only if one was a table. Definitions are resolved later, so there the prefix is refused in any form.
+`, 'name'` and `('name')`. Now a statement with such a string is judged by the tables that its code opens, after [a second try](bug-private-table-read.md) failed too. Definitions are resolved later, so there the prefix is refused in any form.
 A view that used the trick before this change is [refused when it is used](second-audit.md).
 
 ## The stack

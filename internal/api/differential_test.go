@@ -41,7 +41,11 @@ var routes = []route{
 	{"sql", false, runScript},
 	{"queue", false, func(t *testing.T, d *device, strand, script string) error {
 		s := must(d.node.Strand(strand))
-		id, err := s.Queue(t.Context(), must(strandline.Script(script)))
+		statements, err := strandline.Script(script)
+		if err != nil {
+			return err
+		}
+		id, err := s.Queue(t.Context(), statements)
 		if err != nil {
 			return err
 		}
