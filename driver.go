@@ -1,6 +1,7 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
@@ -223,13 +224,16 @@ func (s connStmt) QueryContext(ctx context.Context, args []driver.NamedValue) (d
 type connResult struct{ result *Result }
 
 func (r connResult) RowsAffected() (int64, error) {
-	return r.result.RowsAffected(), nil
+	if n := r.result.RowsAffected(); n >= 0 {
+		return n, nil
+	}
+	return 0, r.result.Err()
 }
 
 func (r connResult) LastInsertId() (int64, error) {
 	id, ok := r.result.LastInsertID()
 	if !ok {
-		return 0, errNoRowID
+		return 0, cmp.Or(r.result.Err(), errNoRowID)
 	}
 	return id, nil
 }

@@ -34,7 +34,8 @@ func Stale() Option { return func(o *options) { o.stale = true } }
 // wallet can say what is left. [Stamp.Queued] counts those that it includes; one that would fail is left out.
 func WithQueued() Option { return func(o *options) { o.stale, o.queued = true, true } }
 
-// Remote makes a fresh read on a storage device. It works while the local replica is still catching up.
+// Remote runs a fresh read or a transaction on a storage device. It works while the local replica is still catching up,
+// so a later [Stale] read may be at an earlier position.
 func Remote() Option { return func(o *options) { o.remote = true } }
 
 // Optimistic makes [Strand.Begin] start at once on the local replica. The transaction's reads are labelled stale,
@@ -61,7 +62,7 @@ func StartsWith(first Statement) Option {
 func ReadOnly() Option { return func(o *options) { o.ReadOnly, o.refusesWrites = true, true } }
 
 // Deferred says that a transaction from [Strand.Begin] may well only read, as a plain BEGIN does in SQL.
-// It then waits for a replica that is catching up, where it would otherwise run on a storage device.
+// The leader is then not readied for a write.
 func Deferred() Option { return func(o *options) { o.mayOnlyRead = true } }
 
 // ForeignKeysOff defers foreign keys and their actions for one transaction, as migrations need.
@@ -87,7 +88,7 @@ func gather(opts []Option) (o options) {
 	for _, set := range opts {
 		set(&o)
 	}
-	o.ReadOnly, o.Declared = o.ReadOnly || o.remote || o.queued, !o.mayOnlyRead
+	o.ReadOnly, o.Declared = o.ReadOnly || o.queued, !o.mayOnlyRead
 	switch {
 	case o.remote:
 		o.Level = txn.Remote

@@ -61,11 +61,16 @@ func columns(raw []engine.Column) []Column {
 }
 
 // RowsAffected is the number of rows that the statement inserted, updated or deleted.
-// Inside a [Tx], asking for it makes the commit depend on it.
+// Inside a [Tx], asking for it makes the commit depend on it. Asked only after the commit, it is the commit's own.
+// It is -1 if it can't be told: see [Result.Err].
 func (r *Result) RowsAffected() int64 {
 	switch {
 	case r.tx != nil:
-		return r.tx.inner.RowsAffected(r.tx.ctx, r.raw)
+		n, err := r.tx.inner.RowsAffected(r.tx.ctx, r.raw)
+		if err != nil {
+			return -1
+		}
+		return n
 	case r.raw != nil:
 		return r.raw.RowsAffected
 	}
@@ -73,15 +78,26 @@ func (r *Result) RowsAffected() int64 {
 }
 
 // LastInsertID is the row id of the last row that the statement inserted, if it inserted any.
-// Inside a [Tx], only a declared INTEGER PRIMARY KEY is given, and asking for it makes the commit depend on it.
+// Inside a [Tx], only a declared INTEGER PRIMARY KEY is given, and the answer counts as that of [Result.RowsAffected] does.
+// ok is also false if it can't be told: see [Result.Err].
 func (r *Result) LastInsertID() (id int64, ok bool) {
 	switch {
 	case r.tx != nil:
-		return r.tx.inner.LastInsertID(r.tx.ctx, r.raw)
+		id, ok, _ = r.tx.inner.LastInsertID(r.tx.ctx, r.raw) // Err has it
+		return id, ok
 	case r.raw != nil && r.raw.HasLastInsertID:
 		return r.raw.LastInsertID, true
 	}
 	return 0, false
+}
+
+// Err says why RowsAffected or LastInsertID could not tell. Either it was first asked after its transaction had ended
+// without a commit, or it had to ask a storage device and failed, which ends the transaction with that error.
+func (r *Result) Err() error {
+	if r.tx == nil {
+		return nil
+	}
+	return r.tx.inner.Unknown(r.raw)
 }
 
 // Scan copies the first row into dest, converting as database/sql does. With no row it returns sql.ErrNoRows.

@@ -148,18 +148,18 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 // or, if ctx has no deadline, for 30 seconds. So fn must have no effect outside the transaction.
 //
 // If fn returns an error nothing is written, and the error is returned once what fn saw is confirmed to be current.
-// So "insufficient funds" never rests on an old snapshot. It takes [Fresh], [Key], [StartsWith] and [ForeignKeysOff].
+// So "insufficient funds" never rests on an old snapshot. It takes [Fresh], [Remote], [Key], [StartsWith] and [ForeignKeysOff].
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
 	writable := func(o *options) {
-		o.optimism, o.stale, o.remote, o.ReadOnly, o.mayOnlyRead = txn.Chained, false, false, false, false
+		o.optimism, o.stale, o.ReadOnly, o.mayOnlyRead = txn.Chained, false, false, false
 	}
 	_, position, err := s.manage(ctx, gather(append(slices.Clip(opts), writable)), fn)
 	return position, err
 }
 
 // Begin starts a transaction that the caller must end with Commit or Rollback. ctx bounds only the call.
-// The snapshot is fresh unless given [Stale], [Optimistic] or [Chained]; [Remote] implies [ReadOnly].
-// Unless it is [ReadOnly], [Stale] or [Deferred], it runs on a storage device if the replica is far behind.
+// The snapshot is fresh unless given [Stale], [Optimistic] or [Chained].
+// It waits for a replica that is far behind, unless given [Stale] or [Remote].
 func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 	return s.begin(ctx, gather(opts))
 }

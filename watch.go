@@ -16,6 +16,7 @@ import (
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
 // Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest. It takes [WithQueued].
+// A query that asks for the time is run again every second.
 func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) iter.Seq2[*Result, error] {
 	queued := gather(opts).queued
 	return func(yield func(*Result, error) bool) {
@@ -51,9 +52,9 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		if queued {
 			outboxChanged, level = p.Outbox().Changed(), WithQueued()
 		}
-		r, tables, err := s.readWithTables(ctx, query, level)
+		r, from, err := s.readWithInputs(ctx, query, level)
 		if queued && err == nil && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
-			tables = []string{engine.AnyTable} // a queued write may read any of them
+			from.tables = []string{engine.AnyTable} // a queued write may read any of them
 		}
 		if err != nil {
 			return err
@@ -65,35 +66,53 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		task.Sleep(ctx, took) // a slow query over a busy table takes half a core at most
 		if r.Position < applied {
 			task.Sleep(ctx, timing.Progress) // the disk has yet to take the change, and no other need follow
-		} else if err := awaitChange(ctx, watcher, tables, outboxChanged); err != nil {
+		} else if err := awaitChange(ctx, watcher, from, outboxChanged); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Strand) readWithTables(ctx context.Context, query Statement, level Option) (r *Result, tables []string, err error) {
-	_, err = s.View(ctx, func(tx *Tx) (err error) {
-		r, err = tx.Run(ctx, query)
-		tables = tx.inner.Tables()
-		return err
-	}, level)
-	return r, tables, err
+// inputs is what can change a live query's answer.
+type inputs struct {
+	tables []string
+	// outdated, if time is among them, reports whether that may have changed it.
+	outdated func() bool
 }
 
-func awaitChange(ctx context.Context, watcher *strand.Watcher, tables []string, outboxChanged <-chan struct{}) error {
-	matters := func(changed string) bool {
-		return changed == engine.AnyTable || slices.Contains(tables, engine.AnyTable) || slices.Contains(tables, changed)
+// clockTick is how often a live query looks at the time. A timer for the very moment would miss it on a device that slept.
+const clockTick = time.Second
+
+func (s *Strand) readWithInputs(ctx context.Context, query Statement, level Option) (r *Result, from inputs, err error) {
+	_, err = s.View(ctx, func(tx *Tx) (err error) {
+		r, err = tx.Run(ctx, query)
+		from = inputs{tx.inner.Tables(), tx.inner.Outdated()}
+		return err
+	}, level)
+	return r, from, err
+}
+
+func awaitChange(ctx context.Context, watcher *strand.Watcher, from inputs, outboxChanged <-chan struct{}) error {
+	matters := func(changed string) bool { return changed == engine.AnyTable || slices.Contains(from.tables, changed) }
+	var ticks <-chan time.Time
+	if from.outdated != nil {
+		ticks = time.Tick(clockTick)
 	}
-	for !slices.ContainsFunc(watcher.Changed(), matters) {
+	for {
 		select {
 		case <-watcher.C:
+			if slices.ContainsFunc(watcher.Changed(), matters) || slices.Contains(from.tables, engine.AnyTable) {
+				return nil
+			}
+		case <-ticks:
+			if from.outdated() {
+				return nil
+			}
 		case <-outboxChanged:
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	return nil
 }
 
 func sameAnswer(a, b *Result) bool {

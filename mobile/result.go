@@ -48,15 +48,23 @@ func (r *Result) ColumnName(column int) (string, error) {
 }
 
 // RowsAffected is the number of rows inserted, updated or deleted. Inside a transaction, the commit then depends on it.
+// It is -1 if it can't be told: see Check.
 func (r *Result) RowsAffected() int64 { return r.result.RowsAffected() }
 
 // LastInsertID is the row id of the last row inserted, or 0. Inside a transaction, the commit then depends on it.
+// It is -1 if it can't be told: see Check.
 func (r *Result) LastInsertID() int64 {
 	if id, ok := r.result.LastInsertID(); ok {
 		return id
 	}
+	if r.result.Err() != nil {
+		return -1
+	}
 	return 0
 }
+
+// Check fails with the reason why RowsAffected or LastInsertID could not tell, as after a transaction that did not commit.
+func (r *Result) Check() error { return coded(r.result.Err()) }
 
 // Type is "null", "integer", "real", "text" or "blob", as SQL's typeof gives it.
 func (r *Result) Type(row, column int) (string, error) {

@@ -141,6 +141,12 @@ func (s *Strand) Update(body Transaction) (int64, error) { return s.update(body,
 // old data, or this device's pending writes, so nothing that it reads may be used until the call has returned.
 func (s *Strand) UpdateOptimistically(body Transaction) (int64, error) { return s.update(body) }
 
+// UpdateRemotely is Update on a storage device, so it doesn't wait for a replica that is far behind.
+// A later stale read may show an earlier state than body saw.
+func (s *Strand) UpdateRemotely(body Transaction) (int64, error) {
+	return s.update(body, strandline.Remote())
+}
+
 func (s *Strand) update(body Transaction, opts ...strandline.Option) (int64, error) {
 	return transact(s, body, func(ctx context.Context, fn func(*strandline.Tx) error) (int64, error) {
 		return position(s.strand.Update(ctx, fn, opts...))

@@ -32,6 +32,8 @@ type behind struct {
 	profile    netlab.Profile
 	mb, phones int
 	rate       float64
+	// local has them pay as by default, which waits for the replica.
+	local bool
 }
 
 // behindFigures are what the part adds to cold's last line.
@@ -53,6 +55,7 @@ func (b *behind) addFlags(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&b.mb, "behind", 1000, "megabytes that the far-behind phones miss")
 	cmd.Flags().IntVar(&b.phones, "phones", 100, "far-behind phones for each interface")
 	cmd.Flags().Float64Var(&b.rate, "rate", 400, "payments a second in the strand that they wake into")
+	cmd.Flags().BoolVar(&b.local, "local", false, "the far-behind phones wait for their replicas, and don't ask for a remote transaction")
 }
 
 func behindCommand() *cobra.Command {
@@ -138,7 +141,11 @@ func (b *behind) measure(ctx context.Context, env rig.Env, economy load.Economy,
 			load.SleepUntil(ctx, at)
 			s.Resume()
 			defer s.Suspend()
-			record := careful.Pay(ctx, s.db, p, at)
+			db := s.remote
+			if b.local {
+				db = s.db
+			}
+			record := careful.Pay(ctx, db, p, at)
 			record.Class = uint8(1 + i%len(sleeperKinds))
 			journal.Add(record)
 		})

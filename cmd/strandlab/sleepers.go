@@ -14,8 +14,9 @@ import (
 // sleeper is a phone inside this process, and the interface through which its application pays.
 type sleeper struct {
 	sleeping
-	db    load.DB
-	close func()
+	// db runs its transactions on the replica, as by default, and remote on a storage device.
+	db, remote load.DB
+	close      func()
 }
 
 type sleeping interface {
@@ -40,7 +41,7 @@ func (s *sleeper) joinNode(ctx context.Context, dir, link string) (*strandline.N
 
 func joinInGo(ctx context.Context, s *sleeper, dir, link string) error {
 	_, strand, err := s.joinNode(ctx, dir, link)
-	s.db = load.Embedded{Strand: strand}
+	s.db, s.remote = load.Embedded{Strand: strand}, load.Remote{Embedded: load.Embedded{Strand: strand}}
 	return err
 }
 
@@ -56,7 +57,7 @@ func joinOverHTTP(ctx context.Context, s *sleeper, dir, link string) error {
 	c, err := client.Open(dir)
 	s.close = func() { logFailure(errors.Join(server.Shutdown(context.Background()), node.Close())) }
 	if err == nil {
-		s.db = load.HTTP{DB: c.DB(strand.Name(), client.Fresh)}
+		s.db, s.remote = load.HTTP{DB: c.DB(strand.Name(), client.Fresh)}, load.HTTP{DB: c.DB(strand.Name(), client.Remote)}
 	}
 	return err
 }
@@ -71,7 +72,7 @@ func joinOnMobile(_ context.Context, s *sleeper, dir, link string) error {
 	if err != nil {
 		return err
 	}
-	s.db = load.Mobile{Strand: strand}
+	s.db, s.remote = load.Mobile{Strand: strand}, load.Mobile{Strand: strand, Remote: true}
 	const minute = 60_000
 	return strand.WaitReady(minute, nil)
 }

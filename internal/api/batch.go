@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -76,8 +77,9 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 	return c, false
 }
 
-// runChain fills in the outcomes of c's steps. A failure undoes the results before it, but a client would take a
+// runChain fills in the outcomes of c's steps. A statement's failure undoes the results before it, but a client would take a
 // missing result for a skipped step and never look at the error, so those steps get results with no columns.
+// If it is not known that the statements ran and were undone, as after unknown_outcome, each has the error.
 func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
 	s.reach(&steps[c.begin].Stmt, &steps[c.commit].Stmt)
 	reply, err := s.runAlone(ctx, c.statements, c.writes)
@@ -94,6 +96,11 @@ func (s *stream) concludeChain(c chain, reply strandline.Reply, err error, steps
 	}
 	if err != nil {
 		outcomes[last] = hrana.Outcome{Err: hrana.ErrorFrom(err)}
+		if last == c.commit && !errors.Is(err, failure.Rejected) {
+			for _, step := range c.steps {
+				outcomes[step] = outcomes[last]
+			}
+		}
 		return
 	}
 	for i, step := range c.steps {

@@ -34,12 +34,12 @@ func TestStatementsAfterAFailedBeginDoNotCommitAlone(t *testing.T) {
 	d.wantBalances(t, 90, 100)
 }
 
-func TestBeginImmediateWorksWhileTheReplicaIsCopied(t *testing.T) {
+func TestARemoteBeginImmediateWorksWhileTheReplicaIsCopied(t *testing.T) {
 	t.Parallel()
 	d, phone := startCopyingPhone(t)
 	ctx := t.Context()
-	for i, level := range []client.Level{client.Fresh, client.Optimistic} {
-		db, before := phone.DB("bank", level), int64(100-20*i)
+	for i := range 2 {
+		db, before := phone.DB("bank", client.Remote), int64(100-20*i)
 		tx := db.BeginImmediate()
 		read := must(tx.Exec(ctx, balance))
 		equal(t, read.Rows(), [][]any{{before}})

@@ -156,7 +156,7 @@ func TestWithoutAMajority(t *testing.T) {
 
 	wantCode(t, errOf(ben.DB("bank", client.Fresh).Exec(ctx, balance)), failure.NoQuorum)
 	got, _ := runBatch(t, ben.DB("bank", client.Fresh), "", chain("BEGIN", debit, "COMMIT"))
-	equal(t, got, "ok ok no_quorum")
+	equal(t, got, "ok no_quorum no_quorum")
 	equal(t, must(ben.DB("bank", client.Stale).Exec(ctx, balance)).Stale, true)
 	id := must(ben.Strand("bank").Queue(ctx, client.Transaction{SQL: credit}))
 

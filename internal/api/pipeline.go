@@ -128,8 +128,11 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, re
 	if stamp, ok := stream.stamp(); ok {
 		setStamp(header, stamp)
 	}
-	if ctx.Err() != nil { // the client will never get the next baton
+	// A client whose time ran out is still there, and keeps its stream. Any other has probably gone. In case it hasn't, it gets
+	// a baton that will be refused: given none, it would open a new stream, and commit the rest of its transaction piece by piece.
+	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout) && !stream.closed {
 		stream.close()
+		return hrana.Reply{Baton: expiredBaton, Responses: responses}
 	}
 	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -71,14 +72,16 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	if err != nil {
 		return err
 	}
-	if done, err := s.runWhole(ctx, texts); done {
-		return err
-	}
 	steps := make([]hrana.Step, len(texts))
 	for i, text := range texts {
 		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
 	}
 	s.placeScript(steps)
+	if done, err := s.runWhole(ctx, texts, steps); done {
+		return err
+	}
+	s.scripted = true
+	defer func() { s.scripted = false }()
 	outcomes := s.batch(ctx, steps)
 	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
 		return outcomes[i].Err.Failure()
@@ -88,8 +91,8 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 
 // runWhole tries a script as one transaction. That is one commit in place of many, and the only way in which a temporary
 // table, or a table that is rebuilt with foreign keys off, can last from one statement to the next.
-// If any other script fails, it is not done: run step by step, it keeps what came before the failure, as in SQLite.
-func (s *stream) runWhole(ctx context.Context, texts []string) (done bool, err error) {
+// If any other script fails, it keeps what came before the failure, as in SQLite. One that is too large is not done.
+func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Step) (done bool, err error) {
 	if !s.autocommit() || s.unbegun != nil {
 		return false, nil
 	}
@@ -107,7 +110,37 @@ func (s *stream) runWhole(ctx context.Context, texts []string) (done bool, err e
 		s.session = after
 		return true, nil
 	}
+	if errors.Is(err, failure.TooLarge) {
+		return slices.ContainsFunc(texts, engine.Recalls), err // that would fail halfway through
+	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
-	inParts := errors.Is(err, failure.TooLarge) || refused && s.session == engine.Session{} && !slices.ContainsFunc(texts, engine.LeavesState)
-	return !inParts, err
+	if failed := failure.From(err).Statement; refused && failed > 0 && s.session == (engine.Session{}) && !slices.ContainsFunc(texts, engine.LeavesState) {
+		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)
+	}
+	return true, err
+}
+
+// keepStart commits, as one transaction, the statements that came before a script's failure. If they end in a transaction
+// of their own, that is left out, and waits for its ROLLBACK as it would in SQLite.
+func (s *stream) keepStart(ctx context.Context, texts []string, steps []hrana.Step) error {
+	for end := len(texts); end > 0; end-- {
+		if end < len(texts) {
+			if kind := engine.Classify(texts[end]); !kind.IsBegin() && kind != engine.Savepoint {
+				continue
+			}
+		}
+		after := s.session
+		flat, whole := after.Flatten(texts[:end])
+		if !whole {
+			continue
+		}
+		if s.aborted = end < len(texts); !slices.ContainsFunc(texts[:end], engine.Writes) {
+			return nil
+		}
+		s.reach(&steps[0].Stmt, &steps[end-1].Stmt)
+		_, err := s.runAlone(ctx, each(flat, bare), true)
+		return err
+	}
+	s.aborted = len(texts) > 0
+	return nil
 }

@@ -42,6 +42,7 @@ type turn struct {
 	keyring
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
 	ran        bool       // a statement has reached the database
+	scripted   bool       // the batch in progress is a script, whose results nobody sees
 	replyBytes int
 	last       strandline.Stamp
 	stamped    bool
@@ -205,6 +206,9 @@ func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement
 
 // present converts a result. Inside a transaction, that also makes the commit depend on its counts.
 func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
+	if s.scripted {
+		return noResult
+	}
 	result := &hrana.Result{Columns: r.Columns, RowsAffected: r.RowsAffected()}
 	result.LastInsertID, result.HasLastInsertID = r.LastInsertID()
 	if !q.NoRows {

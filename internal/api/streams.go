@@ -22,6 +22,8 @@ const (
 	// blankBaton starts the baton of a stream that has nothing to remember. Such a stream takes no place here and
 	// never expires, which suits a driver's pool of idle connections. Forging one gains only what no baton does.
 	blankBaton = "blank-"
+	// expiredBaton names no stream.
+	expiredBaton = "expired"
 )
 
 var errStreamExpired = failure.New(failure.Invalid,

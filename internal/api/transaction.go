@@ -48,8 +48,10 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 		if first, err := s.resolve(&s.upcoming); err == nil && first.SQL != "" && !engine.Writes(first.SQL) {
 			opts = append(opts, strandline.StartsWith(first))
 		}
-	case kind == engine.BeginImmediate: // it means to write, so it reads fresh under /stale/ and /remote/ too
-	case kind == engine.BeginReadOnly:
+	case kind == engine.BeginImmediate && s.level == jsonapi.Remote:
+		opts = append(opts, strandline.Remote())
+	case kind == engine.BeginImmediate: // it means to write, so it reads fresh under /stale/ too
+	case kind == engine.BeginReadOnly || s.level == jsonapi.Remote:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:
 		opts = append(withLevel(nil, s.level), strandline.Deferred())

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -115,20 +116,33 @@ func (s *shell) read(editor *liner.State) (string, error) {
 
 // whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
 func (s *shell) whole(text string) bool {
-	first, last := ends(text)
-	if s.options.queue && first.IsBegin() && last != engine.Commit && last != engine.Rollback {
+	statements, err := engine.Split(text) // running it reports what is wrong
+	if err == nil && len(statements) == 0 || !engine.Complete(text) {
 		return false
 	}
-	return first != engine.Empty && engine.Complete(text)
+	for s.options.queue && len(statements) > 0 {
+		n, ended := firstTransaction(statements)
+		if !ended {
+			return false
+		}
+		statements = statements[n:]
+	}
+	return true
 }
 
-// ends classifies the first and the last statement of a text.
-func ends(text string) (first, last engine.Kind) {
-	statements, _ := engine.Split(text) // running it reports what is wrong
-	if len(statements) == 0 {
-		return engine.Classify(text), engine.Classify(text)
+// firstTransaction counts the statements from a BEGIN to its COMMIT or ROLLBACK. Any other statement stands alone.
+func firstTransaction(statements []string) (n int, ended bool) {
+	if !engine.Classify(statements[0]).IsBegin() {
+		return 1, true
 	}
-	return engine.Classify(statements[0]), engine.Classify(statements[len(statements)-1])
+	end := slices.IndexFunc(statements, func(sql string) bool {
+		kind := engine.Classify(sql)
+		return kind == engine.Commit || kind == engine.Rollback
+	})
+	if end < 0 {
+		return len(statements), false
+	}
+	return end + 1, true
 }
 
 // remember makes a statement one entry of the history, unless a comment would then swallow the lines after it.
@@ -157,17 +171,26 @@ func (s *shell) execute(ctx context.Context, text string) error {
 	if isDotCommand(text) {
 		return s.dotCommand(ctx, text)
 	}
-	if first, last := ends(text); s.options.queue && first.IsBegin() {
-		if last == engine.Rollback {
-			return say(s.stdout, "(rolled back)")
-		}
-		return s.transact(ctx, s.node.Strand(s.name), s.name, text, s.options)
-	}
 	statements, err := engine.Split(text)
-	for i := 0; err == nil && i < len(statements); i++ {
-		err = s.statement(ctx, statements[i])
+	for err == nil && len(statements) > 0 {
+		n := 1
+		if s.options.queue && s.tx == nil && engine.Classify(statements[0]).IsBegin() {
+			n, _ = firstTransaction(statements)
+			err = s.queue(ctx, statements[:n])
+		} else {
+			err = s.statement(ctx, statements[0])
+		}
+		statements = statements[n:]
 	}
 	return err
+}
+
+// queue takes one transaction, from its BEGIN to its end.
+func (s *shell) queue(ctx context.Context, statements []string) error {
+	if engine.Classify(statements[len(statements)-1]) == engine.Rollback {
+		return say(s.stdout, "(rolled back)")
+	}
+	return s.transact(ctx, s.node.Strand(s.name), s.name, strings.Join(statements, ";\n"), s.options)
 }
 
 func (s *shell) statement(ctx context.Context, sql string) error {
@@ -175,8 +198,9 @@ func (s *shell) statement(ctx context.Context, sql string) error {
 	switch {
 	case s.tx != nil:
 		return s.inTransaction(ctx, kind, sql)
-	case kind.IsBegin() && s.options.queue:
-		return failure.New(failure.Invalid, "to queue a transaction, start a new line with its BEGIN")
+	case kind == engine.BeginReadOnly:
+		s.tx = s.node.DB(s.name, s.options.level()).BeginReadOnly()
+		return nil
 	case kind == engine.BeginImmediate:
 		s.tx = s.node.DB(s.name, s.options.level()).BeginImmediate()
 		return nil

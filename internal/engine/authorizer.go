@@ -122,13 +122,17 @@ var verbs = map[sqlite3.AuthorizerActionCode]caps.Verb{
 func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schema, inner string) {
 	switch action {
 	case sqlite3.AUTH_READ:
-		p.reads = addName(p.reads, caps.Fold(name))
+		if p.reads = addName(p.reads, caps.Fold(name)); inner != "" {
+			p.nestedUses = addName(p.nestedUses, caps.Fold(name+"."+detail))
+		}
 	case sqlite3.AUTH_CREATE_VTABLE:
 		if strings.EqualFold(detail, "fts5") {
 			p.searchTable = name
 		}
 	case sqlite3.AUTH_FUNCTION:
-		p.asksChanges = p.asksChanges || detail == "changes"
+		if inner != "" {
+			p.nestedUses = addName(p.nestedUses, detail+"()")
+		}
 		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
 		name, p.writesMain = caps.Fold(name), p.writesMain || schema == "main"

@@ -87,30 +87,48 @@ func (c *conn) lastRowID(t *table) (int64, error) {
 
 // tablesScanned names the stored tables that a query opens. The authorizer alone would miss one that is only
 // joined with USING, and a live query would then miss its changes.
+//
+// A commit names only the tables that its statements wrote. So a query of anything that SQLite keeps on its own account,
+// or of a virtual table, which may read any other, gets [AnyTable].
 func (c *conn) tablesScanned(p *prepared) ([]string, error) {
-	if p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.pragma != "" || p.stmt == nil {
+	switch {
+	case p.pragma != "":
+		return []string{AnyTable}, nil
+	case p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.stmt == nil:
 		return p.scanned, nil
 	}
 	names, err := c.tablesOpened(p)
 	if err != nil {
 		return nil, err
 	}
-	// What an fts5vocab table reads can't be told.
-	vocabularies, err := c.query(`SELECT lower(name) FROM sqlite_schema WHERE rootpage = 0 AND sql LIKE '%fts5vocab%'`)
+	code, err := c.codeOf(p)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(vocabularies, func(v []any) bool { return slices.Contains(p.reads, text(v[0])) }) {
+	shadows, err := c.query(`SELECT lower(name) FROM pragma_table_list WHERE type = 'shadow'`)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(names, isInternal) ||
+		slices.ContainsFunc(code, func(op []any) bool { return op[opcode] == "VOpen" }) ||
+		slices.ContainsFunc(shadows, func(shadow []any) bool { return slices.Contains(names, text(shadow[0])) }) {
 		names = append(names, AnyTable)
 	}
 	p.scanned = names
 	return names, nil
 }
 
+// opcode is the column of [conn.codeOf] that names an instruction.
+const opcode = 1
+
+func (c *conn) codeOf(p *prepared) ([][]any, error) {
+	return c.query("EXPLAIN "+p.text[cutStatement(p.text).start:], make([]any, p.params)...)
+}
+
 // tablesOpened names the tables of the main database that a statement's code reads, through views and triggers too.
 func (c *conn) tablesOpened(p *prepared) ([]string, error) {
-	const opcode, rootPage, database = 1, 3, 4
-	code, err := c.query("EXPLAIN "+p.text[cutStatement(p.text).start:], make([]any, p.params)...)
+	const rootPage, database = 3, 4
+	code, err := c.codeOf(p)
 	if err != nil {
 		return nil, err
 	}

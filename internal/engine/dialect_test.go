@@ -218,7 +218,7 @@ func TestTablesReadAndChanged(t *testing.T) {
 	for sql, want := range map[string][]string{
 		`SELECT a.id FROM a JOIN b USING(id)`: {"a", "b"},
 		`SELECT * FROM v`:                     {"c", "v"},
-		`SELECT * FROM f('x')`:                {"f"},
+		`SELECT * FROM f('x')`:                {"*"},
 		`SELECT * FROM words`:                 {"*"},
 	} {
 		tx := s.begin(admin)

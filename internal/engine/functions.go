@@ -30,8 +30,26 @@ type world struct {
 	uuids      uint64
 	changesWas int64 // SQLite's total when the transaction began
 
+	// changes is the row count of the member's last INSERT, UPDATE or DELETE. SQLite's own is overwritten whenever
+	// FTS5 stores its index, as it does at a savepoint.
+	changes int64
+	// counted is set if the running statement's triggers ask for changes(), and holds SQLite's counts from before it.
+	counted *counts
+
 	// refusal is the reason behind the error that a callback has just given SQLite.
 	refusal *failure.Error
+}
+
+type counts struct{ last, total int64 }
+
+func countsOf(db *sqlite3.Conn) counts { return counts{db.Changes(), db.TotalChanges()} }
+
+// lastChanges is what changes() gives. In a trigger, that is the count of the trigger's last statement, once it has had one.
+func (w *world) lastChanges(db *sqlite3.Conn) int64 {
+	if w.counted != nil && *w.counted != countsOf(db) {
+		return db.Changes()
+	}
+	return w.changes
 }
 
 // enter starts a transaction, and hides what the connection remembers of earlier ones.
@@ -58,7 +76,7 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	define("strand_stale", 0, w.stale)
 	define("total_changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultInt64(db.TotalChanges() - w.changesWas) })
 	define("changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		w.recall(ctx, "changes()", min(db.Changes(), db.TotalChanges()-w.changesWas), w.writing)
+		w.recall(ctx, "changes()", w.lastChanges(db), w.writing)
 	})
 	define("last_insert_rowid", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
 		w.recall(ctx, "last_insert_rowid()", db.LastInsertRowID(), db.TotalChanges() != w.changesWas)

@@ -65,14 +65,22 @@ func (h *header) append(b []byte) []byte {
 // taking is a row count or row id that the application took from a result.
 type taking struct {
 	statement int
-	rowID     bool
+	kind      byte
 	value     int64
 }
 
+// What a taking is.
+const (
+	tookCount byte = iota
+	tookRowID
+	tookNoRowID
+)
+
 func encodeTakings(takings []taking) (b []byte) {
+	takings = slices.Clone(takings) // they are the record's, which goes on
 	slices.SortStableFunc(takings, func(a, b taking) int { return cmp.Compare(a.statement, b.statement) })
 	for _, t := range slices.Compact(takings) {
-		b = binary.AppendVarint(appendBool(appendCount(b, t.statement), t.rowID), t.value)
+		b = binary.AppendVarint(append(appendCount(b, t.statement), t.kind), t.value)
 	}
 	return b
 }
@@ -85,6 +93,8 @@ type step struct {
 	failed bool
 	// open says that the application has seen nothing of the statement yet, as with all those of a one-shot program.
 	open bool
+	// asked says that the device wants the statement's effect with the commit.
+	asked bool
 }
 
 // What became of a recorded program's step on the device.
@@ -92,6 +102,7 @@ const (
 	stepAnswered byte = iota
 	stepFailed
 	stepOpen
+	stepAsked
 )
 
 // digestSize is far beyond what another member could collide with while a transaction is open.
@@ -230,7 +241,7 @@ func (r *programReader) next() (s step, ok bool) {
 	s.args, s.open = r.bytes(), true
 	if r.mode != modeOneShot {
 		state := r.byte()
-		s.failed, s.open, s.seen = state == stepFailed, state == stepOpen, r.bytes()
+		s.failed, s.open, s.asked, s.seen = state == stepFailed, state == stepOpen, state == stepAsked, r.bytes()
 	}
 	return s, !r.bad
 }
@@ -241,7 +252,7 @@ func (r *programReader) nextTaking(statement int) (taking, bool) {
 	if len(r.taken) == 0 || d.uvarint() != uint64(statement) {
 		return taking{}, false
 	}
-	t := taking{statement, d.byte() != 0, d.varint()}
+	t := taking{statement, d.byte(), d.varint()}
 	if r.taken = d.rest; d.bad {
 		r.fail()
 	}

@@ -75,9 +75,11 @@ func (p *Proxy) appendOpen(program []byte, texts []string) []byte {
 // Committed fills in the open statements' results from those of the commit.
 func (p *Proxy) Committed(encoded []byte) error {
 	results, err := DecodeResults(encoded)
-	if err != nil || len(results) != len(p.open) {
+	effects := len(results) - len(p.open)
+	if err != nil || effects != 0 && effects != len(p.asked) {
 		return errMalformedAnswer
 	}
+	results = results[effects:]
 	for i, s := range p.open {
 		results[i].Statement = s.result.Statement
 		*s.result = results[i]
@@ -91,9 +93,7 @@ var errMalformedAnswer = errors.New("the storage member's answer is malformed")
 // Absorb takes an answer from a snapshot at a position. It may leave statements open, if their results are large.
 // If one failed, Absorb drops those after it and returns its error.
 func (p *Proxy) Absorb(answer []byte, position uint64) error {
-	if p.header.flags&flagPosition == 0 {
-		p.header.position = position
-	}
+	p.header.position = position
 	d := decoder{rest: answer}
 	p.header.flags = d.byte() & (flagClock | flagSeed | flagPosition)
 	for first := true; first || len(d.rest) > 0; first = false {
@@ -142,16 +142,17 @@ func (p *Proxy) End(err error) error {
 // resumption is the record as a program that also fixes the time and the seed of statements still to come.
 func (t Record) resumption() []byte {
 	t.header.flags |= flagClock | flagSeed
-	t.takings = slices.Clone(t.takings)
 	return t.Program(false)
 }
 
-// BeginFor starts the Tx that is to answer a [Proxy]'s whole request.
+// BeginFor starts the Tx that is to answer a [Proxy]'s whole request. It has the snapshot's own position,
+// so a transaction that was shown another can't go on there.
 func (p *Pool) BeginFor(request []byte, base Base, env Env, writable bool) (*Tx, error) {
 	var r programReader
 	if err := r.open(request); err != nil {
 		return nil, err
 	}
+	r.flags &^= flagPosition
 	return p.Begin(base, r.applyTo(env), writable)
 }
 
@@ -163,7 +164,7 @@ func (p *Pool) Resume(ctx context.Context, record Record, base Base, env Env) (*
 	if err != nil {
 		return nil, err
 	}
-	if _, err := t.Answer(ctx, request, Budget{}); err != nil {
+	if _, err := t.answer(ctx, request, Budget{}, func(e effect) { t.replayed = append(t.replayed, e) }); err != nil {
 		t.Close()
 		return nil, err
 	}
@@ -180,6 +181,10 @@ const enoughAnswer = 1 << 20
 // Answer replays a request's recorded statements and runs its open ones. The request is untrusted.
 // An error ends the transaction. A statement's own failure is part of the answer.
 func (t *Tx) Answer(ctx context.Context, request []byte, budget Budget) ([]byte, error) {
+	return t.answer(ctx, request, budget, func(effect) {})
+}
+
+func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed func(effect)) ([]byte, error) {
 	if err := t.usable(ctx); err != nil {
 		return nil, err
 	}
@@ -188,7 +193,7 @@ func (t *Tx) Answer(ctx context.Context, request []byte, budget Budget) ([]byte,
 	err := r.open(request)
 	if err == nil {
 		err = c.guardWithin(ctx, budget, func() (err error) {
-			answer, err = c.answer(&r, answer)
+			answer, err = c.answer(&r, answer, replayed)
 			return err
 		})
 	}
@@ -203,15 +208,17 @@ func (t *Tx) Answer(ctx context.Context, request []byte, budget Budget) ([]byte,
 	return answer, nil
 }
 
-func (c *conn) answer(r *programReader, answer []byte) ([]byte, error) {
+func (c *conn) answer(r *programReader, answer []byte, replayed func(effect)) ([]byte, error) {
 	for s, ok := r.next(); ok && len(answer) < enoughAnswer; s, ok = r.next() {
 		if c.ended {
 			return nil, errAbandoned()
 		}
 		if !s.open {
-			if err := c.replay(r, s); err != nil {
+			e, err := c.replay(r, s)
+			if err != nil {
 				return nil, err
 			}
+			replayed(e)
 			continue
 		}
 		c.out.reset(MaxResult)
@@ -221,8 +228,7 @@ func (c *conn) answer(r *programReader, answer []byte) ([]byte, error) {
 			return appendFailure(answer, failure.From(err), c.ended), nil
 		}
 		answer = appendBool(appendBytes(answer, appendDigest(nil, c.out.buf)), false)
-		e.inserted = e.inserted && e.declaredID
-		answer = appendEffect(append(answer, c.out.buf...), e)
+		answer = appendEffect(append(answer, c.out.buf...), e.inTransaction())
 	}
 	if r.bad {
 		return nil, errMalformed()

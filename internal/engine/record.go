@@ -11,6 +11,7 @@ type Record struct {
 	header     header
 	record     stepWriter
 	takings    []taking
+	asked      []int // see AskEffects
 	statements int
 	wrote      bool
 	guards     uint64 // a bit for each of the first statements that answered yes or no
@@ -39,10 +40,16 @@ func (t *Record) End(err error) error {
 func (t *Record) SawValues() bool { return t.sawValues }
 
 // TookRowsAffected notes that the application saw r.RowsAffected, so that it is validated.
-func (t *Record) TookRowsAffected(r *Result) { t.take(taking{r.Statement, false, r.RowsAffected}) }
+func (t *Record) TookRowsAffected(r *Result) { t.take(taking{r.Statement, tookCount, r.RowsAffected}) }
 
-// TookLastInsertID notes that the application saw r.LastInsertID, so that it is validated.
-func (t *Record) TookLastInsertID(r *Result) { t.take(taking{r.Statement, true, r.LastInsertID}) }
+// TookLastInsertID notes that the application saw r.LastInsertID, or that r has none, so that it is validated.
+func (t *Record) TookLastInsertID(r *Result) {
+	kind := tookNoRowID
+	if r.HasLastInsertID {
+		kind = tookRowID
+	}
+	t.take(taking{r.Statement, kind, r.LastInsertID})
+}
 
 func (t *Record) take(taken taking) {
 	if t.writable && !slices.Contains(t.takings[max(0, len(t.takings)-2):], taken) {
@@ -71,5 +78,9 @@ func (t *Record) Program(commit bool) []byte {
 	default:
 		h.mode = modeValidate
 	}
-	return append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
+	program := append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
+	if commit {
+		markAsked(program, t.asked)
+	}
+	return program
 }

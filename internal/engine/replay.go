@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -109,9 +110,10 @@ func (c *conn) startResults() {
 	c.out.buf = append(c.out.buf, formatVersion)
 }
 
-// runSteps leaves in c.out the results of the open steps that end the program.
+// runSteps leaves in c.out the effects of the asked steps, and the results of the open steps that end the program.
 func (c *conn) runSteps(r *programReader) error {
 	c.startResults()
+	var asked []byte
 	for s, ok := r.next(); ok; s, ok = r.next() {
 		var err error
 		switch {
@@ -122,14 +124,18 @@ func (c *conn) runSteps(r *programReader) error {
 		case s.open:
 			err = c.runOneShot(s)
 		default:
-			err = c.replay(r, s)
+			var e effect
+			if e, err = c.replay(r, s); s.asked {
+				asked = appendLateEffect(asked, e)
+			}
 			c.startResults()
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	c.out.buf = slices.Insert(c.out.buf, 1, asked...)
+	return c.out.check()
 }
 
 func (c *conn) runOneShot(s step) error {
@@ -141,31 +147,43 @@ func (c *conn) runOneShot(s step) error {
 }
 
 // replay runs a recorded statement, and checks that the application would have seen the same.
-func (c *conn) replay(r *programReader, s step) error {
+// It runs just as it did on the device, since even a savepoint shows in what an FTS5 table counts as changes.
+func (c *conn) replay(r *programReader, s step) (effect, error) {
 	c.out.reset(MaxResult)
-	p, e, err := c.run(s.sql, s.args, s.failed)
+	p, e, err := c.run(s.sql, s.args, true)
 	if err != nil {
-		return c.compareFailure(s, failure.From(err))
+		return e, c.compareFailure(s, failure.From(err))
 	}
 	if s.failed {
-		return c.conflict(s, "failed on the device's snapshot, but now succeeds", "Run the transaction again.")
+		return e, c.conflict(s, "failed on the device's snapshot, but now succeeds", "Run the transaction again.")
 	}
 	if c.scratch = appendDigest(c.scratch[:0], c.out.buf); !bytes.Equal(c.scratch, s.seen) {
 		advice := "Select only what you decide on (SELECT balance >= ?, not SELECT balance), or state the condition with require() in a batch."
 		if p.inexact {
 			advice += " Round the results of exp, ln, pow and trigonometry, whose last bit depends on the processor."
 		}
-		return c.conflict(s, "now returns different rows", advice)
+		return e, c.conflict(s, "now returns different rows", advice)
 	}
 	for t, ok := r.nextTaking(c.world.statement); ok; t, ok = r.nextTaking(c.world.statement) {
-		if t.rowID && t.value != e.lastInsertID {
-			return c.conflict(s, fmt.Sprintf("now gives row id %d, not %d", e.lastInsertID, t.value),
-				"Use a key such as uuid7(), or insert in a batch and read the id from its result.")
+		if err := c.compareTaking(s, t, e.inTransaction()); err != nil {
+			return e, err
 		}
-		if !t.rowID && t.value != e.rowsAffected {
-			return c.conflict(s, fmt.Sprintf("now changes %d rows, not %d", e.rowsAffected, t.value),
-				"Don't read the count before the commit, or state the condition with require() in a batch.")
-		}
+	}
+	return e, nil
+}
+
+func (c *conn) compareTaking(s step, t taking, e effect) error {
+	const forIDs = "Use a key such as uuid7(), or insert in a batch and read the id from its result."
+	switch {
+	case t.kind == tookCount && t.value != e.rowsAffected:
+		return c.conflict(s, fmt.Sprintf("now changes %d rows, not %d", e.rowsAffected, t.value),
+			"Run the transaction again, or state the condition with require() in a batch.")
+	case t.kind == tookRowID && !e.inserted:
+		return c.conflict(s, fmt.Sprintf("now gives no row id, not %d", t.value), forIDs)
+	case t.kind == tookRowID && t.value != e.lastInsertID:
+		return c.conflict(s, fmt.Sprintf("now gives row id %d, not %d", e.lastInsertID, t.value), forIDs)
+	case t.kind == tookNoRowID && e.inserted:
+		return c.conflict(s, fmt.Sprintf("now gives row id %d, where it gave none", e.lastInsertID), forIDs)
 	}
 	return nil
 }

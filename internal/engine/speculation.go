@@ -18,6 +18,7 @@ import (
 // Each statement runs twice: on the pending state, whose record is the one to send, and on the committed state beneath.
 // An answer is shown only if both give it. The exception is an automatic row id, which tells nothing of anyone's data:
 // the transaction is shown the one that it will get behind the others, and its committed twin renumbers the row to match.
+// That is not done for a row whose triggers use its id.
 type Speculation struct {
 	// Tx is on the pending state until an answer differs, and on the committed state from then on.
 	*Tx
@@ -110,7 +111,7 @@ func (s *Speculation) agrees(ctx context.Context, guess, truth *Result, guessErr
 	}
 	expected, n := *truth, truth.RowsAffected
 	// The last id tells that every row of the statement took the next automatic one.
-	renumbered := ids.table != nil && truth.HasLastInsertID && truth.LastInsertID == ids.committed+n
+	renumbered := ids.table != nil && !s.committed.last.copiesRowID(ids.table) && truth.HasLastInsertID && truth.LastInsertID == ids.committed+n
 	if renumbered {
 		expected.LastInsertID, expected.Rows = ids.pending+n, ids.shift(truth, n)
 	} else if !truth.HasLastInsertID {
@@ -124,6 +125,11 @@ func (s *Speculation) agrees(ctx context.Context, guess, truth *Result, guessErr
 	}
 	s.ahead = s.ahead || renumbered
 	return true
+}
+
+// copiesRowID reports whether an INSERT's triggers can learn the new row's id. Whatever they made of it would not be renumbered.
+func (p *prepared) copiesRowID(t *table) bool {
+	return slices.Contains(p.nestedUses, t.name+"."+t.rowIDColumn) || slices.Contains(p.nestedUses, "last_insert_rowid()")
 }
 
 // shift returns the rows of a RETURNING clause, with the new rows' ids as they are on the pending state.

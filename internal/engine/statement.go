@@ -29,12 +29,14 @@ type prepared struct {
 	writesMain    bool     // rather than only the temporary schema
 	sawTarget     bool     // the authorizer agrees with shape
 	setsRowID     bool     // an UPDATE of the hidden row id
-	asksChanges   bool     // it calls changes(), perhaps in a trigger
 	inexact       bool     // it calls a function whose last bit depends on the processor
 	searchTable   string   // the FTS5 table that it creates
 	target        *table   // of an INSERT, once it has been looked up
 	scanned       []string // see tablesScanned
 	fills         []string // those of writes that it inserts into or updates
+
+	// What its triggers, and its views, use: columns as TABLE.COLUMN, and functions as NAME().
+	nestedUses []string
 
 	noting        *prepared // see compileNoting
 	copiesRecords bool      // see planCopy

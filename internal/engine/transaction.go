@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -209,6 +210,9 @@ func (c *conn) performAtomically(p *prepared, args []byte) (effect, error) {
 	}
 	if err != nil {
 		c.ended = c.exec("ROLLBACK TO strand_statement") != nil || c.ended
+		if p.class == classChange {
+			c.world.changes = 0
+		}
 	}
 	if released := c.exec("RELEASE strand_statement"); released != nil && err == nil {
 		c.ended, err = true, released
@@ -220,11 +224,13 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	if err := c.watchRows(p); err != nil {
 		return e, err
 	}
-	if p.asksChanges && p.class == classChange {
+	if c.world.counted = nil; p.class == classChange && slices.Contains(p.nestedUses, "changes()") {
 		if err := c.forgetChanges(); err != nil {
 			return e, err
 		}
+		c.world.counted = new(countsOf(c.db))
 	}
+	totalWas := c.db.TotalChanges()
 	c.world.writing = p.class != classQuery
 	c.noteWrites(p)
 	switch {
@@ -248,7 +254,8 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 		return e, c.rows.violation
 	}
 	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
-		e.rowsAffected, c.world.changed = c.db.Changes(), true
+		e.rowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
+		c.world.changes, c.world.changed = e.rowsAffected, true
 	}
 	if t := p.target; t != nil && t.hasRowID {
 		e.inserted = c.rows.inserted || t.virtual && e.rowsAffected > 0

@@ -17,6 +17,9 @@ type Tx struct {
 	conn *pooled // nil once closed
 	args []byte
 	ran  []*prepared // to name the tables read
+	last *prepared   // the latest that compiled
+	// replayed has the effect of each statement that [Pool.Resume] ran again.
+	replayed []effect
 }
 
 // maxRan bounds the statements that a Tx remembers for [Tx.Tables].
@@ -86,10 +89,9 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	d := decoder{rest: c.out.buf[len(p.header):]}
 	rows := d.rows(len(p.result))
 	t.noteRows(c.world.statement, p.result, rows)
-	return &Result{
-		Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows,
-		RowsAffected: e.rowsAffected, LastInsertID: e.lastInsertID, HasLastInsertID: e.inserted && e.declaredID,
-	}, nil
+	result := &Result{Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows}
+	e.applyTo(result)
+	return result, nil
 }
 
 func (t *Tx) usable(ctx context.Context) error {
@@ -119,7 +121,7 @@ func (t *Tx) failed(sql string, p *prepared, err error) error {
 }
 
 func (t *Tx) remember(p *prepared) {
-	t.wrote = t.wrote || p.class != classQuery
+	t.last, t.wrote = p, t.wrote || p.class != classQuery
 	if len(t.ran) <= maxRan && !slices.Contains(t.ran, p) {
 		t.ran = append(t.ran, p)
 	}
@@ -160,7 +162,7 @@ func (t *Tx) Describe(sql string) (d Description, err error) {
 // and must come before Close. The name "*" means that they can't be listed, so that any change may matter.
 func (t *Tx) Tables() (names []string) {
 	anything := []string{AnyTable}
-	if t.conn == nil || len(t.ran) > maxRan {
+	if t.conn == nil || len(t.ran) > maxRan || t.UsedPosition() {
 		return anything
 	}
 	err := t.conn.guard(context.Background(), func() error {
@@ -186,7 +188,7 @@ func (t *Tx) Close() {
 	if c == nil {
 		return
 	}
-	t.conn, t.ran = nil, nil
+	t.conn, t.ran, t.last = nil, nil, nil
 	if !c.dead {
 		_ = c.guard(context.Background(), func() error { c.rollback(); return nil }) // a failure marks c dead
 	}

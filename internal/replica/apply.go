@@ -260,7 +260,7 @@ func (r *Replica) publish(s *step) (divergence error) {
 	}
 	r.pages.Advance(next.Mark, s.Changes)
 	r.state.Store(next)
-	if len(s.tables) > 0 {
+	if len(s.tables) > 0 || next.Position != prev.Position {
 		for w := range r.watchers {
 			w.note(s.tables)
 		}

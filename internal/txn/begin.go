@@ -19,12 +19,13 @@ const (
 
 // Begin starts a transaction, which the caller must Close.
 func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
-	t := &Tx{manager: m, options: o}
+	t := &Tx{manager: m, options: o, effects: map[int]*effect{}}
 	var err error
 	switch {
-	case o.Level == Remote:
-		t.options.ReadOnly = true
+	case o.Level == Remote && o.ReadOnly:
 		t.goRemote(o.fresh)
+	case o.Level == Remote:
+		err = t.beginFresh(ctx)
 	case o.Level == Queued:
 		t.reading, err = m.readQueued(ctx)
 	case o.Level == Stale:
@@ -45,7 +46,7 @@ func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
 }
 
 // beginOnOldReplica gives the first attempt of a retried transaction its chance on a replica that is far behind, and
-// reports whether it could. Guards usually still hold. If it reads more, it is dropped when the read index comes.
+// reports whether it could. What it reads may well still hold, and the leader will say.
 func (t *Tx) beginOnOldReplica(ctx context.Context) bool {
 	m := t.manager
 	if !t.options.retried || t.options.fresh != 0 {
@@ -65,18 +66,21 @@ func (t *Tx) beginFresh(ctx context.Context) (err error) {
 		if t.declared() {
 			m.warm()
 		}
-		t.woken = m.feed.Anticipate()
+		if o.Level != Remote {
+			t.woken = m.feed.Anticipate()
+		}
 		if o.fresh, err = m.reader.ReadIndex(ctx); err != nil {
 			return err
 		}
 	}
 	needs := max(o.fresh, m.strand.Own.Acknowledged()) // a retry's index may be older than other transactions of this device
-	if !o.ReadOnly && m.replica.State().Index < needs {
-		m.noteFeedWait()
-	}
-	if m.strand.KeepsNoCopy() || t.declared() && !m.reaches(ctx, needs, t.woken) {
+	// A voter's snapshot is ahead of the replica, and the next stale read would go back. So only a caller may choose one.
+	if o.Level == Remote || m.strand.KeepsNoCopy() {
 		t.goRemote(needs)
 		return nil
+	}
+	if !o.ReadOnly && m.replica.State().Index < needs {
+		m.noteFeedWait()
 	}
 	if t.reading, err = m.reader.freshAt(ctx, began, needs); err == nil {
 		t.reading.Env.Stale = o.Level != Fresh // a level has one label on the local replica

@@ -8,13 +8,14 @@ import (
 	"github.com/strandline/strandline/internal/timing"
 )
 
-// A payment never waits for a catch-up. These are the rules by which it goes to a voter instead.
+// These are the rules by which an optimistic transaction gives up waiting for the replica, and leaves it to the leader
+// to say whether what it read still holds.
 
 const (
 	// More than longGap entries don't fit in a session's first flight of packets. They need several round trips, unless
 	// they are arriving already.
 	longGap = 48
-	// leastPatience keeps a busy moment on a quick network from moving work to the voters.
+	// leastPatience keeps a busy moment on a quick network from sending transactions that are sure to conflict.
 	leastPatience = 100 * time.Millisecond
 	// briefPatience is enough for entries that are about to arrive by a feed.
 	briefPatience = leastPatience / 8
@@ -35,8 +36,7 @@ func (m *Manager) behind() bool {
 }
 
 // reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.
-// If the entries were asked for along with the index, those that have not come with it are at least a round trip away,
-// and a voter can answer a query in that time.
+// If the entries were asked for along with the index, those that have not come with it are at least a round trip away.
 func (m *Manager) reaches(ctx context.Context, index uint64, askedFor bool) bool {
 	holds := func() bool { state := m.replica.State(); return state.Usable() && state.Index >= index }
 	if holds() {

@@ -25,7 +25,7 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 		return nil, err
 	}
 	if t.ran = true; t.speculation == nil {
-		return t.local.Run(ctx, s)
+		return t.runPlainly(ctx, s)
 	}
 	before := t.local.Record
 	result, differs, err := t.speculation.Run(ctx, s)
@@ -33,19 +33,43 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 		return result, err
 	}
 	t.place.leave(nil, nil) // it is on the committed state now, and no longer on the chain's
-	if ctx.Err() != nil {
+	if ctx.Err() != nil && !t.speculation.Ahead() {
 		return result, err
 	}
 	m.gate.Note(true) // it would have conflicted
 	if t.speculation.Ahead() {
-		// Its row ids hold only in this chain, so it can't wait. It will conflict, and its like must not follow others.
+		// Its row ids hold only in this chain, so it can't wait, and no committed state has them. Its like must not follow others.
 		m.openings.note(t.opening, 0, true)
-		return result, err
+		return nil, t.local.End(errFollowed)
 	}
 	if err := t.lineUp(ctx, before, contention.Claim{Alone: true}); err != nil {
 		return nil, err
 	}
 	return t.runLocally(ctx, s)
+}
+
+var errFollowed = failure.New(failure.Conflict, "the statement's answer depends on this device's transactions that have yet to commit: run the transaction again")
+
+// runPlainly runs a statement once. A state with pending writes has no position, so a query that asks for one
+// waits for the head of a later chain.
+func (t *Tx) runPlainly(ctx context.Context, s engine.Statement) (*engine.Result, error) {
+	before := t.local.Record
+	result, err := t.local.Run(ctx, s)
+	if !t.misplaced(t.local, t.reading) || t.Err() != nil {
+		return result, err
+	}
+	if err := t.lineUp(ctx, before, contention.Claim{Alone: true}); err != nil {
+		return nil, err
+	}
+	if t.reading.Base.Provisional {
+		return nil, t.local.End(errFollowed)
+	}
+	return t.runPlainly(ctx, s)
+}
+
+// misplaced reports whether a transaction has been given the position of a snapshot beneath pending writes that it can see.
+func (t *Tx) misplaced(tx *engine.Tx, r *Reading) bool {
+	return t.options.Level == Chained && r.Base.Provisional && tx.UsedPosition()
 }
 
 // prepareFor has the transaction wait, if its next statement would otherwise be likely to conflict. An error has ended it.
@@ -106,6 +130,7 @@ func (t *Tx) moveTo(ctx context.Context, record engine.Record, p *place) error {
 		p.fresh = true
 		t.reading.Release()
 		t.reading, t.place, t.speculation, t.local = &committed, p, s, s.Tx
+		t.refreshEffects(s.Refresh)
 	}
 	return err
 }
@@ -139,9 +164,14 @@ func (t *Tx) resumeOn(ctx context.Context, record engine.Record, r *Reading) err
 	if err != nil {
 		return err
 	}
+	if t.misplaced(resumed, r) {
+		resumed.Close()
+		return errFollowed
+	}
 	if r != t.reading {
 		t.reading.Release()
 	}
 	t.reading, t.local = r, resumed
+	t.refreshEffects(resumed.Refresh)
 	return nil
 }

@@ -46,7 +46,7 @@ func TestCheckoutsThatReadBackTheirIDsShareARound(t *testing.T) {
 		w.within(8*commitTrip, func() {
 			conflicts := w.together(30, func(tx *txn.Tx) {
 				must(w.run(tx, opening))
-				id, _ := tx.LastInsertID(w.Context(), must(w.run(tx, "INSERT INTO orders VALUES (NULL, '')")))
+				id := w.insert(tx, "INSERT INTO orders VALUES (NULL, '')")
 				item := must(w.run(tx, "INSERT INTO items(orders) VALUES (?) RETURNING id", id)).Rows[0][0]
 				must(w.run(tx, "UPDATE orders SET note = ? WHERE id = ?", item, id))
 			})
@@ -87,8 +87,12 @@ func TestATransactionThatCountsAfterItsInsertStillCommits(t *testing.T) {
 		w.contend(txn.Options{}, opening)
 		conflicts := w.together(8, func(tx *txn.Tx) {
 			must(w.run(tx, opening))
-			id, _ := tx.LastInsertID(w.Context(), must(w.run(tx, "INSERT INTO orders VALUES (NULL, '')")))
-			must(w.run(tx, "UPDATE orders SET note = ? WHERE id = ?", must(w.run(tx, "SELECT count(*) FROM orders")).Rows[0][0], id))
+			id := w.insert(tx, "INSERT INTO orders VALUES (NULL, '')")
+			if count, err := w.run(tx, "SELECT count(*) FROM orders"); err != nil {
+				w.wantCode(err, failure.Conflict)
+			} else if must(w.run(tx, "UPDATE orders SET note = ? WHERE id = ?", count.Rows[0][0], id)); count.Rows[0][0] != id {
+				w.Errorf("it was shown row %d among %v", id, count.Rows)
+			}
 		})
 		if w.want("SELECT count(*) FROM orders WHERE id = note", "[[8]]"); conflicts > 8 {
 			w.Errorf("%d conflicts", conflicts)
@@ -166,7 +170,7 @@ func TestATransactionLinesUpOnlyAtTheStatementThatConflicts(t *testing.T) {
 							tx := w.begin(o)
 							must(w.run(tx, opening))
 							time.Sleep(60 * time.Millisecond) // which would lose it a place
-							tx.LastInsertID(w.Context(), must(w.run(tx, "INSERT INTO orders VALUES (NULL, '')")))
+							w.insert(tx, "INSERT INTO orders VALUES (NULL, '')")
 							if _, err := tx.Finish(w.Context(), true); err != nil {
 								w.Error(err)
 							}

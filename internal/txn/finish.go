@@ -14,10 +14,10 @@ import (
 // finish is [Tx.Finish], but for asking after a key that it has not sent.
 func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 	defer t.Close()
-	if t.remote != nil {
+	if t.committing = commit; t.remote != nil {
 		return t.finishRemote(ctx, commit)
 	}
-	if err := t.Err(); errors.Is(err, failure.SnapshotExpired) {
+	if err := t.Err(); failure.BeginAgain(err) {
 		return Receipt{}, err
 	}
 	write := commit && t.local.Wrote()
@@ -27,12 +27,16 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 	if index, err := t.checkAfterWaking(ctx); err != nil {
 		return Receipt{Index: index}, err
 	}
+	t.askEffects()
 	tx, err := t.transaction(t.local.Program(write), write)
 	if err != nil {
 		return Receipt{}, err
 	}
 	m, began := t.manager, time.Now()
 	receipt, err := m.submitter.track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
+	if write && err == nil {
+		err = t.learnEffects(receipt.Results)
+	}
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
 	misread := conflict && !t.local.IsGuard(failure.From(err).Statement)
@@ -63,9 +67,9 @@ func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results [
 		results, err = t.remote.add(last)
 	} else {
 		results, err = t.RunAll(ctx, last)
-		for _, r := range results {
-			t.RowsAffected(ctx, r)
-			t.LastInsertID(ctx, r)
+		for _, r := range results { // they have just been answered, so neither can fail
+			_, _ = t.RowsAffected(ctx, r)
+			_, _, _ = t.LastInsertID(ctx, r)
 		}
 	}
 	if err != nil {
@@ -116,8 +120,8 @@ func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Rec
 	return m.confirm(ctx, r, tx, t.asked)
 }
 
-// checkAfterWaking spares a transaction that will be retried from sending values that are known to be out of date, or
-// probably are. It waits for the read index, as the commit would have, and returns that with a conflict.
+// checkAfterWaking spares a transaction that will be retried from sending values that are known to be out of date.
+// It waits for the read index, as the commit would have, and returns that with a conflict.
 func (t *Tx) checkAfterWaking(ctx context.Context) (readIndex uint64, _ error) {
 	m, q, own := t.manager, t.asked, t.reading.Snapshot.Index
 	if q == nil || !t.options.retried || t.options.fresh != 0 || !t.local.SawValues() {
@@ -132,8 +136,8 @@ func (t *Tx) checkAfterWaking(ctx context.Context) (readIndex uint64, _ error) {
 	case q.err != nil || q.index <= own && !m.behind() || t.reading.Base.Provisional:
 		return 0, nil
 	case t.woken || q.index > own+longGap || m.behind():
-		if !m.reaches(ctx, q.index, t.woken) { // the next attempt then runs on a voter
-			return q.index, failure.New(failure.Conflict, "the transaction read a replica that is far behind: run it again")
+		if !m.reaches(ctx, q.index, t.woken) {
+			return 0, nil // only the leader can tell, and the next attempt would have to wait for the replica
 		}
 	case !m.reader.WaitBriefly(ctx, briefPatience, q.index):
 		return 0, nil
@@ -152,7 +156,7 @@ func (t *Tx) awaitVerdictsState(ctx context.Context, began time.Time, index uint
 			r.Release()
 		}
 	default:
-		t.manager.reaches(ctx, index, false) // if not, it runs on a voter
+		t.manager.reaches(ctx, index, false) // if not, it waits as it begins
 	}
 }
 
@@ -162,12 +166,14 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	if (!commit || t.options.Key != "") && r.deferred > r.Statements() {
 		_ = r.flush(ctx) // the decision rested on their success, and a key that was set since would keep their failure
 	}
-	if err := r.Err(); failure.BeginAgain(err) {
+	// After a write that was taken to succeed and never ran, or an effect that was withheld, no decision can stand.
+	if err := r.Err(); failure.BeginAgain(err) || err != nil && (r.deferred > r.Statements() || t.withheld) {
 		return Receipt{Index: r.needs}, err
 	}
 	if !commit || r.readOnly || !r.Wrote() && !r.Waiting() {
 		return Receipt{Position: r.position, Index: r.needs}, nil
 	}
+	t.askEffects()
 	tx, err := t.transaction(r.Program(true), true)
 	if err != nil {
 		return Receipt{}, err
@@ -175,7 +181,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	t.release()
 	receipt, err := submitter.track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return submitter.submit(ctx, tx, true) })
 	if err == nil {
-		return receipt, r.Committed(receipt.Results)
+		return receipt, t.learnEffects(receipt.Results)
 	}
 	if failed := failure.From(err).Statement; failed > r.Statements() && failed <= r.deferred {
 		err = r.misjudge(err)

@@ -145,6 +145,12 @@ func (w *world) run(tx *txn.Tx, sql string, args ...any) (*engine.Result, error)
 	return tx.Run(w.Context(), engine.Statement{SQL: sql, Args: args})
 }
 
+// insert runs a statement and takes its row id.
+func (w *world) insert(tx *txn.Tx, sql string) int64 {
+	id, _, err := tx.LastInsertID(w.Context(), must(w.run(tx, sql)))
+	return must(id, err)
+}
+
 func (w *world) sees(tx *txn.Tx, query, rows string) {
 	w.Helper()
 	if r, err := w.run(tx, query); err != nil || fmt.Sprint(r.Rows) != rows {

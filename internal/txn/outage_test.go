@@ -42,7 +42,7 @@ func TestOneSearchForAMajorityIsAllThatACallWaitsFor(t *testing.T) {
 	}
 	t.Run("on a voter", func(t *testing.T) {
 		farBehind(t, func(w *world) {
-			tx := w.begin(declared)
+			tx := w.begin(onAVoter)
 			w.sees(tx, balance, "[[70]]")
 			w.cutOffPhone()
 			w.within(refusalLimit, func() { w.wantCode(errOf(w.run(tx, balance)), failure.NoQuorum) })

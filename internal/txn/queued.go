@@ -45,6 +45,11 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, w := range writes {
+		if at := w.GetTransaction().GetExpiresMs(); at != 0 && w.GetVerdict() == nil && (r.expiresMs == 0 || at < r.expiresMs) {
+			r.expiresMs = at
+		}
+	}
 	o, err := m.forecastOn(ctx, r, writes)
 	if err != nil {
 		r.Release()
@@ -54,6 +59,16 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 		r.Base.Epoch, r.Base.Pages = o.name, pages.Overlay{Base: r.Base.Pages, Changes: o.changes}
 	}
 	return r, nil
+}
+
+// Outdated returns nil unless time alone can change what the transaction was shown. Otherwise it returns a test of
+// whether time may have done so by now, which outlasts the transaction. That must be Stale or Queued.
+func (t *Tx) Outdated() func() bool {
+	clock, expiresMs, device := t.local.UsedClock(), t.reading.expiresMs, t.manager.strand.Device
+	if !clock && expiresMs == 0 {
+		return nil
+	}
+	return func() bool { return clock || device.Now().UnixMilli() > expiresMs }
 }
 
 func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.QueuedWrite) (_ *forecast, err error) {

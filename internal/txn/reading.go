@@ -14,6 +14,8 @@ type Reading struct {
 	LacksOwnWrites bool
 	// Queued counts the queued writes that Base includes and Snapshot lacks.
 	Queued int
+	// expiresMs, unless it is 0, is when the first of the queued writes that wait will no longer count.
+	expiresMs int64
 }
 
 // Release lets go of the snapshot.

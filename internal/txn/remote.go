@@ -17,6 +17,8 @@ type remote struct {
 	*engine.Proxy
 	manager  *Manager
 	readOnly bool
+	// chosen says that the caller asked for a voter. Otherwise the device keeps no copy.
+	chosen bool
 	// needs is the least log index that a session may show, or 0 if the voter is to get a read index.
 	needs    uint64
 	position uint64
@@ -30,12 +32,14 @@ type remote struct {
 	deferred int
 	// misjudged says that such a write has failed.
 	misjudged bool
+	// moved counts the statements that were answered on an earlier snapshot than the session's.
+	moved int
 }
 
 func (t *Tx) goRemote(readIndex uint64) {
 	var env engine.Env
 	t.manager.reader.freshen(&env)
-	t.remote = &remote{Proxy: engine.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, needs: readIndex}
+	t.remote = &remote{Proxy: engine.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Level == Remote, needs: readIndex}
 }
 
 func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefer bool) (results []*engine.Result, err error) {
@@ -95,6 +99,18 @@ func (r *remote) misjudge(err error) error {
 	return failure.New(failure.Conflict, "a write that was taken to succeed has failed (%v): run the transaction again", err)
 }
 
+// replay checks the whole record, with all that has been taken, on a new session. An error has ended the transaction.
+func (r *remote) replay(ctx context.Context) error {
+	if err := r.flush(ctx); err != nil {
+		return err
+	}
+	r.hangUp()
+	if _, err := r.ask(ctx, ""); err != nil {
+		return r.End(err)
+	}
+	return nil
+}
+
 func (r *remote) describe(ctx context.Context, sql string) (engine.Description, error) {
 	if err := r.flush(ctx); err != nil {
 		return engine.Description{}, err
@@ -123,11 +139,22 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 	}
 	step := &wire.Step{Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe)}
 	reply, voter, session, err := r.manager.client.openSession(ctx, step)
-	if err == nil {
-		r.voter, r.session, r.position, r.needs = voter, session, reply.GetPosition(), max(r.needs, reply.GetIndex())
+	if err != nil {
+		return nil, explainLoss(err, r.writes)
 	}
-	return reply, explainLoss(err, r.writes)
+	r.voter, r.session = voter, session
+	if !r.chosen && !r.manager.strand.KeepsNoCopy() { // the copy may turn out older than this snapshot
+		r.hangUp()
+		return nil, errCopyBegun
+	}
+	if reply.GetPosition() != r.position {
+		r.moved = r.Statements()
+	}
+	r.position, r.needs = reply.GetPosition(), max(r.needs, reply.GetIndex())
+	return reply, nil
 }
+
+var errCopyBegun = failure.New(failure.SnapshotExpired, "this device has begun to keep a copy of the strand, on which its transactions now run: begin again")
 
 // hangUp frees the session. If the message is lost, the session expires.
 func (r *remote) hangUp() {

@@ -15,6 +15,7 @@ import (
 
 var (
 	declared   = txn.Options{Declared: true}
+	onAVoter   = txn.Options{Level: txn.Remote, Declared: true}
 	optimistic = txn.Options{Level: txn.Chained}
 )
 
@@ -43,7 +44,7 @@ func (w *world) within(limit time.Duration, fn func()) {
 // findTrip is what a device that has just woken spends on finding the voters, which also gives a read index.
 const findTrip = trip
 
-func TestAPaymentNeverWaitsForACatchUp(t *testing.T) {
+func TestARemotePaymentNeverWaitsForACatchUp(t *testing.T) {
 	pay := func(w *world, o txn.Options) {
 		var saw any
 		_, err := w.update(o, func(tx *txn.Tx) error {
@@ -55,10 +56,9 @@ func TestAPaymentNeverWaitsForACatchUp(t *testing.T) {
 		}
 	}
 	for name, way := range map[string]func(*world){
-		"optimistic": func(w *world) { pay(w, optimistic) },
-		"fresh":      func(w *world) { pay(w, declared) },
+		"retried": func(w *world) { pay(w, onAVoter) },
 		"stepwise": func(w *world) {
-			tx := w.begin(declared)
+			tx := w.begin(onAVoter)
 			w.sees(tx, balance, "[[70]]")
 			if stamp := tx.Stamp(); !stamp.Remote || stamp.Stale || stamp.Position == 0 {
 				w.Errorf("it was stamped %+v", stamp)
@@ -85,7 +85,7 @@ func TestAPaymentNeverWaitsForACatchUp(t *testing.T) {
 
 func TestAGuardedUpdateNeedsNoVoterWhileItsGuardHolds(t *testing.T) {
 	farBehind(t, func(w *world) {
-		w.sees(w.begin(declared), balance, "[[70]]") // which shows the phone that it is behind
+		w.sees(w.begin(onAVoter), balance, "[[70]]") // which finds the leader
 		guarded := func(least int) (int, error) {
 			return w.update(optimistic, func(tx *txn.Tx) error {
 				if must(w.run(tx, "SELECT balance >= ? FROM account WHERE id = 1", least)).Rows[0][0] == int64(0) {
@@ -95,17 +95,18 @@ func TestAGuardedUpdateNeedsNoVoterWhileItsGuardHolds(t *testing.T) {
 			})
 		}
 		w.within(commitTrip+trip/2, func() { must(guarded(10)) })
-		w.wantCode(errOf(guarded(90)), failure.Rejected) // though its replica says 100
+		time.AfterFunc(time.Second, func() { w.starved.Store(false) })
+		w.wantCode(errOf(guarded(90)), failure.Rejected) // though its replica said 100
 		w.want(balance, "[[60]]")
 	})
 }
 
 func TestARemoteTransactionKeepsItsSnapshotAndIsValidated(t *testing.T) {
 	farBehind(t, func(w *world) {
-		raw, counted, numbered, guarded := w.begin(declared), w.begin(declared), w.begin(declared), w.begin(declared)
+		raw, counted, numbered, guarded := w.begin(onAVoter), w.begin(onAVoter), w.begin(onAVoter), w.begin(onAVoter)
 		w.sees(raw, balance, "[[70]]")
-		counted.RowsAffected(w.Context(), must(w.run(counted, "DELETE FROM noise")))
-		numbered.LastInsertID(w.Context(), must(w.run(numbered, "INSERT INTO orders VALUES (NULL, 'mine')")))
+		must(counted.RowsAffected(w.Context(), must(w.run(counted, "DELETE FROM noise"))))
+		w.insert(numbered, "INSERT INTO orders VALUES (NULL, 'mine')")
 		w.sees(guarded, "SELECT balance >= 10 FROM account WHERE id = 1", "[[1]]")
 		w.wantCode(errOf(w.run(guarded, "UPDATE account SET balance = -1")), failure.Rejected)
 		id := must(w.run(guarded, "INSERT INTO noise VALUES (uuid7()) RETURNING n")).Rows[0][0].(string)
@@ -125,7 +126,7 @@ func TestARemoteTransactionOutlivesItsSession(t *testing.T) {
 		"expired": func(*world) { time.Sleep(time.Minute) },
 		"evicted": func(w *world) {
 			for range 20 {
-				w.sees(w.begin(declared), "SELECT 2", "[[2]]")
+				w.sees(w.begin(onAVoter), "SELECT 2", "[[2]]")
 			}
 		},
 		"leader gone": func(w *world) {
@@ -136,7 +137,7 @@ func TestARemoteTransactionOutlivesItsSession(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			farBehind(t, func(w *world) {
-				sound, outdated, reader := w.begin(declared), w.begin(declared), w.begin(declared)
+				sound, outdated, reader := w.begin(onAVoter), w.begin(onAVoter), w.begin(onAVoter)
 				w.sees(reader, "SELECT count(*) FROM orders", "[[0]]")
 				must(w.run(sound, debit))
 				w.sees(outdated, "SELECT count(*) FROM orders", "[[0]]")
@@ -159,12 +160,12 @@ func TestADeferredWriteThatFailsIsReportedByTheNextAttempt(t *testing.T) {
 	for name, after := range map[string]func(*world, *txn.Tx, *engine.Result) error{
 		"then a commit":  func(*world, *txn.Tx, *engine.Result) error { return nil },
 		"then a query":   func(w *world, tx *txn.Tx, _ *engine.Result) error { return errOf(w.run(tx, balance)) },
-		"then its count": func(w *world, tx *txn.Tx, r *engine.Result) error { tx.RowsAffected(w.Context(), r); return nil },
+		"then its count": func(w *world, tx *txn.Tx, r *engine.Result) error { _, _ = tx.RowsAffected(w.Context(), r); return nil },
 		"then a refusal": func(*world, *txn.Tx, *engine.Result) error { return errors.New("it rests on that success") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			farBehind(t, func(w *world) {
-				attempts, err := w.update(declared, func(tx *txn.Tx) error {
+				attempts, err := w.update(onAVoter, func(tx *txn.Tx) error {
 					r, err := w.run(tx, overdraw)
 					if errors.Is(err, failure.Rejected) {
 						return errOf(w.run(tx, "INSERT INTO orders VALUES (NULL, 'declined')"))
@@ -183,7 +184,7 @@ func TestADeferredWriteThatFailsIsReportedByTheNextAttempt(t *testing.T) {
 func TestRemoteStatementsStopAtTheFirstFailure(t *testing.T) {
 	farBehind(t, func(w *world) {
 		const overdraw = "UPDATE account SET balance = -1"
-		tx := w.begin(declared)
+		tx := w.begin(onAVoter)
 		results, err := tx.RunAll(w.Context(), statements(debit, balance, overdraw, debit))
 		if w.wantCode(err, failure.Rejected); len(results) != 2 || results[1].Rows[0][0] != int64(60) {
 			w.Errorf("the results were %v", results)
@@ -202,7 +203,7 @@ func TestRemoteStatementsStopAtTheFirstFailure(t *testing.T) {
 
 func TestARemovedDevicesSessionEnds(t *testing.T) {
 	farBehind(t, func(w *world) {
-		tx := w.begin(declared)
+		tx := w.begin(onAVoter)
 		w.sees(tx, balance, "[[70]]")
 		must(w.voters[0].Submit(w.Context(), strand.Request{Op: roster.Remove(w.phone.Member())}))
 		w.wantCode(errOf(w.run(tx, balance)), failure.Removed)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/local"
@@ -149,7 +150,7 @@ func idIn(m *wire.Submit, i int) outbox.ID {
 // conclude turns what became of a transaction into what its caller is told.
 func (s *Submitter) conclude(m *wire.Submit, i int, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
 	id, verdict := idIn(m, i), answer.Verdict
-	if answer.InDoubt || verdict.GetResultsLost() {
+	if answer.InDoubt || verdict.GetResultsLost() && !engine.ShowedAll(m.GetTransactions()[i].GetProgram()) {
 		return Receipt{}, s.doubt(id, m.GetTransactions()[i], undelivered, settle)
 	}
 	s.settled(id, answer)

@@ -17,6 +17,13 @@ type Tx struct {
 	// sentKey says that it has been sent as a write, with its key if it has one.
 	sentKey bool
 
+	// effects has, by statement, the writes whose row count or row id the application has yet to take.
+	effects map[int]*effect
+	// withheld says that it was refused one.
+	withheld bool
+	// committing says that it ends by sending its writes.
+	committing bool
+
 	// It runs either on a local snapshot,
 	reading *Reading
 	local   *engine.Tx
@@ -67,9 +74,6 @@ func (t *Tx) Tables() []string { return t.local.Tables() }
 
 // Run runs a statement. Its row count and row id must be taken with [Tx.RowsAffected] and [Tx.LastInsertID].
 func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error) {
-	if t.remote == nil {
-		return t.runLocally(ctx, s)
-	}
 	results, err := t.RunAll(ctx, []engine.Statement{s})
 	if err != nil {
 		return nil, err
@@ -79,12 +83,13 @@ func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error
 
 // RunAll runs statements until one fails, and returns the results before that. On a voter they share a round trip.
 func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results []*engine.Result, _ error) {
+	defer func() { t.track(statements, results) }()
 	if t.remote != nil {
 		t.ran = true
 		return t.remote.run(ctx, statements, t.mayDefer())
 	}
 	for _, s := range statements {
-		result, err := t.Run(ctx, s)
+		result, err := t.runLocally(ctx, s)
 		if err != nil {
 			return results, err
 		}
@@ -98,37 +103,6 @@ func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results
 func (t *Tx) mayDefer() bool {
 	o := t.options
 	return o.retried && !o.careful && !o.ReadOnly && o.Key == ""
-}
-
-// RowsAffected returns a result's row count. While the transaction is open, its commit then depends on that.
-func (t *Tx) RowsAffected(ctx context.Context, r *engine.Result) int64 {
-	if t.records(ctx, r) {
-		t.record().TookRowsAffected(r)
-	}
-	return r.RowsAffected
-}
-
-// LastInsertID is RowsAffected for the row id, if there is one.
-func (t *Tx) LastInsertID(ctx context.Context, r *engine.Result) (id int64, ok bool) {
-	records := t.records(ctx, r)
-	if !r.HasLastInsertID {
-		return 0, false
-	}
-	if records {
-		t.record().TookLastInsertID(r)
-	}
-	return r.LastInsertID, true
-}
-
-// records completes a deferred write's result, and reports whether what is taken from a result must be validated.
-func (t *Tx) records(ctx context.Context, r *engine.Result) bool {
-	if t.closed {
-		return false
-	}
-	if t.remote != nil && r.Statement > t.remote.Statements() {
-		return t.remote.flush(ctx) == nil // an error has ended the transaction
-	}
-	return true
 }
 
 // Describe prepares a statement against the transaction's schema.
@@ -171,6 +145,7 @@ func (t *Tx) release() {
 		return
 	}
 	t.closed = true
+	t.withholdEffects()
 	t.leaveSnapshot()
 	if t.reading != nil {
 		t.reading.Release()

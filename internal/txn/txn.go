@@ -1,7 +1,7 @@
 // Package txn runs a device's interactive transactions in one strand. It decides on which state each starts, where its
 // statements run, and how it ends.
 //
-// A transaction runs on the local replica or, if that is far behind, on a voter. Either way the device keeps the
+// A transaction runs on the local replica or, if its caller asks or there is none, on a voter. Either way the device keeps the
 // record of what the application saw, and the leader validates that record. So nothing here can break
 // serializability. What this package must uphold is that a transaction is shown only what its [Level] allows.
 package txn
@@ -28,7 +28,7 @@ type Level int
 const (
 	// Fresh shows only committed data, and every commit acknowledged before the transaction began.
 	Fresh Level = iota
-	// Remote is Fresh on a voter. It is read-only.
+	// Remote is Fresh on a voter.
 	Remote
 	// Stale shows the local replica, after a moment's wait for this device's own commits.
 	Stale
@@ -45,7 +45,7 @@ const (
 type Options struct {
 	Level    Level
 	ReadOnly bool
-	// Declared says that a Fresh transaction means to write, so that it runs on a voter rather than wait for a catch-up.
+	// Declared says that a Fresh transaction means to write, so that the leader is readied for that as it begins.
 	Declared bool
 	// First is the first query of an optimistic transaction, if that is known.
 	First engine.Statement

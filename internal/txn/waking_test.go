@@ -72,17 +72,13 @@ func TestAWokenPhoneAppliesNothingThatNoMajorityVouchesFor(t *testing.T) {
 	})
 }
 
-func TestAWokenPhoneDoesNotWaitForEntriesThatAreSlowToCome(t *testing.T) {
-	for name, o := range map[string]txn.Options{"fresh": declared, "optimistic": optimistic} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(w *world) {
-				w.wakeAfterACredit(func() { w.starved.Store(true) })
-				w.within(findTrip+trip+commitTrip+trip/2, func() {
-					if saw := w.payFromBalance(o); saw != int64(170) {
-						w.Errorf("it paid from %v", saw)
-					}
-				})
-			})
+func TestAWokenPhoneNeedNotWaitForEntriesThatAreSlowToCome(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.wakeAfterACredit(func() { w.starved.Store(true) })
+		w.within(findTrip+trip+commitTrip+trip/2, func() {
+			if saw := w.payFromBalance(onAVoter); saw != int64(170) {
+				w.Errorf("it paid from %v", saw)
+			}
 		})
-	}
+	})
 }

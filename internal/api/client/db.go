@@ -77,6 +77,9 @@ func (db *DB) Begin() *Tx { return &Tx{db: db, begin: "BEGIN"} }
 // BeginImmediate returns a transaction that is declared to write. It reads fresh, committed data, unless the DB is Optimistic.
 func (db *DB) BeginImmediate() *Tx { return &Tx{db: db, begin: "BEGIN IMMEDIATE"} }
 
+// BeginReadOnly is Begin for a transaction that refuses writes.
+func (db *DB) BeginReadOnly() *Tx { return &Tx{db: db, begin: "BEGIN TRANSACTION READONLY"} }
+
 // Tx is an interactive transaction. Each call is one request. End it with Commit or Rollback.
 type Tx struct {
 	db    *DB

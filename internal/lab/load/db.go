@@ -65,6 +65,15 @@ func (e Embedded) Query(ctx context.Context, query Statement) ([][]any, error) {
 	return result.Rows, nil
 }
 
+// Remote is Embedded, but its interactive transactions run on a storage device.
+type Remote struct{ Embedded }
+
+// Update implements DB.
+func (r Remote) Update(ctx context.Context, fn func(Tx) error) error {
+	_, err := r.Strand.Update(ctx, func(tx *strandline.Tx) error { return fn(embeddedTx{tx}) }, strandline.Remote())
+	return err
+}
+
 type embeddedTx struct{ *strandline.Tx }
 
 func (t embeddedTx) Read(query Statement) (n int64, err error) {

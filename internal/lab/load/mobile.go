@@ -7,7 +7,11 @@ import (
 )
 
 // Mobile reaches a strand through the bindings for phones. Those take no context, so calls end with the node's timeout.
-type Mobile struct{ Strand *mobile.Strand }
+type Mobile struct {
+	Strand *mobile.Strand
+	// Remote runs its interactive transactions on a storage device.
+	Remote bool
+}
 
 // Batch implements DB.
 func (m Mobile) Batch(_ context.Context, statements []Statement) error {
@@ -21,7 +25,11 @@ func (m Mobile) Batch(_ context.Context, statements []Statement) error {
 
 // Update implements DB.
 func (m Mobile) Update(_ context.Context, fn func(Tx) error) error {
-	_, err := m.Strand.Update(mobileBody(fn))
+	update := m.Strand.Update
+	if m.Remote {
+		update = m.Strand.UpdateRemotely
+	}
+	_, err := update(mobileBody(fn))
 	return err
 }
 
