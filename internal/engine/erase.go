@@ -52,9 +52,10 @@ func clearUnused(n uint32, page *pages.Page) {
 // An R*Tree keeps each node in a blob of a fixed size, and leaves a deleted cell's bytes behind the last one in use.
 const nodesSuffix = "_node"
 
-// noteNode remembers a row that a statement writes, if it may be such a node.
+// noteNode remembers a row that a statement writes, if it may be such a node. A dump or restore writes nodes by
+// name, perhaps before the rest of their tree is there, and those stay as they are.
 func (w *rowWatch) noteNode(table string, id int64) {
-	if !strings.HasSuffix(table, nodesSuffix) {
+	if !strings.HasSuffix(table, nodesSuffix) || caps.Fold(table) == w.table {
 		return
 	}
 	if w.nodes == nil {
@@ -100,7 +101,7 @@ func (c *conn) cellSize(table string) (int, error) {
 	}
 	tree, describingTree := c.describeTable(caps.Fold(table))
 	rows, describingRows := c.describeTable(caps.Fold(table) + "_rowid")
-	if err := errors.Join(describingTree, describingRows); err != nil {
+	if err := errors.Join(describingTree, describingRows); err != nil || len(tree.columns) < 3 || len(rows.columns) < 2 {
 		return 0, err
 	}
 	auxiliary := len(rows.columns) - 2
