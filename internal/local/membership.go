@@ -29,8 +29,11 @@ func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error 
 
 // PutMembership is SaveMembership as part of a batch.
 func PutMembership(batch *store.Batch, id ids.Strand, m *wire.Membership) {
-	batch.Set(append([]byte{MembershipPrefix}, id[:]...), wire.Marshal(m))
+	batch.Set(MembershipKey(id), wire.Marshal(m))
 }
+
+// MembershipKey is where a strand's membership is stored.
+func MembershipKey(id ids.Strand) []byte { return append([]byte{MembershipPrefix}, id[:]...) }
 
 // record is the membership as it is on disk.
 type record struct {

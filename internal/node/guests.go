@@ -60,9 +60,10 @@ func (n *Node) loadGuests() error {
 }
 
 // Creator returns who brought a guest, or the zero device if that was not recorded.
-func (n *Node) Creator(s *strand.Strand) ids.Device {
-	id := s.ID()
-	value, _ := n.device.Disk.Get(hostKey(creatorPrefix, id[:])) // unreadable counts as not recorded
+func (n *Node) Creator(s *strand.Strand) ids.Device { return n.recordedCreator(s.ID()) }
+
+func (n *Node) recordedCreator(id ids.Strand) ids.Device {
+	value, _ := n.device.Disk.Get(hostKey(creatorPrefix, id[:])) // unreadable counts as not recorded, which deletes nothing
 	creator, _ := ids.DeviceFrom(value)
 	return creator
 }
@@ -108,14 +109,18 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 	if !n.IsGuest(s) {
 		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
 	}
+	if err := s.Preserve(nil); err != nil {
+		return false, err
+	}
+	if err := (erasure{}).check(s); err != nil { // before the bar and the farewell, which would stand
+		return false, err
+	}
 	id := s.ID()
 	if err := n.Bar(id[:], true); err != nil {
 		return false, err
 	}
 	told = s.Removed() || farewell(ctx, s)
-	n.changing.Lock()
-	defer n.changing.Unlock()
-	return told, n.erase(s)
+	return told, n.Forget(s)
 }
 
 // farewell has the host leave, if the strand has a majority and other storage.

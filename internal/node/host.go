@@ -112,19 +112,11 @@ func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire
 	if err := n.checkBars(l.Strand, creator); err != nil {
 		return err
 	}
-	isNew := n.slotOf(l.Strand) == nil
 	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
 		return err
 	}
-	if isNew {
-		err = n.record(hostKey(creatorPrefix, l.Strand[:]), creator[:])
-	}
-	if err == nil {
-		_, err = n.Join(ctx, l, "")
-	}
-	if err != nil && n.slotOf(l.Strand) == nil {
+	if _, err = n.join(ctx, joining{link: l, creator: creator}); err != nil && n.slotOf(l.Strand) == nil {
 		n.device.Quota.Release(l.Strand)
-		return errors.Join(err, n.record(hostKey(creatorPrefix, l.Strand[:]), nil))
 	}
 	return err
 }
@@ -136,9 +128,9 @@ func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
 		return nil
 	}
 	for _, s := range n.Strands() {
-		if r, err := s.Roster(); err == nil && s.Removed() && r.Devices[n.device.Self].Host {
+		if r, err := s.Roster(); err == nil && s.ID() != id && s.Removed() && r.Devices[n.device.Self].Host {
 			if err := n.Forget(s); err != nil {
-				return err
+				n.device.Logger.Warn("a strand that has dismissed this host could not be deleted", "strand", s.Name(), "error", err)
 			}
 		}
 	}

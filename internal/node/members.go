@@ -9,8 +9,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
@@ -18,10 +16,10 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/join"
-	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -52,30 +50,42 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 		return nil, taken
 	}
 	founding := roster.Founding{Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, Relays: n.config.Relays}
-	id, m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}))
-	if err != nil {
-		return nil, err
-	}
+	var id ids.Strand
+	m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}), func(founded ids.Strand) error {
+		id = founded
+		return n.record(erasingKey(id), []byte{1}) // until the membership is saved
+	})
 	n.changing.Lock()
 	defer n.changing.Unlock()
-	if n.freeName(name) != name {
-		return nil, errors.Join(taken, n.device.Disk.DropPages(id))
+	if err == nil && n.freeName(name) != name {
+		err = taken
 	}
-	return n.add(id, m)
+	if err != nil {
+		return nil, errors.Join(err, n.finishErasure(id))
+	}
+	batch := n.device.Disk.NewBatch()
+	batch.Delete(erasingKey(id))
+	return n.add(batch, id, m, ids.Device{})
 }
 
-// add saves and opens a strand. The caller holds n.changing.
-func (n *Node) add(id ids.Strand, m *wire.Membership) (*strand.Strand, error) {
+// add saves a strand with the rest of a batch, and opens it. The caller holds n.changing.
+func (n *Node) add(batch *store.Batch, id ids.Strand, m *wire.Membership, creator ids.Device) (*strand.Strand, error) {
 	if n.ctx.Err() != nil {
 		return nil, strand.ErrClosed
 	}
-	if err := local.SaveMembership(n.device.Disk, id, m); err != nil {
+	putRecords(batch, id, m, creator)
+	if err := batch.Commit(true); err != nil {
 		return nil, err
 	}
+	return n.open(n.hold(id, m))
+}
+
+// hold gives a strand whose membership has been saved a new slot.
+func (n *Node) hold(id ids.Strand, m *wire.Membership) *slot {
 	n.device.Network.SetCircle(id, discovery.CircleOf(m, n.device.Self))
 	s := newSlot(id, m)
 	n.insert(s)
-	return n.open(s)
+	return s
 }
 
 // freeName returns a valid name that is as close as it can be to one that came from another device.
@@ -96,65 +106,113 @@ func (n *Node) freeName(wanted string) string {
 // A device that is one already only takes the link's relays as hints, and leaves it unused.
 // After unknown_outcome the node keeps trying by itself, also across a restart.
 func (n *Node) Join(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
-	return n.join(ctx, l, memberName, false)
+	return n.join(ctx, joining{link: l, memberName: memberName})
 }
 
 // JoinWithoutCopy is Join for a device that is to keep no replica. It leaves a strand that is already held as it is.
 func (n *Node) JoinWithoutCopy(ctx context.Context, l invite.Link, memberName string) (*strand.Strand, error) {
-	return n.join(ctx, l, memberName, true)
+	return n.join(ctx, joining{link: l, memberName: memberName, noCopy: true})
 }
 
-func (n *Node) join(ctx context.Context, l invite.Link, memberName string, noCopy bool) (*strand.Strand, error) {
-	memberName = strings.TrimSpace(memberName)
-	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if isMember, err := held.Admission().Revisit(ctx, l, memberName); err != nil {
+// joining is a request to join.
+type joining struct {
+	link       invite.Link
+	memberName string
+	noCopy     bool
+	// creator is the device that has asked for this node as a host, if any.
+	creator ids.Device
+}
+
+func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
+	j.memberName = strings.TrimSpace(j.memberName)
+	m, err := join.Invited(j.link, "", j.memberName)
+	if err != nil {
+		return nil, err
+	}
+	m.NoCopy = j.noCopy
+	readmitted := false
+	if held, err := n.Strand(j.link.Strand.String()); err == nil {
+		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName); err != nil {
 			return nil, err
 		} else if isMember {
 			return held, nil
 		}
+		if readmitted = held.Admission().Joined(); readmitted {
+			if err := held.Preserve(m.GetCouncil()); err != nil {
+				return nil, err
+			}
+		}
 	}
-	s, isNew, err := n.invited(l, memberName, noCopy)
+	s, undo, err := n.invited(j, m)
 	if err != nil {
 		return nil, err
 	}
-	err = s.Admission().Redeem(ctx, l, memberName)
-	if err == nil {
+	switch err = s.Admission().Redeem(ctx, j.link, j.memberName); {
+	case err == nil:
 		return s, nil
-	}
-	if isNew && !s.Admission().Joined() && !errors.Is(err, failure.UnknownOutcome) {
-		n.changing.Lock()
-		defer n.changing.Unlock()
-		if dropErr := n.drop(s); dropErr != nil {
-			n.device.Logger.Warn("a strand that was not joined could not be dropped", "error", dropErr)
-		}
+	case readmitted && !errors.Is(err, failure.Removed):
+		return nil, failure.New(failure.UnknownOutcome, "this device has been admitted again, and will finish joining by itself: %v", err)
+	case undo != nil && !s.Admission().Joined() && !errors.Is(err, failure.UnknownOutcome):
+		undo()
 	}
 	return nil, err
 }
 
-func (n *Node) invited(l invite.Link, memberName string, noCopy bool) (s *strand.Strand, isNew bool, err error) {
+// invited returns the strand in which to redeem a link. If it has begun that afresh, undo gives the attempt up.
+func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo func(), err error) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
-	var former string
-	if slot := n.slotOf(l.Strand); slot != nil {
-		if s, err = n.open(slot); err != nil || !s.Removed() {
-			return s, false, err
+	id := j.link.Strand
+	n.mu.RLock()
+	slot, hadLeft := n.slots[id], n.left[id]
+	n.mu.RUnlock()
+	undo = func() { n.giveUp(s, hadLeft) }
+	if slot == nil {
+		// An outbox can outlast its membership on a damaged disk.
+		if err := outbox.Disown(n.device.Disk, id, "", n.device.Logger); err != nil {
+			return nil, nil, err
 		}
-		former = s.Member()
-		// The outbox stays, since the application may not have seen its last rejections.
-		if err := n.drop(s); err != nil {
-			return nil, false, err
+		m.Name = n.freeName(j.link.Name)
+		s, err = n.add(n.device.Disk.NewBatch(), id, m, j.creator)
+		return s, undo, err
+	}
+	if s, err = n.open(slot); err != nil || !s.Removed() {
+		return s, nil, err
+	}
+	// The name and the outbox stay, since the application goes by the one, and may not have seen the other's last rejections.
+	err = n.erase(s, erasure{keepsOutbox: true, creator: j.creator, next: func(last *wire.Membership) *wire.Membership {
+		m.Name, m.AbandonedCopy = last.GetName(), last.GetAbandonedCopy()
+		return m
+	}})
+	if err == nil {
+		s, err = n.open(n.slotOf(id))
+	}
+	return s, undo, err
+}
+
+var errWorthKeeping = errors.New("the strand has been joined, or has something to show")
+
+// giveUp leaves no trace of a join that has failed, unless it has an outbox or a saved copy to show.
+// It then stays, as a strand that the device was removed from.
+func (n *Node) giveUp(s *strand.Strand, hadLeft bool) {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	e := erasure{next: forgotten, refusal: func() error {
+		writes, err := s.Outbox().List()
+		if len(writes) > 0 || s.Admission().Joined() || s.Membership().GetAbandonedCopy() != "" {
+			return errWorthKeeping
+		}
+		return err
+	}}
+	if !hadLeft { // it may be a member that has lost its disk, and must still take its ticket
+		e.next = func(*wire.Membership) *wire.Membership { return nil }
+	}
+	if err := n.erase(s, e); err != nil {
+		n.device.Logger.Debug("a strand that was not joined stays", "cause", err)
+		if kept, err := n.Strand(s.ID().String()); err == nil && !kept.Admission().Joined() {
+			kept.NoteRemoval()
 		}
 	}
-	if err := outbox.Disown(n.device.Disk, l.Strand, former, n.device.Logger); err != nil {
-		return nil, false, err
-	}
-	m, err := join.Invited(l, n.freeName(l.Name), memberName)
-	if err != nil {
-		return nil, false, err
-	}
-	m.NoCopy = noCopy
-	s, err = n.add(l.Strand, m)
-	return s, true, err
 }
 
 // Reopen closes a strand and opens it again, from its membership as that now stands.
@@ -165,51 +223,11 @@ func (n *Node) Reopen(s *strand.Strand) error {
 	if slot == nil {
 		return strand.ErrClosed
 	}
-	slot.opening.Lock()
-	if slot.strand.CompareAndSwap(s, nil) {
-		_ = s.Close() // its last checkpoint no longer matters
-		n.mu.Lock()
-		slot.membership = proto.CloneOf(s.Membership())
-		n.mu.Unlock()
+	if slot.strand.Load() == s {
+		_ = n.closeSlot(slot, func() error { return nil })
 	}
-	slot.opening.Unlock()
 	_, err := n.open(slot)
 	return err
-}
-
-// Forget deletes a strand from this device. It refuses while queued writes have no outcome.
-func (n *Node) Forget(s *strand.Strand) error {
-	n.changing.Lock()
-	defer n.changing.Unlock()
-	if waiting := s.Outbox().Waiting(); waiting > 0 {
-		return failure.New(failure.Invalid, "%d queued writes of %q have no outcome yet; try again once the outbox has settled", waiting, s.Name())
-	}
-	return n.erase(s)
-}
-
-// erase deletes all that the node holds of a strand. The caller holds n.changing.
-func (n *Node) erase(s *strand.Strand) error {
-	if err := n.drop(s); err != nil {
-		return err
-	}
-	id := s.ID()
-	return errors.Join(outbox.Erase(n.device.Disk, id), n.record(hostKey(creatorPrefix, id[:]), nil))
-}
-
-func (n *Node) drop(s *strand.Strand) error {
-	n.mu.Lock()
-	held := n.slots[s.ID()] != nil && n.ctx.Err() == nil
-	if held {
-		delete(n.slots, s.ID())
-		delete(n.names, s.Name())
-		n.left[s.ID()] = true
-	}
-	n.mu.Unlock()
-	if !held {
-		return nil
-	}
-	defer n.device.Quota.Release(s.ID())
-	return errors.Join(s.Erase(), local.SaveMembership(n.device.Disk, s.ID(), &wire.Membership{Forgotten: true}))
 }
 
 // restore takes back a strand that this device joined before it lost its disk. Its own signature proves that it did.
@@ -242,5 +260,5 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
 	m.Name = n.freeName(m.GetName())
-	return n.add(id, m)
+	return n.add(n.device.Disk.NewBatch(), id, m, n.recordedCreator(id))
 }

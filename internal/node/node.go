@@ -149,6 +149,10 @@ func (n *Node) start() (err error) {
 	if err := n.loadGuests(); err != nil {
 		return err
 	}
+	unfinished, err := n.unfinishedErasures()
+	if err != nil {
+		return err
+	}
 	if d.Network, err = n.config.Connect(d.Key, n); err != nil {
 		return err
 	}
@@ -169,6 +173,7 @@ func (n *Node) start() (err error) {
 	}
 	d.Witness.Start(d.Network, d.Awake)
 	close(n.ready)
+	n.spawn(func() { n.resumeErasures(unfinished) })
 	n.spawn(n.keepTickets)
 	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})
@@ -202,6 +207,16 @@ func (n *Node) insert(s *slot) {
 	n.slots[s.id], n.names[s.membership.GetName()] = s, s
 	delete(n.left, s.id)
 	n.device.Quota.Count(s.id, 0)
+}
+
+// remove drops a strand's slot. One that the device has left is not taken back.
+func (n *Node) remove(id ids.Strand, left bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.names, n.slots[id].membership.GetName())
+	if delete(n.slots, id); left {
+		n.left[id] = true
+	}
 }
 
 func (n *Node) allSlots() []*slot {

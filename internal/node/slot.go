@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/strand"
@@ -47,7 +49,11 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	case s.err != nil && time.Since(s.failedAt) < reopenAfter:
 		return nil, s.err
 	}
-	open, err := strand.Open(n.device, s.id, s.membership)
+	var open *strand.Strand
+	err := n.finishErasure(s.id)
+	if err == nil {
+		open, err = strand.Open(n.device, s.id, s.membership)
+	}
 	if err != nil {
 		s.err, s.failedAt = err, time.Now()
 		n.device.Logger.Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
@@ -58,6 +64,19 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	open.Reconsider() // news of the disk may have come while it was opening
 	open.Start()
 	return open, nil
+}
+
+// closeSlot closes a slot's strand, and calls meanwhile before anything can open it again.
+func (n *Node) closeSlot(s *slot, meanwhile func() error) error {
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if open := s.strand.Swap(nil); open != nil {
+		_ = open.Close() // the log makes up for its last checkpoint
+		n.mu.Lock()
+		s.membership = proto.CloneOf(open.Membership())
+		n.mu.Unlock()
+	}
+	return meanwhile()
 }
 
 // shut keeps a slot from opening, and returns its strand if it already has.

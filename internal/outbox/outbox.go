@@ -191,11 +191,9 @@ func (o *Outbox) Close() {
 	o.retry.Stop()
 }
 
-// Erase deletes a closed outbox from the disk.
-func Erase(disk *store.Store, strand ids.Strand) error {
-	batch := disk.NewBatch()
+// Erase deletes a closed outbox, as part of a batch.
+func Erase(batch *store.Batch, strand ids.Strand) {
 	batch.DeleteRange(storeKey(strand, 0), storeKey(strand, 0xff))
-	return batch.Commit(true)
 }
 
 func (o *Outbox) each(visit func(ordinal uint64, w *wire.QueuedWrite)) error {

@@ -16,14 +16,17 @@ import (
 )
 
 // Found writes a new strand whose only voter is this device, starting from the given database, and returns its
-// id and its membership for the caller to save.
-func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source) (ids.Strand, *wire.Membership, error) {
+// membership for the caller to save. It first gives the id to begin. If it fails after that, the caller deletes the pages.
+func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source, begin func(ids.Strand) error) (*wire.Membership, error) {
 	if from.Count() > sequencer.MaxStrandPages {
-		return ids.Strand{}, nil, failure.New(failure.TooLarge, "a strand holds at most %d GiB", sequencer.MaxStrandPages*pages.Size>>30)
+		return nil, failure.New(failure.TooLarge, "a strand holds at most %d GiB", sequencer.MaxStrandPages*pages.Size>>30)
 	}
 	var first *wire.Council
 	f.Strand, first = council.First(d.Self)
 	f.Device, f.Seat, f.Consent, f.Now = d.Self, ids.Nonce(), roster.SignConsent(d.Key, f.Strand), d.Now()
+	if err := begin(f.Strand); err != nil {
+		return nil, err
+	}
 	p, err := d.Disk.Pages(f.Strand)
 	if err == nil {
 		err = replica.Beginning{
@@ -32,8 +35,8 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source)
 		}.Install(ctx, d.Pool, p)
 	}
 	if err != nil {
-		return ids.Strand{}, nil, errors.Join(err, d.Disk.DropPages(f.Strand))
+		return nil, err
 	}
 	disk := d.Witness.Disk()
-	return f.Strand, &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, VerifiedDisk: disk, JoinedAt: 1}, nil
+	return &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, VerifiedDisk: disk, JoinedAt: 1}, nil
 }

@@ -169,13 +169,6 @@ func (s *Strand) Start() {
 	s.histories.arbiter.Start()
 }
 
-// Erase closes the strand, and deletes its replica.
-func (s *Strand) Erase() error {
-	_ = s.Close() // its last checkpoint no longer matters
-	s.circle.presence.Withdraw()
-	return replica.Erase(s.local.Device.Disk, s.local.ID)
-}
-
 // ID returns the strand's identity.
 func (s *Strand) ID() ids.Strand { return s.local.ID }
 
