@@ -18,6 +18,10 @@ func (s *Server) routeJSON() {
 		"POST /v1/strands": with(s.create),
 		"POST /v1/join":    with(s.join),
 
+		"PUT /v1/strands":           withUpload(s, s.create, func(q *jsonapi.Create) *string { return &q.From }),
+		"PUT" + strand + "/restore": withUpload(s, restore, func(q *jsonapi.Restore) *string { return &q.Path }),
+		"GET" + strand + "/pages":   s.snapshotPages,
+
 		"GET /v1/host/guests":           s.guests,
 		"DELETE /v1/host/guests/{what}": s.evict,
 		"DELETE /v1/host/barred/{id}":   s.unbar,
@@ -74,7 +78,7 @@ type call struct {
 	strand *strandline.Strand // if the route names one
 }
 
-// A handler returns its reply: a value to send as JSON, or an eventSource.
+// A handler returns its reply: a value to send as JSON, an eventSource or a download.
 type handler func(context.Context, call) (reply any, err error)
 
 // An eventSource sends a reply as server-sent events.
@@ -99,6 +103,8 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 		writeFailure(w, explainEnd(r.Context(), err))
 	} else if source, ok := reply.(eventSource); ok {
 		s.serveEvents(w, r, source)
+	} else if send, ok := reply.(download); ok {
+		send(w)
 	} else {
 		writeJSON(w, http.StatusOK, reply)
 	}

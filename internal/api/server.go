@@ -55,6 +55,7 @@ type Server struct {
 	http        *http.Server
 	logger      *slog.Logger
 	url         string
+	dir         string
 	addressFile string
 
 	// stopping ends the requests that would otherwise never end.
@@ -85,6 +86,7 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 		streams:     newStreams(maxStreams, streamTimeout),
 		logger:      cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
 		url:         urlOf(listener.Addr()),
+		dir:         c.Dir,
 		addressFile: filepath.Join(c.Dir, jsonapi.AddressFile),
 	}
 	if err := secretfile.Write(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served

@@ -14,6 +14,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/engine"
@@ -43,44 +45,28 @@ func readText(ctx context.Context, r io.Reader) (string, error) {
 	return engine.AsTyped(string(data)), checkText(data)
 }
 
-// spool replaces the path of a pipe, or - for standard input, by that of a copy that the node can open.
-func (a *app) spool(ctx context.Context, path *string) (remove func(), err error) {
+// create starts a strand, from a file, a pipe, or standard input if o.From is "-".
+func (a *app) create(ctx context.Context, node *client.Client, name string, o strandline.CreateOptions) (none strandline.Status, _ error) {
+	if absolute, _ := filepath.Abs(o.From); o.From == "" || o.From != "-" && !jsonapi.IsStream(absolute) {
+		return node.Create(ctx, name, o)
+	}
 	stream := a.stdin
-	if absolute, _ := filepath.Abs(*path); *path == "" || *path != "-" && !jsonapi.IsStream(absolute) {
-		return func() {}, nil
-	} else if *path != "-" {
-		file, err := interruptibly(ctx, func() (*os.File, error) { return os.Open(*path) })
+	if o.From != "-" {
+		file, err := interruptibly(ctx, func() (*os.File, error) { return os.Open(o.From) })
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		defer file.Close()
 		stream = file
 	}
-	dir, err := a.dataDir()
-	if err != nil {
-		return nil, err
-	}
-	dir = filepath.Join(dir, spoolDir)
-	_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
-	copied, err := os.CreateTemp(dir, "input-")
-	if err != nil {
-		return nil, err
-	}
-	remove = func() { _ = os.Remove(copied.Name()) }
-	size, err := interruptibly(ctx, func() (int64, error) { return io.Copy(copied, stream) })
-	if err = errors.Join(err, copied.Close()); err == nil && size == 0 {
-		err = withHint(failure.New(failure.Invalid, "nothing came from %s", *path), "Check the command that should have written to it.")
-	}
-	if err != nil {
-		remove()
-		return nil, err
-	}
-	*path = copied.Name()
-	return remove, nil
+	return interruptibly(ctx, func() (strandline.Status, error) {
+		buffered := bufio.NewReader(stream)
+		if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
+			return none, withHint(failure.New(failure.Invalid, "nothing came from %s", o.From), "Check the command that should have written to it.")
+		}
+		return node.CreateFrom(ctx, name, o, buffered)
+	})
 }
-
-// spoolDir is in the data folder, which the node can certainly read. The node empties it whenever it starts.
-const spoolDir = "imports.tmp"
 
 // fromInput replaces the one of some secrets that is "-" with standard input, which keeps it out of the list of processes.
 func (a *app) fromInput(ctx context.Context, secrets ...*string) (err error) {

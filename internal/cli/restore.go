@@ -20,7 +20,7 @@ func (a *app) restoreCommand() *cobra.Command {
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
 		PreRunE: func(_ *cobra.Command, args []string) error {
 			if args[1] == "-" {
-				return usagef("the node reads the file, so FILE can't be standard input")
+				return usagef("FILE can't be standard input")
 			}
 			return nil
 		},

@@ -162,11 +162,11 @@ func (a *app) exportCommand() *cobra.Command {
 	var agreed bool
 	cmd := &cobra.Command{
 		Use: "export NAME FILE", Short: "Write a snapshot as an ordinary SQLite file",
-		Long: "Has the node write a snapshot of the strand to a file, which any SQLite program can open.",
+		Long: "Writes a snapshot of the strand to a file, which any SQLite program can open.",
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
 		PreRunE: func(_ *cobra.Command, args []string) error {
 			if args[1] == "-" {
-				return usagef("the node writes the file, so FILE can't be standard output")
+				return usagef("a SQLite file can't be written as a stream, so FILE can't be standard output")
 			}
 			return nil
 		},

@@ -30,16 +30,7 @@ func (a *app) createCommand() *cobra.Command {
 			for i, host := range o.Hosts {
 				o.Hosts[i] = clean(host)
 			}
-			given := o.From
-			remove, err := a.spool(ctx, &o.From)
-			if err != nil {
-				return err
-			}
-			defer remove()
-			s, err := node.Create(ctx, args[0], o)
-			if f, ok := errors.AsType[*failure.Error](err); ok && given != o.From {
-				f.Message = strings.ReplaceAll(f.Message, o.From, given)
-			}
+			s, err := a.create(ctx, node, args[0], o)
 			if err != nil {
 				return uncertain(err)
 			}

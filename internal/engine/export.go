@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -17,6 +18,13 @@ import (
 // Export writes src as an ordinary SQLite file that only its owner can read, without the system's private tables.
 // It replaces any database at path, and only once the new one is whole.
 func Export(ctx context.Context, src pages.Source, path string) error {
+	return export(ctx, path, func(file io.Writer) error { return WritePages(ctx, src, file) })
+}
+
+func export(ctx context.Context, path string, fill func(io.Writer) error) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target // or the link would go, and its target stay as it was
+	}
 	if err := checkReplaceable(path); err != nil {
 		return err
 	}
@@ -24,11 +32,14 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 	if err != nil {
 		return failure.New(blameFor(err), "export to %s: %v", path, errors.Unwrap(err))
 	}
-	err = errors.Join(copyPages(ctx, src, partial), partial.Close())
+	sparse := false
+	if err = errors.Join(fill(&syncingFile{file: partial}), partial.Sync(), partial.Close()); err == nil {
+		sparse, err = isSparse(partial.Name())
+	}
 	if err == nil {
 		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(privatePrefix) })
 	}
-	if err == nil && UsedBytes(src) < int64(src.Count())*pages.Size*3/4 {
+	if err == nil && sparse {
 		err = compact(ctx, partial.Name())
 	}
 	if err == nil {
@@ -39,6 +50,16 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 		return fmt.Errorf("export to %s: %w", path, err)
 	}
 	return nil
+}
+
+// isSparse reports whether over a quarter of a database's pages are free.
+func isSparse(path string) (bool, error) {
+	file, err := openPageFile(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	return UsedBytes(file) < int64(file.Count())*pages.Size*3/4, nil
 }
 
 // blameFor tells a path that is wrong from trouble with the machine, which may pass.
@@ -68,16 +89,10 @@ func compact(ctx context.Context, path string) error {
 	return os.Rename(smaller.Name(), path)
 }
 
-// syncEvery keeps the pages that wait for the disk few. The syncs of commits on that disk queue behind them.
-const syncEvery = 8 << 20 / pages.Size
-
 // checkReplaceable keeps a mistyped path from destroying another kind of file, such as the device's key.
 func checkReplaceable(path string) error {
-	for _, suffix := range []string{"-wal", "-journal"} {
-		if _, err := os.Stat(path + suffix); err == nil {
-			// SQLite would apply that log to the new file.
-			return failure.New(failure.Invalid, "export: %s exists, so a database there is in use: choose another name", path+suffix)
-		}
+	if log := logBeside(path); log != "" { // SQLite would apply it to the new file
+		return failure.New(failure.Invalid, "export: %s exists, so a database there is in use: choose another name", log)
 	}
 	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() && (info.Size() == 0 || isDatabase(path)) {
 		return nil //nolint:nilerr // creating the file reports what is wrong with the path
@@ -95,24 +110,18 @@ func isDatabase(path string) bool {
 	return string(magic) == sqliteMagic
 }
 
-func copyPages(ctx context.Context, src pages.Source, file *os.File) error {
-	out := bufio.NewWriterSize(file, 1<<20)
-	var page pages.Page
-	for n := range src.Count() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := src.Read(n, &page); err != nil {
-			return err
-		}
-		if _, err := out.Write(page[:]); err != nil {
-			return err
-		}
-		if (n+1)%syncEvery == 0 {
-			if err := file.Sync(); err != nil {
-				return err
-			}
-		}
+// syncEvery keeps the bytes that wait for the disk few. The syncs of commits on that disk queue behind them.
+const syncEvery = 8 << 20
+
+type syncingFile struct {
+	file     *os.File
+	unsynced int
+}
+
+func (f *syncingFile) Write(p []byte) (int, error) {
+	n, err := f.file.Write(p)
+	if f.unsynced += n; err == nil && f.unsynced >= syncEvery {
+		f.unsynced, err = 0, f.file.Sync()
 	}
-	return errors.Join(out.Flush(), file.Sync())
+	return n, err
 }

@@ -131,16 +131,6 @@ func (c *Client) Strands(ctx context.Context) ([]strandline.Status, error) {
 	return reply.Strands, err
 }
 
-// Create starts a strand. A relative o.From is taken from this process's working folder.
-func (c *Client) Create(ctx context.Context, name string, o strandline.CreateOptions) (status strandline.Status, err error) {
-	if o.From != "" {
-		if o.From, err = filepath.Abs(o.From); err != nil {
-			return status, err
-		}
-	}
-	return call[strandline.Status](ctx, c, http.MethodPost, "/v1/strands", jsonapi.Create{Name: name, CreateOptions: o})
-}
-
 // Join redeems an invitation, and calls o.Progress, if set, while the strand is copied.
 func (c *Client) Join(ctx context.Context, link string, o strandline.JoinOptions) (status strandline.Status, err error) {
 	for e, err := range c.events(ctx, http.MethodPost, "/v1/join", jsonapi.Join{Link: link, JoinOptions: o}) {
@@ -198,7 +188,16 @@ func (c *Client) send(ctx context.Context, via http.RoundTripper, method, path, 
 			return nil, err
 		}
 	}
-	r, err := http.NewRequestWithContext(ctx, method, c.url+path, &body)
+	response, err := c.exchange(ctx, via, method, path, accept, &body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// exchange returns only a successful answer.
+func (c *Client) exchange(ctx context.Context, via http.RoundTripper, method, path, accept string, body io.Reader) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, method, c.url+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +212,7 @@ func (c *Client) send(ctx context.Context, via http.RoundTripper, method, path, 
 		return nil, errors.Unwrap(err) // *url.Error adds only the route, which means nothing to a user
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	var f jsonapi.Failure

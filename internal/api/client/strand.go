@@ -5,7 +5,6 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"path/filepath"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -166,24 +165,6 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 // RemoveHost removes a host, given its address or device id.
 func (s *Strand) RemoveHost(ctx context.Context, address string) (strandline.Position, error) {
 	return s.commit(ctx, http.MethodDelete, "/hosts", jsonapi.Address{Address: address})
-}
-
-// Export has the node write a snapshot to a new file. A relative path is taken from this process's working folder.
-func (s *Strand) Export(ctx context.Context, path string, level Level) (strandline.Stamp, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return strandline.Stamp{}, err
-	}
-	return call[strandline.Stamp](ctx, s.client, http.MethodPost, s.path+"/export", jsonapi.Export{Path: path, Read: level})
-}
-
-// Restore has the node put a file's data back into the strand. A relative path is taken from this process's working folder.
-func (s *Strand) Restore(ctx context.Context, path string) (strandline.Position, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return 0, err
-	}
-	return s.commit(ctx, http.MethodPost, "/restore", jsonapi.Restore{Path: path})
 }
 
 // Recover continues a strand whose storage majority is gone for good.

@@ -1,0 +1,62 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func TestAnInputHasWhatItsLogHolds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "live.db")
+	err := withFile(t.Context(), path, "rwc", func(f *plainFile) error {
+		if err := f.exec(`PRAGMA journal_mode=WAL; CREATE TABLE t(x); INSERT INTO t VALUES('only in the log')`); err != nil {
+			return err
+		}
+		for _, suffix := range []string{"", "-wal"} { // as a crash would leave them
+			contents, err := os.ReadFile(path + suffix)
+			if err := errors.Join(err, os.WriteFile(path+".crashed"+suffix, contents, 0o600)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	input, err := OpenInput(t.Context(), path+".crashed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer input.Close()
+	if contents, err := io.ReadAll(input); err != nil || !bytes.Contains(contents, []byte("only in the log")) {
+		t.Fatal("the row is missing:", err)
+	}
+}
+
+func TestAnInputThatChangesWhileItIsReadIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "dump.sql")
+	if err := os.WriteFile(path, []byte("CREATE TABLE t(x);"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	input, err := OpenInput(t.Context(), path)
+	if err := errors.Join(err, os.WriteFile(path, []byte("CREATE TABLE t(x, y);"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	defer input.Close()
+	if _, err := io.ReadAll(input); !errors.Is(err, failure.Invalid) {
+		t.Fatal("reading gave", err)
+	}
+}
+
+func TestAnExportThatIsCutShortLeavesNoFile(t *testing.T) {
+	dir := t.TempDir()
+	err := ExportStream(t.Context(), bytes.NewReader(make([]byte, 4096)), 8192, filepath.Join(dir, "out.db"))
+	if left, _ := os.ReadDir(dir); err == nil || len(left) > 0 {
+		t.Fatalf("it gave %v, and left %v", err, left)
+	}
+}
