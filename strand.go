@@ -73,7 +73,24 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 	if err != nil {
 		return Reply{}, err
 	}
+	// All that such a member can run is queries, and migrations that have nothing to do. If those fail, the leader has the last
+	// word: it may know of a newer grant, or of an earlier outcome under the key.
+	if s.mayOnlyRead() {
+		if reply, err := s.readRemotely(ctx, statements); err == nil || errors.Is(err, ErrNoQuorum) {
+			return reply, err
+		}
+	}
 	return newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key}))
+}
+
+// mayOnlyRead reports whether this device knows its member to be one that can change nothing.
+func (s *Strand) mayOnlyRead() bool {
+	r, err := s.strand().Roster()
+	if err != nil {
+		return false
+	}
+	member, known := r.Members[s.strand().Member()]
+	return known && !member.Caps.ChangesData()
 }
 
 // Query runs one read-only statement. It is fresh unless given [Stale] or [Remote].

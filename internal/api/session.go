@@ -82,11 +82,24 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	}
 	s.scripted = true
 	defer func() { s.scripted = false }()
-	outcomes := s.batch(ctx, steps)
+	end, stray := s.strayRollback(texts)
+	outcomes := s.batch(ctx, steps[:end])
 	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
 		return outcomes[i].Err.Failure()
 	}
-	return nil
+	return stray
+}
+
+// strayRollback finds a script's ROLLBACK that ends no transaction. A stream takes one that is sent alone, as clients do after
+// any error. In a script it is an error, as in SQLite: its writer believes that what came before is undone.
+func (s *stream) strayRollback(texts []string) (at int, err error) {
+	session := s.session
+	if _, err := session.Flattened(texts); err != nil && len(texts) > 1 && s.autocommit() {
+		if at = failure.From(err).Statement - 1; engine.Classify(texts[at]) == engine.Rollback {
+			return at, err
+		}
+	}
+	return len(texts), nil
 }
 
 // runWhole tries a script as one transaction. That is one commit in place of many, and the only way in which a temporary
@@ -100,8 +113,8 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 		return true, nil
 	}
 	after := s.session
-	flat, whole := after.Flatten(texts)
-	if !whole || len(texts) < 2 || !slices.ContainsFunc(texts, engine.Writes) {
+	flat, unpaired := after.Flattened(texts)
+	if unpaired != nil || len(texts) < 2 || !slices.ContainsFunc(texts, engine.Writes) {
 		return false, nil
 	}
 	s.divisible = true
@@ -130,8 +143,8 @@ func (s *stream) keepStart(ctx context.Context, texts []string, steps []hrana.St
 			}
 		}
 		after := s.session
-		flat, whole := after.Flatten(texts[:end])
-		if !whole {
+		flat, unpaired := after.Flattened(texts[:end])
+		if unpaired != nil {
 			continue
 		}
 		if s.aborted = end < len(texts); !slices.ContainsFunc(texts[:end], engine.Writes) {

@@ -167,6 +167,9 @@ func (s Set) Has(c Cap) bool {
 	return all&c == c
 }
 
+// ChangesData reports whether s allows any change to rows or to the schema.
+func (s Set) ChangesData() bool { return s.Has(Write) || s.Has(Schema) || s.tables != "" }
+
 // Allows reports whether s may apply verb to a table or view.
 func (s Set) Allows(verb Verb, table string) bool {
 	if s.Has(Write) {

@@ -77,7 +77,7 @@ type rowWatch struct {
 	replacing []string // the tables that its own OR REPLACE reaches, through triggers too
 	erased    []string // the tables that may have lost a row in that way
 
-	nodes map[string]map[int64]bool // see noteNode
+	nodes rowSet // see noteNode
 
 	// violation is the first row that shouldn't have changed. The hook can't stop a statement, so it is undone afterwards.
 	violation *failure.Error
@@ -187,6 +187,9 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	}
 	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {
 		w.noteNode(row.Table, row.NewRowID)
+	}
+	if !c.restoring {
+		c.noteLeaf(row.Table, row.NewRowID) // of a deleted row it is the old id
 	}
 	switch {
 	case c.trusted || w.violation != nil:

@@ -264,7 +264,9 @@ func TestAnyMemberCanRunAMigrationThatHasNothingToDo(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v); CREATE INDEX i ON t(v)`)
 	const idle = `CREATE TABLE IF NOT EXISTS "T"(v); CREATE INDEX IF NOT EXISTS i ON t(v); DROP VIEW IF EXISTS gone;
 		PRAGMA foreign_keys = OFF; SELECT * FROM t; PRAGMA foreign_keys = ON`
-	must(t, s.try(member("eve", "read"), idle))
+	must(t, s.pool.Trial(background, s.base(), member("eve", "read"), script(t, idle), true, Budget{}).Err) // as its device runs it
+	must(t, s.try(member("eve", "read"), strings.Replace(idle, "SELECT * FROM t", "PRAGMA journal_mode = WAL", 1)))
+	wantFailure(t, s.try(member("eve", "read"), idle), failure.Forbidden, "run it as a read")
 	must(t, s.try(member("eve", "write"), idle+`; CREATE TEMP TABLE x(v); CREATE INDEX j ON x(v); INSERT INTO t VALUES(1); DROP TABLE x`))
 	for _, sql := range []string{
 		`CREATE TABLE IF NOT EXISTS u(v)`, `DROP TABLE IF EXISTS t`, `CREATE TEMP TABLE x(v); DROP TABLE t`,

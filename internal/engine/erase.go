@@ -55,16 +55,9 @@ const nodesSuffix = "_node"
 // noteNode remembers a row that a statement writes, if it may be such a node. A dump or restore writes nodes by
 // name, perhaps before the rest of their tree is there, and those stay as they are.
 func (w *rowWatch) noteNode(table string, id int64) {
-	if !strings.HasSuffix(table, nodesSuffix) || caps.Fold(table) == w.table {
-		return
+	if strings.HasSuffix(table, nodesSuffix) && caps.Fold(table) != w.table {
+		w.nodes.add(table, id)
 	}
-	if w.nodes == nil {
-		w.nodes = map[string]map[int64]bool{}
-	}
-	if w.nodes[table] == nil {
-		w.nodes[table] = map[int64]bool{}
-	}
-	w.nodes[table][id] = true
 }
 
 // clearNodes zeroes the unused end of each R*Tree node that a statement has written.
@@ -88,16 +81,8 @@ func (c *conn) clearNodes() error {
 
 // cellSize is 0 unless the table is an R*Tree. A cell is a row's id and its coordinates, without its auxiliary columns.
 func (c *conn) cellSize(table string) (int, error) {
-	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND name = ? COLLATE NOCASE`, table)
-	if len(found) == 0 {
+	if module, err := c.moduleOf(table); module != "rtree" && module != "rtree_i32" {
 		return 0, err
-	}
-	l := lexer{text: text(found[0][0])}
-	for t := l.next(); !t.is("using") && t.kind != tokenEnd; t = l.next() {
-		continue
-	}
-	if module := l.next().name(); module != "rtree" && module != "rtree_i32" {
-		return 0, nil
 	}
 	tree, describingTree := c.describeTable(caps.Fold(table))
 	rows, describingRows := c.describeTable(caps.Fold(table) + "_rowid")

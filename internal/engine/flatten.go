@@ -68,12 +68,6 @@ func (c *conn) endPart(p *prepared) error {
 	return nil
 }
 
-// Flatten is [Session.Flattened] for a caller that needs no reason.
-func (s *Session) Flatten(script []string) (flat []string, whole bool) {
-	flat, err := s.Flattened(script)
-	return flat, err == nil
-}
-
 // Flattened turns a script of any number of transactions into the statements of one that has the same effect.
 // They keep their numbers, by which errors name them, and the last is the one whose result the caller wants.
 // The session takes on the script's settings, so the caller must ask for its prelude first.

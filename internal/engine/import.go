@@ -204,6 +204,10 @@ func (f *plainFile) becomeStrand(exported bool) error {
 		return err
 	}
 	problems, err := f.query(`PRAGMA integrity_check(1)`)
+	if err == nil && exported && text(problems[0][0]) != "ok" {
+		// An export can't be torn, but earlier releases could leave a strand's index out of step with its table.
+		problems, err = f.recheckReindexed(problems)
+	}
 	if err != nil {
 		return err
 	}
@@ -219,6 +223,14 @@ func (f *plainFile) becomeStrand(exported bool) error {
 		}
 	}
 	return errors.Join(err, f.checkValueSizes(), checkSystemReferences(f.query))
+}
+
+// recheckReindexed returns the problems that remain once every index has been built again, or those given if that fails.
+func (f *plainFile) recheckReindexed(problems [][]any) ([][]any, error) {
+	if f.exec(`REINDEX`) == nil {
+		return f.query(`PRAGMA integrity_check(1)`)
+	}
+	return problems, nil
 }
 
 // pageFile is a [pages.Source] in an ordinary file.

@@ -160,3 +160,13 @@ func TestAStrandsOwnExportCanBeRestored(t *testing.T) {
 	wantFailure(t, s.restoreFrom(t, writeFile(t, `CREATE TABLE p(id PRIMARY KEY); CREATE TABLE c(p REFERENCES p); INSERT INTO c VALUES(1)`), false),
 		failure.Rejected, "a row of c refers to a missing row of p")
 }
+
+func TestAnExportsIndexIsBuiltAgainIfItDisagrees(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(state TEXT COLLATE NOCASE, n); CREATE INDEX drafts ON t(n) WHERE state = 'draft'; INSERT INTO t VALUES('DRAFT', 1)`)
+	must(t, s.writer.System(func(System) error { return s.writer.conn.define("t", `CREATE TABLE t(state TEXT, n)`) })) // as ALTER COLUMN once did
+	s.cut()
+	path := filepath.Join(t.TempDir(), "export.db")
+	must(t, Export(background, s.head, path))
+	must(t, s.restoreFrom(t, path, false))
+	s.want(`SELECT state, integrity_check FROM t, pragma_integrity_check`, "DRAFT|ok")
+}

@@ -88,6 +88,9 @@ func (c *conn) finishProgram(r *programReader, now time.Time) (committed bool, e
 		return false, errAbandoned()
 	case c.readOnly:
 		return false, nil
+	case c.queried && !c.world.env.Caps.ChangesData():
+		// Its results would be stored on every replica, and all writes would wait for it.
+		return false, forbidden("a member that can only read can't commit or queue a query: run it as a read")
 	}
 	err = c.commit()
 	return err == nil, err
@@ -139,10 +142,11 @@ func (c *conn) runSteps(r *programReader) error {
 }
 
 func (c *conn) runOneShot(s step) error {
-	_, e, err := c.run(s.sql, s.args, false)
+	p, e, err := c.run(s.sql, s.args, false)
 	if err != nil {
 		return err
 	}
+	c.queried = c.queried || p.class == classQuery && p.result != nil && p.standIn() == ""
 	return c.out.addEffect(e)
 }
 

@@ -18,6 +18,7 @@ type transaction struct {
 	budget   Budget
 	rows     rowWatch
 	written  []string // the tables that may have changed
+	leaves   rowSet   // see noteLeaf
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
@@ -26,6 +27,7 @@ type transaction struct {
 	hasTemporary     bool // a temporary object has been defined
 	dumped           bool // a dump's virtual tables wait for loadDumpedTables
 	restoring        bool // it puts a file back as it is, whatever is wrong with that
+	queried          bool // a step whose result goes back to the device was a query
 	reloaded         bool // see reloadSchema
 	deferring        bool // defer_foreign_keys has been set since the script's last transaction ended
 	foreignKeysOff   bool
@@ -74,7 +76,10 @@ func (c *conn) commit() error {
 			return err
 		}
 	}
-	return c.exec("COMMIT")
+	if err := c.exec("COMMIT"); err != nil {
+		return err
+	}
+	return c.renewLeafKeys()
 }
 
 // rollback ends the transaction, if it is still open. Pages that SQLite spilled to the file are about to be dropped,

@@ -103,8 +103,11 @@ func TestOnlyAnAdminCanFillAStrand(t *testing.T) {
 
 func TestKeptResultsCantFillAStrand(t *testing.T) {
 	withMembers(t, func(_ member, join func(string) member) {
-		if size := join("read").fill(true, "SELECT zeroblob(100000)"); size > limit*6/10 {
-			t.Errorf("a member who can only read brought the strand to %d bytes", size)
+		if err := join("read").exec("key", "SELECT zeroblob(100000)"); !errors.Is(err, failure.Forbidden) {
+			t.Errorf("a member who can only read had its results kept, or got %v", err)
+		}
+		if size := join("delete:t").fill(true, "SELECT zeroblob(100000)"); size > limit*6/10 {
+			t.Errorf("a member who can add no row brought the strand to %d bytes", size)
 		}
 		must(0, join("write").exec("", insert))
 	})
