@@ -108,6 +108,7 @@ func (s *Strand) nameNewDevice(ctx context.Context, name string) error {
 
 // Remove removes a member with all its devices, or one device, and cancels their unused invitations.
 // From the position returned, they commit nothing and receive nothing.
+// A storage device first loses its storage. If only that is done, the error is [ErrUnknownOutcome]: repeat the removal.
 func (s *Strand) Remove(ctx context.Context, who string) (Position, error) {
 	if who == roster.Self {
 		return 0, failure.New(ErrInvalid, "name the member or device to remove")
@@ -125,20 +126,31 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 }
 
 func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
+	position, begun, err := s.unseatAndRemove(ctx, who)
+	if err != nil && begun {
+		err = failure.New(ErrUnknownOutcome, "the removal has begun, and is not finished: %v. Its storage may have been taken away, "+
+			"and then it stops voting once the others can take over. Repeat the removal to finish it, or grant storage to undo it", err)
+	}
+	return position, err
+}
+
+// unseatAndRemove takes two commits if who votes. begun says that the first may have been made.
+func (s *Strand) unseatAndRemove(ctx context.Context, who string) (_ Position, begun bool, _ error) {
 	began, unseated := time.Now(), false
 	for attempt := 1; ; attempt++ {
 		receipt, err := s.change(ctx, roster.Remove(who))
 		if !errors.Is(err, ErrOverloaded) {
-			return receipt.Position, err
+			return receipt.Position, begun && !errors.Is(err, ErrUnknownOutcome), err
 		}
 		if !unseated {
-			_, refusal := s.strand().Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
-			if unseated, err = refusal == nil, cmp.Or(refusal, err); !errors.Is(err, ErrOverloaded) {
-				return 0, err
+			verdict, refusal := s.strand().Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
+			unseated, err = refusal == nil, cmp.Or(refusal, err)
+			if begun = unseated || verdict.Index == 0 && !errors.Is(refusal, ErrOverloaded); !errors.Is(err, ErrOverloaded) {
+				return 0, begun, err
 			}
 		}
 		if time.Since(began) > timing.Call || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
-			return 0, err
+			return 0, begun, err
 		}
 	}
 }

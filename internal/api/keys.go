@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,11 +28,15 @@ type keyring struct {
 	spans  map[*hrana.Stmt]span
 	// at is the span of the statement in progress.
 	at span
+	// skipped is the first of the places that have been skipped since the last transaction, or 0. The next one spans them too,
+	// so that a repeat doesn't run what its first attempt decided against.
+	skipped uint32
 	// divisible says that it is a script, which may be run in parts if it is rejected as a whole.
 	divisible bool
 	// open is where the stream's transaction began and its number, if its key is of this request. Otherwise it is zero.
 	open struct {
 		first   uint32
+		skipped uint32
 		number  int
 		earlier bool // its BEGIN came in an earlier request
 	}
@@ -113,12 +118,12 @@ func (k *keyring) placeScript(steps []hrana.Step) {
 }
 
 // keyFor returns the key of a transaction that spans some places. part holds what else the leader must know of it.
-func (k *keyring) keyFor(places span, number int, part *wire.KeyPart) string {
+func (k *keyring) keyFor(places span, skipped uint32, number int, part *wire.KeyPart) string {
 	toEnd := places.last >= k.places
-	if places.first == 1 && toEnd && number == 1 && !part.GetDivisible() || wire.CheckKey(k.key) != nil {
+	if places.first == 1 && toEnd && number == 1 && !part.GetDivisible() && !part.GetSkipped() || wire.CheckKey(k.key) != nil {
 		return k.key
 	}
-	if part.First, part.Places = places.first, k.places; !toEnd {
+	if part.First, part.Places = cmp.Or(skipped, places.first), k.places; !toEnd {
 		part.Last = max(places.last, places.first)
 	}
 	return wire.PartKey(k.key, number, part)
@@ -137,8 +142,12 @@ func (k *keyring) oneShotKey(statements []strandline.Statement) []strandline.Opt
 		part.Twins = k.twins[h.Sum64()]
 		k.twins[h.Sum64()]++
 	}
-	k.numbered++
-	return []strandline.Option{strandline.Key(k.keyFor(k.at, k.numbered, part))}
+	if k.divisible { // its first place must be its own
+		k.skipped = 0
+	}
+	key := k.keyFor(k.at, k.skipped, k.numbered+1, part)
+	k.numbered, k.skipped = k.numbered+1, 0
+	return []strandline.Option{strandline.Key(key)}
 }
 
 // reach notes that the statements from one to another are about to run, or to be skipped.
@@ -154,7 +163,8 @@ func (s *stream) reach(from, to *hrana.Stmt) {
 }
 
 func (s *stream) extendKey(last uint32) {
-	s.tx.SetKey(s.keyFor(span{s.open.first, last}, s.open.number, new(wire.KeyPart)))
+	s.skipped = 0
+	s.tx.SetKey(s.keyFor(span{s.open.first, last}, s.open.skipped, s.open.number, new(wire.KeyPart)))
 }
 
 // keyTransaction gives the open transaction the first Idempotency-Key that any of its requests carries.
@@ -165,6 +175,8 @@ func (s *stream) keyTransaction(begunEarlier bool) {
 	}
 	s.numbered++
 	s.open.first, s.open.number, s.keyed, s.open.earlier = s.at.first, s.numbered, true, begunEarlier
+	s.skipped = cmp.Or(s.skipped, s.at.first) // until it turns out to need its key
+	s.open.skipped = s.skipped
 	if begunEarlier {
 		s.extendKey(s.at.last)
 	}
@@ -192,7 +204,8 @@ func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int
 	if s.at.last < s.at.first {
 		return last
 	}
-	question := strandline.Key(s.keyFor(s.at, s.numbered+1, new(wire.KeyPart)))
+	s.skipped = cmp.Or(s.skipped, s.at.first)
+	question := strandline.Key(s.keyFor(s.at, 0, s.numbered+1, &wire.KeyPart{Skipped: true}))
 	_, err := s.strand.Update(ctx, func(*strandline.Tx) error { return failure.Rejected }, question)
 	if !errors.Is(err, failure.Rejected) { // as it also is if the key was withdrawn
 		outcomes[first].Err = hrana.ErrorFrom(explainEnd(ctx, err))

@@ -44,20 +44,21 @@ func (e hintedError) Unwrap() error { return e.error }
 func withHint(err error, hint string) error { return hintedError{err, hint} }
 
 // hints gives the usual next step after each kind of failure. NAME stands for the strand.
+// Only a transaction's own failures may say that nothing was changed: a command may have committed its earlier steps.
 var hints = map[failure.Code]string{
 	failure.Conflict:        "Nothing was changed. Run the transaction again.",
 	failure.SnapshotExpired: "Nothing was changed. Run the transaction again, and keep it open for less time.",
 	failure.Forbidden:       "See who may do what with `strandline members NAME`. An admin can change that with `strandline grant`.",
 	failure.Removed:         "Your copy stays readable with `strandline sql NAME --stale`. To come back, ask a member for a new invitation.",
-	failure.NoQuorum:        "This attempt changed nothing. `strandline doctor` explains why. Meanwhile `strandline sql NAME` can read with --stale, and write with --queue.",
+	failure.NoQuorum:        "`strandline doctor` explains why. Meanwhile `strandline sql NAME` can read with --stale, and write with --queue.",
 	failure.UnknownOutcome:  "Don't repeat it: it may have committed. `strandline outbox NAME` shows the outcome once it is known.",
 	failure.CatchingUp:      "`strandline status NAME` shows the progress. Meanwhile `strandline sql NAME --remote` can read.",
 	failure.InviteUsed:      "A link admits one device. Ask for a new one.",
 	failure.InviteExpired:   "Ask for a new link.",
 	failure.InviteInvalid:   "Check that the whole link was copied, or ask for a new one.",
-	failure.TooLarge:        "Nothing was changed. Do the work in smaller parts.",
-	failure.Overloaded:      "Nothing was changed. Try again in a moment.",
-	failure.DiskFull:        "Nothing was changed. Writes work again by themselves once there is room.",
+	failure.TooLarge:        "Do the work in smaller parts.",
+	failure.Overloaded:      "Try again in a moment.",
+	failure.DiskFull:        "Writes work again by themselves once there is room.",
 }
 
 // problem is a failure as it is reported.
@@ -74,6 +75,9 @@ func describe(err error, strand string) problem {
 	p := problem{Code: f.Code, Message: err.Error(), ID: f.ID, Statement: f.Statement, Hint: hints[f.Code]}
 	if f.Code == failure.Internal && errors.Is(err, context.Canceled) {
 		p.Code, p.Message = codeInterrupted, "interrupted"
+	}
+	if f.Code == failure.UnknownOutcome && f.ID == "" { // the outbox knows nothing of it, and the message says what to do
+		p.Hint = ""
 	}
 	if hinted, ok := errors.AsType[hintedError](err); ok {
 		p.Hint = hinted.hint

@@ -9,8 +9,10 @@ import (
 // Voters that were rolled back unnoticed may have lost writes that the outbox shows as committed, and a replica that
 // never had those can't tell. So each message names the latest of them, and a leader that lacks it refuses the message.
 
+// isCommittedInOrder leaves out a former membership's writes. They can't be sent again, and the leader keeps no verdict for
+// one that had committed only under its key.
 func isCommittedInOrder(w *wire.QueuedWrite) bool {
-	return w.GetOrdered() && w.GetVerdict() != nil && w.GetVerdict().GetFailure() == nil
+	return w.GetOrdered() && !w.GetFormer() && w.GetVerdict() != nil && w.GetVerdict().GetFailure() == nil
 }
 
 // committedBefore names the last write that committed before an entry, or is nil. The caller holds o.mu.

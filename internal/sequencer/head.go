@@ -249,6 +249,11 @@ func (h *head) deny(j *job, denial error) error {
 		switch {
 		case err != nil:
 			return err
+		case former == "" && first.GetFailure().Is(failure.Invalid): // the key is another transaction's, which may be the same payment
+			outcome, err := h.memory.recallKey(device.Member, &wire.Transaction{Key: wire.RequestKey(j.tx.GetKey())})
+			if err != nil || outcome != nil && outcome.GetFailure() == nil {
+				return h.answer(j, first, err)
+			}
 		case first == nil || first.GetFailure() != nil:
 		case former == "" && device.Removed && first.GetPosition() < device.Since:
 			return h.answer(j, first, nil)

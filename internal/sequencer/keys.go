@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -84,8 +83,13 @@ type use struct {
 	id     int64
 	name   keyName
 	digest uint64
-	// twin says that it is the row of an earlier write of the same request, with the same statements.
+	// twin says that it is the row of another write of the same request, even if that has the same statements.
 	twin bool
+}
+
+// places reverses [keyName.part].
+func (u use) places() (first, last uint32) {
+	return binary.BigEndian.Uint32(u.name[len(u.name)-4:]), binary.BigEndian.Uint32(u.name[len(u.name)-8:])
 }
 
 func (m *memory) usesBetween(from, to keyName, limit uint32) (uses []use, err error) {
@@ -136,9 +140,15 @@ func (m *memory) usesOfPart(member string, tx *wire.Transaction) ([]use, error) 
 	}
 	hasParts := len(uses) > 0
 	uses = slices.DeleteFunc(uses, func(u use) bool {
-		return bytes.Compare(u.name[len(name)+4:], binary.BigEndian.AppendUint32(nil, last)) > 0
+		from, to := u.places()
+		return from > last || part.GetSkipped() && to > last // which only spans them, having skipped them too
 	})
-	if !hasParts {
+	for i, u := range uses {
+		_, to := u.places()
+		uses[i].twin = to != last && !part.GetDivisible()
+	}
+	// Rows with no places may be those of the request's other writes, unless it is skipping them all.
+	if !hasParts && (!part.GetSkipped() || key == tx.GetKey() && last == lastPlace) {
 		earlier, err := m.usesBetween(name.part(0, 0), final, 1)
 		if err == nil && len(earlier) == 0 {
 			uses, err = m.unplacedUses(member, key, tx)

@@ -22,6 +22,8 @@ import (
 const (
 	// maxReason bounds the text of a rejection that is stored.
 	maxReason = 512
+	// maxOutcomeResults holds the row counts and row ids of about ten statements.
+	maxOutcomeResults = 64
 	// A session's row is padded to a multiple of this, so that SQLite overwrites it in place and the delta stays small.
 	sessionPadding    = 64
 	maxCachedSessions = 4096
@@ -228,9 +230,9 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 	}
 }
 
-// verdictOf leaves the results for [head.answer] to find.
+// verdictOf leaves all but the smallest results for [head.answer] to find.
 func verdictOf(o *wire.Outcome) *wire.Verdict {
-	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure(), ResultsLost: o.GetHasResults()}
+	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure(), Results: o.GetResults(), ResultsLost: o.GetHasResults() && o.GetResults() == nil}
 	if verdict.GetFailure().Is(failure.Conflict) {
 		verdict.Failure = &wire.Failure{Code: string(failure.Conflict), Message: "something that the transaction saw has changed; run it again"}
 	}
@@ -243,6 +245,9 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
+	}
+	if !j.submit.GetOrdered() && !j.tx.GetCancel() && areOnlyCounts(v.GetResults()) {
+		o.Results = v.GetResults()
 	}
 	if j.submit.GetOrdered() && o.GetSequence() > s.GetHighest()+1 {
 		// A damaged disk or a recovery has lost the writes between. Without this they would pass for committed.
@@ -269,6 +274,16 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	s.Outcomes = slices.Insert(s.Outcomes, at, o)
 	m.markDirty(s)
 	return nil
+}
+
+// areOnlyCounts reports whether results are small enough to be kept with their outcome, where even a leader that has
+// caught up by pages finds them. Rows are not, since they would stay there after their deletion.
+func areOnlyCounts(encoded []byte) bool {
+	if len(encoded) > maxOutcomeResults {
+		return false
+	}
+	results, err := engine.DecodeResults(encoded)
+	return err == nil && !slices.ContainsFunc(results, func(r engine.Result) bool { return len(r.Rows) > 0 })
 }
 
 func (m *memory) markDirty(s *session) {

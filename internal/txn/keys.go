@@ -88,7 +88,7 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
 	if tx.GetKey() != "" && s.Joined() {
 		receipt, err := s.ask(ctx, &wire.Transaction{Key: tx.GetKey(), Part: tx.GetPart(), Digest: sequencer.KeyDigest(tx)})
-		if err == nil || errors.Is(err, failure.UnknownOutcome) {
+		if err == nil || errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.Invalid) {
 			return receipt, err
 		}
 	}

@@ -1277,7 +1277,9 @@ type KeyPart struct {
 	// If it is rejected it uses up only its first place, since its statements may then run apart.
 	Divisible bool `protobuf:"varint,4,opt,name=divisible,proto3" json:"divisible,omitempty"`
 	// How many earlier transactions of this attempt had the same statements.
-	Twins         uint32 `protobuf:"varint,5,opt,name=twins,proto3" json:"twins,omitempty"`
+	Twins uint32 `protobuf:"varint,5,opt,name=twins,proto3" json:"twins,omitempty"`
+	// With a question: this attempt is skipping the places, so only a transaction that ended among them counts.
+	Skipped       bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1347,13 @@ func (x *KeyPart) GetTwins() uint32 {
 		return x.Twins
 	}
 	return 0
+}
+
+func (x *KeyPart) GetSkipped() bool {
+	if x != nil {
+		return x.Skipped
+	}
+	return false
 }
 
 type Verdicts struct {
@@ -3326,13 +3335,14 @@ const file_messages_proto_rawDesc = "" +
 	"\x04part\x18< \x01(\v2\x18.strandline.wire.KeyPartR\x04part\x12\x16\n" +
 	"\x06digest\x18= \x01(\x06R\x06digest\x12,\n" +
 	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
-	"\x06member\x18? \x01(\tR\x06member\"\x7f\n" +
+	"\x06member\x18? \x01(\tR\x06member\"\x99\x01\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +
 	"\x06places\x18\x03 \x01(\rR\x06places\x12\x1c\n" +
 	"\tdivisible\x18\x04 \x01(\bR\tdivisible\x12\x14\n" +
-	"\x05twins\x18\x05 \x01(\rR\x05twins\"\xd8\x01\n" +
+	"\x05twins\x18\x05 \x01(\rR\x05twins\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\bR\askipped\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +

@@ -1,0 +1,127 @@
+package api_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+func startPayments(t *testing.T) *device {
+	t.Parallel()
+	d := startBank(t)
+	must(d.Strand("bank").Run(t.Context(), client.Transaction{SQL: "CREATE TABLE payments(key TEXT)"}))
+	return d
+}
+
+func TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll(t *testing.T) {
+	d := startPayments(t)
+	long := strings.Repeat("k", wire.MaxKey)
+	gate := "SELECT require(" + isPaid("gate") + ", 'shut')"
+	request := batchOf(stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, gate), stepIf(hrana.After(2), payment("b")))
+	for range 2 {
+		steps := d.pipeline(t, long, request)[0].Steps
+		check(errors.Join(errorOf(steps[0].Err), errorOf(steps[1].Err), errorOf(steps[3].Err)))
+	}
+	last := must(d.DB("bank", client.Fresh).Exec(t.Context(), "SELECT 1")).Position
+	equal(t, must(d.Strand("bank").Withdraw(t.Context(), long)), last)
+	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
+	steps := d.pipeline(t, long, request)[0].Steps
+	check(errorOf(steps[1].Err))
+	wantCode(t, errorOf(steps[3].Err), failure.Rejected)
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{2, 0})
+}
+
+func TestARepeatDoesNotRunWhatItsFirstAttemptSkipped(t *testing.T) {
+	d := startPayments(t)
+	skipping := batchOf(stepIf(hrana.Cond{}, "SELECT require("+isPaid("gate")+", 'shut')"), stepIf(hrana.After(0), payment("bonus")), stepIf(hrana.Cond{}, payment("a")))
+	for range 2 {
+		steps := d.pipeline(t, "k", skipping)[0].Steps
+		check(errors.Join(errorOf(steps[1].Err), errorOf(steps[2].Err)))
+	}
+	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
+	check(errorOf(d.pipeline(t, "k", skipping)[0].Steps[2].Err))
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "bonus")}, []int64{1, 0})
+}
+
+func TestAScriptThatFailsKeepsItsStartOnce(t *testing.T) {
+	d := startPayments(t)
+	failing := scriptOf(payment("a"), payment("a"), "UPDATE accounts SET balance = balance - 150", payment("b"))
+	wantCode(t, errorOf(d.pipeline(t, "k", failing)[0].Err), failure.Rejected)
+	must(d.DB("bank", client.Fresh).Exec(t.Context(), "UPDATE accounts SET balance = 1000"))
+	wantCode(t, errorOf(d.pipeline(t, "k", failing)[0].Err), failure.Rejected)
+	must(d.Strand("bank").Withdraw(t.Context(), "k"))
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{2, 0})
+}
+
+// commitWithoutParts commits a write as releases that only numbered a request's writes did.
+func (d *device) commitWithoutParts(t *testing.T, key string, number int, paidKey string) {
+	t.Helper()
+	inner, before := node.Unwrap(d.node), d.payments(t, paidKey)
+	id := must(inner.Strand("bank")).ID()
+	program := must(engine.OneShot([]engine.Statement{{SQL: payment(paidKey)}}, engine.OneShotOptions{}))
+	m := &wire.Submit{Incarnation: ids.Nonce(), Floor: 1, JoinedAt: 1, Transactions: []*wire.Transaction{{Sequence: 1, Program: program, Key: wire.NumberedKey(key, number)}}}
+	for d.payments(t, paidKey) == before {
+		inner.Receive(inner.Device(), link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Submit{Submit: m}}))
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestARequestThatAnEarlierReleaseRanDoesNotCommitAgain(t *testing.T) {
+	d := startPayments(t)
+	for key, number := range map[string]int{"reads took no number": 1, "reads took one": 2} {
+		d.commitWithoutParts(t, key, number, key)
+		for _, r := range d.pipeline(t, key, executing("BEGIN"), executing("SELECT 1"), executing("COMMIT"), executing(payment(key))) {
+			check(errorOf(r.Err))
+		}
+		must(d.Strand("bank").Withdraw(t.Context(), key))
+		equal(t, d.payments(t, key), 1)
+	}
+	d.commitWithoutParts(t, "cut short", 1, "twin")
+	responses := d.pipeline(t, "cut short", executing(payment("twin")), executing(payment("twin")))
+	check(errorOf(responses[0].Err))
+	wantCode(t, errorOf(responses[1].Err), failure.Invalid)
+	equal(t, d.payments(t, "twin"), 1)
+}
+
+func TestKeysThatCouldBeTakenForOthersAreRefused(t *testing.T) {
+	d := startPayments(t)
+	s := must(d.node.Strand("bank"))
+	for _, key := range []string{"M\xfcller", "M\uFFFDller", "order\n2"} {
+		wantCode(t, errOf(s.Batch(t.Context(), paying("a"), strandline.Key(key))), failure.Invalid)
+		wantCode(t, errOf(s.Queue(t.Context(), paying("a"), strandline.Key(key))), failure.Invalid)
+		wantCode(t, errOf(s.Withdraw(t.Context(), key)), failure.Invalid)
+		wantCode(t, errOf(s.Update(t.Context(), func(tx *strandline.Tx) error { return errOf(tx.Exec(payment("a"))) }, strandline.Key(key))), failure.Invalid)
+	}
+	d.raw(t, http.MethodPost, "/v1/strands/bank/sql", `{"sql": "`+payment("a")+`"}`, "Idempotency-Key", "M\xfcller").want(t, http.StatusBadRequest, "UTF-8")
+	for _, r := range d.pipeline(t, "M\xfcller", executing(payment("a")), executing(payment("a"))) {
+		wantCode(t, errorOf(r.Err), failure.Invalid)
+	}
+	for _, key := range []string{"Müller", "Möller"} {
+		must(s.Batch(t.Context(), paying("a"), strandline.Key(key)))
+	}
+	equal(t, d.payments(t, "a"), 2)
+}
+
+func TestAKeyedTransactionThatUsesTheClockCanBeRepeated(t *testing.T) {
+	d := startPayments(t)
+	s := must(d.node.Strand("bank"))
+	pay := func() strandline.Position {
+		return must(s.Update(t.Context(), func(tx *strandline.Tx) error {
+			return errOf(tx.Exec("INSERT INTO payments VALUES (uuid7() || random() || unixepoch('subsec') || strand_position())"))
+		}, strandline.Key("k")))
+	}
+	first := pay()
+	equal(t, pay(), first)
+}
