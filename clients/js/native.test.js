@@ -17,3 +17,12 @@ test("prepared statements, cursors and transactions", () => {
   assert.deepEqual(db.prepare("SELECT id, body, hex(image) FROM notes").raw().all(), [[1, "a", "01"], [2, "b", "01"]]);
   db.close();
 });
+
+test("a statement that was prepared outside its transaction commits nothing", () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  db.exec("CREATE TABLE tallies(n)");
+  const insert = db.prepare("INSERT INTO tallies VALUES (?)");
+  assert.throws(db.transaction(() => [1, 2, 3].forEach((n) => insert.run(n))), /prepare a transaction's statements inside it/);
+  assert.deepEqual(db.prepare("SELECT * FROM tallies").all(), []);
+  db.close();
+});

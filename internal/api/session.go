@@ -17,14 +17,21 @@ import (
 var errInVain = failure.New(failure.SQL, "this BEGIN or PRAGMA would have no effect, because the client closes its stream straight after it: "+
 	"send it with the statements that need it, as transaction(), migrate() and executeMultiple() do; for drizzle-kit, use the dialect turso")
 
+var errCutOff = failure.New(failure.SQL, "the client closed its stream straight after this statement, which rolled the transaction back, "+
+	"and it would send the rest outside any transaction: with the libsql package, prepare a transaction's statements inside it")
+
 // handleAll answers a pipeline. Some clients open a stream for each statement and close it in the same request. If that
 // statement only prepared for others, those would quietly run without it, so it is answered with an error.
+// So is one that such a client takes to be outside any transaction, when it is in one from an earlier request.
 func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, responses []hrana.Response) {
-	prepared := -1 // the request that did
+	prepared, earlier := -1, s.tx // the request that did, and the transaction
 	for i := range requests {
 		session, tx := s.session, s.tx
 		if requests[i].Op == hrana.Close && prepared >= 0 && !s.ran && (tx != nil || session != engine.Session{}) {
 			responses[prepared] = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
+		}
+		if requests[i].Op == hrana.Close && tx != nil && tx == earlier && i >= 2 && requests[i-1].Op == hrana.GetAutocommit && responses[i-2].Op == hrana.Batch {
+			responses[i-2] = hrana.Response{Err: hrana.ErrorFrom(errCutOff)}
 		}
 		if responses[i] = s.handle(ctx, &requests[i]); requests[i].Op != hrana.Batch && (s.session != session || s.tx != tx) {
 			prepared = i

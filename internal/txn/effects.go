@@ -122,7 +122,10 @@ func (t *Tx) askEffects() {
 // withholdEffects says, as the transaction ends, that the effects which are left are unknown. Only a rollback
 // spares them, where they are those of a committed snapshot and need no validation.
 func (t *Tx) withholdEffects() {
-	spared := !t.committing && t.options.Level < Optimistic && (t.speculation == nil || !t.speculation.Ahead())
+	if len(t.effects) == 0 {
+		return
+	}
+	spared := !t.committing && t.Err() == nil && t.options.Level < Optimistic && (t.speculation == nil || !t.speculation.Ahead())
 	for statement, e := range t.effects {
 		current := t.remote == nil || statement > t.remote.moved && statement <= t.remote.Statements()
 		if e.unknown == nil && (!spared || !current) {

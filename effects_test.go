@@ -1,0 +1,45 @@
+package strandline_test
+
+import (
+	"database/sql"
+	"testing"
+
+	"github.com/strandline/strandline"
+)
+
+func TestOnlyOneOfTwoCommitsIsToldThatItWon(t *testing.T) {
+	n := newNetwork(t)
+	must(n.root.Batch(n.ctx, statements("CREATE TABLE vouchers(owner)", "INSERT INTO vouchers VALUES (NULL)", "CREATE TABLE orders(id INTEGER PRIMARY KEY)")))
+	txs := []*sql.Tx{must(n.root.DB().Begin()), must(n.join("ada", "write").DB().Begin()), must(n.joinWithoutCopy("ben", "write").DB().Begin())}
+	var claims, orders []sql.Result
+	for _, tx := range txs {
+		claims = append(claims, must(tx.Exec("UPDATE vouchers SET owner = strand_member() WHERE owner IS NULL")))
+		orders = append(orders, must(tx.Exec("INSERT INTO orders VALUES (NULL)")))
+	}
+	for i, tx := range txs {
+		n.is(tx.Commit(), nil)
+		if won, id := must(claims[i].RowsAffected()) == 1, must(orders[i].LastInsertId()); won != (i == 0) || id != int64(i+1) {
+			t.Errorf("commit %d was told that winning is %v, and of order %d", i+1, won, id)
+		}
+	}
+}
+
+func TestTheDriverCommitsNothingOfAnEndedTransaction(t *testing.T) {
+	n := newNetwork(t)
+	tx := must(n.root.DB().Begin())
+	debit := must(tx.Exec("UPDATE accounts SET balance = balance - 5 WHERE id = 1"))
+	n.is(errOf(tx.Exec("UPDATE OR ROLLBACK accounts SET balance = -1")), strandline.ErrRejected)
+	n.is(errOf(tx.Exec("UPDATE accounts SET balance = balance + 5 WHERE id = 1")), strandline.ErrRejected)
+	n.is(tx.Commit(), strandline.ErrRejected)
+	n.is(errOf(debit.RowsAffected()), strandline.ErrInvalid)
+	n.shows(n.root, firstBalance, "[[100]]")
+}
+
+func TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.joinWithoutCopy("ada", "write")
+	tx := must(ada.Begin(n.ctx))
+	defer tx.Discard()
+	n.is(ada.FetchCopy(), nil)
+	n.is(errOf(tx.Query(firstBalance)), strandline.ErrSnapshotExpired)
+}

@@ -1,0 +1,70 @@
+package strandline_test
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/lab/load"
+)
+
+// follows checks that a live query comes to show what a read does, within 5 s of a change that alters that.
+func follows(b *busyStrand, s *strandline.Strand, query string, level strandline.Option, change func()) {
+	b.Helper()
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	next, stop := iter.Pull2(s.Watch(ctx, strandline.SQL(query), level))
+	defer stop()
+	before, err, _ := next()
+	must(0, err)
+	change()
+	defer time.AfterFunc(5*time.Second, cancel).Stop()
+	after, _, _ := next()
+	if want := must(s.Query(b.Context(), strandline.SQL(query), level)); after == nil || fmt.Sprint(after.Rows) != fmt.Sprint(want.Rows) {
+		b.Errorf("%s showed %v and then %+v, where a read gives %v", query, before.Rows, after, want.Rows)
+	}
+}
+
+func TestALiveQueryWakesForAllThatCanChangeIt(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 2, Members: 1}, func(b *busyStrand) {
+		founder, phone := b.voters[0].Strands()[0], b.payers[0].(load.Embedded).Strand
+		commit := func(script string) {
+			must(founder.Batch(b.Context(), must(strandline.Script(script))))
+			must(phone.Query(b.Context(), strandline.SQL("SELECT 1")))
+		}
+		commit(`CREATE TABLE offers(id INTEGER PRIMARY KEY AUTOINCREMENT, title TEXT, state TEXT); INSERT INTO offers VALUES (1, 'bicycle', 'open');
+			CREATE VIRTUAL TABLE search USING fts5(title, state UNINDEXED, content = offers, content_rowid = id); INSERT INTO search(search) VALUES ('rebuild');
+			CREATE VIRTUAL TABLE boxes USING rtree(id, low, high); CREATE TABLE blobs(b)`)
+		for _, c := range [][2]string{
+			{"SELECT state FROM search('bicycle')", "UPDATE offers SET state = 'sold'"},
+			{"SELECT seq FROM sqlite_sequence", "INSERT INTO offers(title) VALUES ('pram')"},
+			{"SELECT count(*) FROM boxes_rowid", "INSERT INTO boxes VALUES (2, 0, 1)"},
+			{"SELECT count(*) FROM offers JOIN boxes USING (id)", "INSERT INTO boxes VALUES (1, 0, 1)"},
+			{"SELECT strand_position()", "INSERT INTO blobs VALUES (1)"},
+			{"SELECT strand_position() FROM offers LIMIT 1", "SELECT require(1, 'a commit that writes no table')"},
+			{"SELECT * FROM pragma_page_count", "INSERT INTO blobs VALUES (randomblob(1e5))"},
+			{"PRAGMA page_count", "INSERT INTO blobs VALUES (randomblob(1e5))"},
+			{"PRAGMA user_version", "PRAGMA user_version = 7"},
+		} {
+			follows(b, phone, c[0], strandline.Stale(), func() { commit(c[1]) })
+		}
+		soon := time.Now().Add(3 * time.Second)
+		follows(b, phone, fmt.Sprint("SELECT unixepoch() > ", soon.Unix()), strandline.Stale(), func() { time.Sleep(3 * time.Second) })
+	})
+}
+
+func TestALiveQueryDropsAQueuedWriteThatHasExpired(t *testing.T) {
+	n := newNetwork(t)
+	ada := n.join("ada", "write")
+	ada.node.Suspend()
+	must(ada.Queue(n.ctx, spend(30), strandline.Expires(time.Now().Add(2*time.Second))))
+	for r, err := range ada.Watch(n.ctx, strandline.SQL(firstBalance), strandline.WithQueued()) {
+		if n.is(err, nil); r.Rows[0][0] == int64(100) {
+			return
+		}
+	}
+	t.Error("it still counts the write")
+}
