@@ -121,7 +121,7 @@ func TestADeviceWithNoCopyFollowsTheStrandThroughARecovery(t *testing.T) {
 		if _, err := device.Recover(b.Context()); !errors.Is(err, strandline.ErrInvalid) {
 			b.Errorf("a recovery with no copy gave %v", err)
 		}
-		must(admin.Recover(b.Context()))
+		must(b.devices[0].Join(b.Context(), must(admin.Recover(b.Context())).Address, strandline.JoinOptions{}))
 		time.Sleep(time.Minute)
 		must(device.Update(b.Context(), func(tx *strandline.Tx) error { return errOf(tx.Exec("UPDATE flag SET n = ?", flagIn(tx)+1)) }))
 		must(admin.View(b.Context(), func(tx *strandline.Tx) error {

@@ -76,6 +76,11 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	}
 	status := s.status()
 	findings := []Finding{diagnose(status, err, wake)}
+	if advice := s.strand().Advice(); advice != "" && errors.Is(err, ErrNoQuorum) {
+		summary, next, _ := strings.Cut(advice, ". ")
+		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+meanwhile
+		status.Warnings = slices.DeleteFunc(status.Warnings, func(w string) bool { return w == advice })
+	}
 	if status.State == Removed {
 		return findings
 	}
@@ -102,10 +107,11 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	return findings
 }
 
+const meanwhile = " Until then, stale reads and queued writes work."
+
 // diagnose names the most likely cause of an attempt's outcome.
 func diagnose(status Status, err error, woken bool) Finding {
 	f := Finding{Strand: status.Strand, Severity: Problem}
-	const meanwhile = " Until then, stale reads and queued writes work."
 	switch {
 	case err == nil && status.NoCopy:
 		f.Severity, f.Summary = Healthy, "A majority answers. This device keeps no copy."

@@ -77,7 +77,7 @@ func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) {
 	}
 	voters := s.strand().Status().Storage
 	l := invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: relay.Hints(r.Relays, voters, linkRelays), View: s.strand().View()}
-	if self := s.strand().node.Device(); r.MayRecover(self) && !slices.Contains(voters, self) {
+	if self := s.strand().node.Device(); r.MayRecover(self) {
 		l.Admin = self
 	}
 	return l, nil

@@ -235,11 +235,22 @@ type JoinOptions struct {
 	Progress func(Progress) `json:"-"`
 }
 
+func (n *Node) hasJoined(id string) bool {
+	s, err := n.node().Strand(id)
+	return err == nil && s.Admission().Joined()
+}
+
 // Join redeems an invitation and waits for a copy of the strand. If it is interrupted, call it again with the same link.
+//
+// A device that is a member already leaves the link unused, and the strand's [Strand.Address] will do for it as well.
+// If that comes from a recovery, the call is the user's consent to follow it. So never pass on a link unasked:
+// a former admin can make one too.
 func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, error) {
 	l, err := invite.Parse(link)
 	if o.RecoveryKey != "" {
 		l, err = invite.Recover(o.RecoveryKey, link)
+	} else if address, ok := invite.ParseAddress(link); ok && err != nil && n.hasJoined(address.Strand.String()) {
+		l, err = address, nil
 	}
 	if err := cmp.Or(err, roster.CheckName(o.DeviceName)); err != nil {
 		return nil, err

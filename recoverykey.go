@@ -34,7 +34,7 @@ func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 	return RecoveryKey{ID: l.ID(), Key: key.String(), Address: l.Address()}, nil
 }
 
-// Address says where the strand can be found, for use with a recovery key. It needs no network, and admits nobody.
+// Address says where the strand can be found, for use with a recovery key, or by a member after a recovery. It needs no network, and admits nobody.
 func (s *Strand) Address() (string, error) {
 	l, err := s.link(nil)
 	if err != nil {
@@ -45,7 +45,7 @@ func (s *Strand) Address() (string, error) {
 
 // RecoverWithKey is [Strand.Recover] for any member's device, when the admin's own was lost along with the majority.
 // It leaves the key unused, for the admin to [Node.Join] with at once, given this device's new [Strand.Address].
-func (s *Strand) RecoverWithKey(ctx context.Context, key string) (Recovery, error) {
+func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string) (Recovery, error) {
 	k, err := invite.ParseRecoveryKey(key)
 	if err != nil {
 		return Recovery{}, err
@@ -54,7 +54,7 @@ func (s *Strand) RecoverWithKey(ctx context.Context, key string) (Recovery, erro
 	if err != nil {
 		return Recovery{}, err
 	}
-	return recoveryOf(s.strand().RecoverWith(ctx, private))
+	return s.recover(ctx, private, lost)
 }
 
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm.

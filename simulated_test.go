@@ -52,6 +52,7 @@ type busyStrand struct {
 	*testing.T
 	economy load.Economy
 	voters  []*strandline.Node
+	devices []*strandline.Node
 	payers  []load.DB
 	journal load.Journal
 	// silenced names a device whose messages are all lost.
@@ -89,6 +90,7 @@ func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStra
 			devices = append(devices, open(p.device+p.spread*time.Duration(i%8)/7))
 			b.payers = append(b.payers, load.Embedded{Strand: join(devices[i], "write")})
 		}
+		b.devices = devices
 		random := rand.New(rand.NewPCG(1, 1))
 		net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 			if overhear, e := b.overhear.Load(), new(wire.Envelope); overhear != nil && wire.Unmarshal(message, e) == nil {

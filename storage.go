@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/strand"
 )
 
 // Relays lists the addresses of the strand's relays.
@@ -120,17 +119,51 @@ type Recovery struct {
 	// Adopted is the position of the replica that the strand continues from, and Position the first one afterwards.
 	Adopted  Position `json:"adopted"`
 	Position Position `json:"position"`
-	// Warning says which promises the recovery suspended.
+	// Warning says which promises the recovery suspended, and what each member must do.
 	Warning string `json:"warning"`
+	// Address is the recovered strand's, which each other member passes to [Node.Join]. It is empty if there is no relay.
+	Address string `json:"address"`
 }
 
 // Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
-// Commits that only the lost devices held are lost.
-func (s *Strand) Recover(ctx context.Context) (Recovery, error) {
-	return recoveryOf(s.strand().Recover(ctx))
+// Commits that only the lost devices held are lost. Other members follow once their users [Node.Join] the recovered strand.
+//
+// It waits up to 75 s for a storage device that is silent, but that its relays don't know to be gone, and then fails
+// with [ErrNoQuorum] and names it. lost lists the devices or members that it needn't wait for.
+func (s *Strand) Recover(ctx context.Context, lost ...string) (Recovery, error) {
+	return s.recover(ctx, nil, lost)
 }
 
-func recoveryOf(r strand.Recovery, err error) (Recovery, error) {
+// devicesCalled finds devices by their ids, which the roster may lack, or by any name for them or their members.
+func (s *Strand) devicesCalled(names []string) (devices []ids.Device, err error) {
+	for _, name := range names {
+		if d, err := ids.ParseDevice(strings.TrimSpace(name)); err == nil {
+			devices = append(devices, d)
+			continue
+		}
+		r, err := s.strand().Roster()
+		if err != nil {
+			return nil, err
+		}
+		target, err := r.Find(name)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range r.DevicesOf(target.Member) {
+			if target.Device.IsZero() || target.Device == d.ID {
+				devices = append(devices, d.ID)
+			}
+		}
+	}
+	return devices, nil
+}
+
+func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, lost []string) (Recovery, error) {
+	devices, err := s.devicesCalled(lost)
+	if err != nil {
+		return Recovery{}, err
+	}
+	r, err := s.strand().RecoverWith(ctx, key, devices...)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -142,5 +175,7 @@ func recoveryOf(r strand.Recovery, err error) (Recovery, error) {
 	if r.Unvouched != "" {
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
 	}
-	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: warning}, nil
+	warning += " No other device commits here until its user joins again, with the strand's new address or a new link. It keeps its identity and its queued writes."
+	address, _ := s.Address() // a strand with no relay has none
+	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: warning, Address: address}, nil
 }

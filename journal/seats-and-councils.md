@@ -73,9 +73,7 @@ and the network drops what the voters send. The device receives the same bytes i
 | Any one old voter may veto | One ex-voter could then block a true recovery for ever |
 | **Ask the old voters first** | A fresh read brings the removal. Only silence lets the old roster decide |
 
-The silence must last 12 s, which covers a look-up at the relays for voters that have all changed, and the bearer must keep answering throughout, so a device that merely went offline concludes nothing.
-A device also goes back if the voters later dispute the recovery: see [histories](histories.md).
-The liar now needs an outage or the network as well, at the sleeper's first waking. The price is 12 s for each device after a true recovery. Its commits wait that out and don't fail.
+That was kept for two releases, with a silence of 12 s and [a way back](histories.md). It left the liar needing only an outage, so the third option has since replaced it: see [consent](consent.md).
 
 ## What a recovery goes on from
 

@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"context"
+	"strings"
 
 	"github.com/strandline/strandline"
 )
@@ -39,12 +40,14 @@ type Recovery struct {
 	Adopted, Position int64
 	// Warning says which promises the recovery suspended. Show it to the admin.
 	Warning string
+	// Address is what each other member passes to [Node.Join], to follow the recovery.
+	Address string
 }
 
 // Recover continues a strand whose storage majority is gone for good, with this admin's device as its only storage.
 // Commits that only the lost devices held are lost. It may have to copy the whole strand, so it has its own time limit.
 func (s *Strand) Recover(timeoutMillis int64) (*Recovery, error) {
-	return s.runRecovery(timeoutMillis, s.strand.Recover)
+	return s.RecoverWithout("", "", timeoutMillis)
 }
 
 // RecoverWithKey is Recover for any member's device, when the admin's own was lost along with the majority.
@@ -53,13 +56,24 @@ func (s *Strand) RecoverWithKey(key string, timeoutMillis int64) (*Recovery, err
 	return s.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) { return s.strand.RecoverWithKey(ctx, key) })
 }
 
+// RecoverWithout is Recover, or with a key RecoverWithKey, that doesn't wait for some storage devices, which are gone for good.
+// lost has their ids, separated by spaces.
+func (s *Strand) RecoverWithout(lost, key string, timeoutMillis int64) (*Recovery, error) {
+	return s.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) {
+		if key != "" {
+			return s.strand.RecoverWithKey(ctx, key, strings.Fields(lost)...)
+		}
+		return s.strand.Recover(ctx, strings.Fields(lost)...)
+	})
+}
+
 func (s *Strand) runRecovery(timeoutMillis int64, run func(context.Context) (strandline.Recovery, error)) (*Recovery, error) {
 	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (*Recovery, error) {
 		r, err := run(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return &Recovery{Adopted: int64(r.Adopted), Position: int64(r.Position), Warning: r.Warning}, nil
+		return &Recovery{Adopted: int64(r.Adopted), Position: int64(r.Position), Warning: r.Warning, Address: r.Address}, nil
 	})
 }
 

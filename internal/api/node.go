@@ -64,9 +64,9 @@ func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.St
 
 func recoverStrand(ctx context.Context, c call, q jsonapi.Recover) (any, error) {
 	if q.RecoveryKey != "" {
-		return c.strand.RecoverWithKey(ctx, q.RecoveryKey)
+		return c.strand.RecoverWithKey(ctx, q.RecoveryKey, q.Lost...)
 	}
-	return c.strand.Recover(ctx)
+	return c.strand.Recover(ctx, q.Lost...)
 }
 
 func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {

@@ -60,7 +60,7 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 
 func (a *app) strandAddressCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "address NAME", Short: "Print where a strand can be found, for use with a recovery key",
+		Use: "address NAME", Short: "Print where a strand can be found, for use with a recovery key or after a recovery",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, _ []string) error {
 			address, err := s.Address(ctx)

@@ -190,12 +190,14 @@ func (a *app) showFindings(findings []strandline.Finding) error {
 }
 
 const recoverWarning = `Recover only when most of the strand's storage devices are gone for good.
-Commits that only they held will be lost, and this device will be the strand's only storage.`
+Commits that only they held will be lost, and this device will be the strand's only storage.
+Every other member must then join again, with the address that this prints.`
 
 func (a *app) recoverCommand() *cobra.Command {
 	var (
 		agreed bool
 		key    string
+		lost   []string
 	)
 	cmd := &cobra.Command{
 		Use: "recover NAME", Short: "As an admin, continue a strand whose storage majority is lost", Long: recoverWarning,
@@ -207,20 +209,27 @@ func (a *app) recoverCommand() *cobra.Command {
 			if err := a.fromInput(ctx, &key); err != nil {
 				return err
 			}
-			r, err := s.RecoverWithKey(ctx, key)
-			if err != nil {
+			progress := screen.NewProgress(a.stderr)
+			if !a.json {
+				progress.Show("Asking the other devices what they hold. A silent storage device is given 75 s...")
+			}
+			r, err := s.RecoverWithKey(ctx, key, lost...)
+			if progress.Clear(); errors.Is(err, strandline.ErrNoQuorum) {
+				return withHint(err, "`strandline doctor` shows which storage devices can be reached.")
+			} else if err != nil {
 				return uncertain(err)
 			}
 			if key != "" {
-				defer a.note("The key is still unused. Give the admin what `strandline address %s` prints now,\n"+
-					"to run `strandline join ADDRESS --recovery-key KEY` on their new device.", args[0])
+				defer a.note("The key is still unused. The admin runs `strandline join ADDRESS --recovery-key KEY` on their new device, with that address.")
 			}
 			return a.tell(r, "Recovered %[1]s from position %[2]d. It continues at %[3]d.\n%[4]s\n"+
-				"Add storage again with `strandline grant %[1]s DEVICE storage` or `strandline hosts %[1]s add ADDR`.",
-				args[0], r.Adopted, r.Position, r.Warning)
+				"Add storage again with `strandline grant %[1]s DEVICE storage` or `strandline hosts %[1]s add ADDR`.\n"+
+				"Have each member run this, on each device:\n\nstrandline join %[5]s",
+				args[0], r.Adopted, r.Position, r.Warning, cmp.Or(r.Address, "ADDRESS"))
 		}),
 	}
 	yesFlag(cmd, &agreed)
+	cmd.Flags().StringArrayVar(&lost, "lost", nil, "don't wait for `WHO`, a storage device that is gone for good; may be repeated")
 	cmd.Flags().StringVar(&key, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
 	return cmd
 }

@@ -57,7 +57,8 @@ func (a *app) joinCommand() *cobra.Command {
 		Short: "Redeem an invitation, and copy its strand",
 		Long: `Redeems an invitation, and copies its strand. The inviter need not be online.
 If it is interrupted, run it again with the same link. A LINK of - is read from standard input.
-A device that is already in the strand only tries the link's relays, and leaves it unused.
+A device that is already in the strand tries the link's relays, and leaves it unused; the strand's address will do too.
+If the link comes from a recovery, the device follows that. A former admin can make such a link, so be sure who sent it.
 
 With --recovery-key, this device takes the place of the admin's lost one, which is removed.
 LINK is then the strand's address, or any link to the strand, used or expired.`,
@@ -80,7 +81,7 @@ LINK is then the strand's address, or any link to the strand, used or expired.`,
 				defer a.note("The lost device is removed, and the key is used up. Make another with `strandline recovery-key %[1]s`,\n"+
 					"and check `strandline members %[1]s` for anyone whom the lost device has let in.", s.Strand)
 			} else if slices.ContainsFunc(held, func(h strandline.Status) bool { return h.ID == s.ID && h.State == strandline.Ready }) {
-				return a.tell(s, "This device is already in %s, and can reach it. It took only the link's relays.", s.Strand)
+				return a.tell(s, "This device is already in %s, and can reach it. The link stays unused.", s.Strand)
 			}
 			if o.NoWait && s.State == strandline.CatchingUp {
 				return a.tell(s, "Joined %[1]s. The node is copying it: `strandline status %[1]s` shows how far it is.", s.Strand)

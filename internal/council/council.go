@@ -155,8 +155,8 @@ func HandsOver(strand ids.Strand, prev, next *wire.Council) bool {
 	return Follows(prev, next) && Signers(strand, next, func(d ids.Device) bool { return Has(prev, d) }) >= Majority(prev)
 }
 
-// MayRecover reports whether the signature of a device or recovery key alone starts a new history. votes says that it is in the council before.
-type MayRecover func(d ids.Device, votes bool) bool
+// MayRecover reports whether the signature of a device or recovery key alone starts a new history.
+type MayRecover func(authority ids.Device) bool
 
 // Advance returns the newest council that chain proves to descend from known, or known itself.
 // If mayRecover is nil, it stays within known's history.
@@ -171,7 +171,7 @@ func Advance(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayR
 func Proved(strand ids.Strand, known *wire.Council, chain []*wire.Council, mayRecover MayRecover) []*wire.Council {
 	chain = After(chain, known)
 	for i, next := range chain {
-		recovered := IsRecovery(next) && compareHistories(next, known) > 0 && authorized(strand, known, next, mayRecover)
+		recovered := IsRecovery(next) && compareHistories(next, known) > 0 && authorized(strand, next, mayRecover)
 		if !recovered && !HandsOver(strand, known, next) {
 			return chain[:i]
 		}

@@ -44,12 +44,12 @@ func TestOnlyAMajorityHandsOverAndOnlyAVoterOrAdminRecovers(t *testing.T) {
 		"another strand's":          {signed(ids.Strand{2}, council.New(0, 6, device(1)), 1, 2), false},
 		"no voters":                 {signed(strand, council.New(0, 6), 1, 2), false},
 		"an admin's recovery":       {recovery(admin, admin), true},
-		"a voter's recovery":        {recovery(3, 3), true},
+		"a voter's recovery":        {recovery(3, 3), false},
 		"a recovery for another":    {recovery(stranger, admin), false},
 		"a stranger's recovery":     {next(1, 0, stranger), false},
 	}
 	for name, c := range cases {
-		got := council.Advance(strand, known, []*wire.Council{c.next}, func(d ids.Device, votes bool) bool { return votes || d == device(admin) })
+		got := council.Advance(strand, known, []*wire.Council{c.next}, func(d ids.Device) bool { return d == device(admin) })
 		if (got == c.next) != c.believed {
 			t.Errorf("%s: believed is %v", name, !c.believed)
 		}
@@ -88,7 +88,7 @@ func TestATicketCrossesOnlyARecoveryThatItsHolderSigned(t *testing.T) {
 	}
 	three := device(3)
 	recovery.Signatures = []*wire.Signature{{Device: three[:], Signature: own}}
-	if council.Advance(strand, first, chain, func(ids.Device, bool) bool { return true }) != first {
+	if council.Advance(strand, first, chain, func(ids.Device) bool { return true }) != first {
 		t.Error("an endorsement passes for a recovery's signature")
 	}
 	if ticket[0].Devices = council.New(1, 0, device(5)).GetDevices(); council.FromTicket(strand, ticket, device(3), own) != nil {

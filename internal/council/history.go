@@ -77,6 +77,16 @@ func Includes(chain []*wire.Council, history uint64) bool {
 	return slices.ContainsFunc(chain, func(c *wire.Council) bool { return History(c) == history })
 }
 
+// Through returns a chain up to the end of a history, or nil if it doesn't pass through that.
+func Through(chain []*wire.Council, history uint64) []*wire.Council {
+	for i, c := range slices.Backward(chain) {
+		if History(c) == history {
+			return chain[:i+1]
+		}
+	}
+	return nil
+}
+
 // Since returns the councils that a device needs if the newest that it knows has the given history and number.
 // A device on a history that chain never passed through is shown the last recovery and what followed it.
 func Since(chain []*wire.Council, history, number uint64) []*wire.Council {

@@ -7,8 +7,8 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// A device that has kept only its key can follow the voters from the strand's id, but not across a recovery by an admin
-// that didn't vote: only a roster shows who was one. So a storage device signs the recovery that it believes, and the
+// A device that has kept only its key can follow the voters from the strand's id, but not across a recovery: nothing
+// in the councils shows that an admin made it. So a storage device signs the recovery that it believes, and the
 // strand keeps that signature for it.
 
 // endorsed is not the council's statement, or an admin that had been fooled by a recovery would be signing it for everyone.
@@ -43,5 +43,5 @@ func FromTicket(strand ids.Strand, chain []*wire.Council, self ids.Device, endor
 	if len(chain) == 0 || identity(chain[0]) != strand && !believes(self, strand, chain[0], endorsement) {
 		return nil
 	}
-	return Advance(strand, chain[0], chain, func(_ ids.Device, votes bool) bool { return votes })
+	return Advance(strand, chain[0], chain, nil)
 }

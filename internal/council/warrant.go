@@ -20,15 +20,12 @@ func Authority(recovery *wire.Council) (d ids.Device) {
 }
 
 // authorized reports whether a recovery is signed by its founder and by its authority, and whether that may recover.
-func authorized(strand ids.Strand, before, recovery *wire.Council, mayRecover MayRecover) bool {
+func authorized(strand ids.Strand, recovery *wire.Council, mayRecover MayRecover) bool {
 	founder, authority := Founder(recovery), Authority(recovery)
 	signedBy := func(signer ids.Device) bool {
 		return Signers(strand, recovery, func(d ids.Device) bool { return d == signer }) > 0
 	}
-	if authority == founder {
-		return mayRecover != nil && mayRecover(founder, Has(before, founder)) && signedBy(founder)
-	}
-	return mayRecover != nil && mayRecover(authority, false) && signedBy(authority) && signedBy(founder)
+	return mayRecover != nil && mayRecover(authority) && signedBy(authority) && (authority == founder || signedBy(founder))
 }
 
 // Authorize makes a recovery rest on a recovery key.

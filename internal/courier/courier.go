@@ -2,12 +2,14 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -31,6 +33,8 @@ type Options struct {
 	LookUp func()
 	// Crowded reports whether a relay has just made this device wait its turn.
 	Crowded func() bool
+	// Advice, unless it is nil or empty, says what the user can do about a missing majority.
+	Advice func() string
 }
 
 // Courier serves one device in one strand. It is safe for concurrent use, and has no timer while nobody waits on it.
@@ -113,6 +117,11 @@ func (c *Courier) await(ctx context.Context, r *request, giveUp func(m *machine,
 	case <-r.finished:
 	case <-ctx.Done():
 		c.step(func(m *machine, now time.Time) { giveUp(m, now, context.Cause(ctx)) })
+	}
+	if c.options.Advice != nil && errors.Is(r.err, failure.NoQuorum) {
+		if advice := c.options.Advice(); advice != "" {
+			return failure.New(failure.NoQuorum, "%v; %s", r.err, advice)
+		}
 	}
 	return r.err
 }
@@ -289,9 +298,6 @@ func (c *Courier) Retire(incarnation uint64) {
 // Forget drops what is known of the leader, after the device has slept or changed networks.
 func (c *Courier) Forget() { c.step(func(m *machine, _ time.Time) { m.forget() }) }
 
-// ExpectVoters keeps searches from giving up for a while, because a recovery is about to be believed or disproved.
-func (c *Courier) ExpectVoters() { c.step(func(m *machine, now time.Time) { m.expecting = now }) }
-
 // Voters returns the newest council known.
 func (c *Courier) Voters() *wire.Council {
 	return look(c, func(m *machine) *wire.Council { return m.council })
@@ -305,11 +311,6 @@ func (c *Courier) Leader() ids.Device {
 // Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
 func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
 	return look(c, func(m *machine) map[ids.Device]*wire.Standing { return m.vouched(time.Now()) })
-}
-
-// MajorityAnswers reports whether most voters have just answered a probe.
-func (c *Courier) MajorityAnswers() bool {
-	return look(c, func(m *machine) bool { return m.answering(time.Now()) >= council.Majority(m.council) })
 }
 
 // Lag is the round trip to the leader and a majority, or 0 if it is not known.

@@ -80,10 +80,8 @@ type machine struct {
 	// delay is the round trip to the leader and to a majority, as the network last gave it.
 	delay time.Duration
 	// crowded says that a relay has just made this device wait its turn.
-	crowded bool
-	// expecting is when new voters were last said to be on their way.
-	expecting time.Time
-	reviewAt  time.Time
+	crowded  bool
+	reviewAt time.Time
 
 	output
 	wake time.Time
@@ -154,16 +152,13 @@ func (m *machine) measureDelay() {
 	m.delay = min(m.delay, timing.Search/2)
 }
 
-// longestExpecting is how long a request is held for new voters. It covers one inquiry into a recovery, but not a run of them.
-const longestExpecting = timing.Call - timing.Patience
-
 // searchEnds returns when a search for a quorum that began at a time is given up.
 func (m *machine) searchEnds(began time.Time) time.Time {
 	end := began.Add(timing.Search)
 	if m.crowded {
 		end = end.Add(crowdPatience)
 	}
-	return task.Later(end, task.Earlier(m.expecting.Add(answerLife), began.Add(longestExpecting)))
+	return end
 }
 
 func (m *machine) noQuorum(now time.Time) error {

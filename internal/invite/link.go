@@ -36,7 +36,7 @@ type Link struct {
 	Relays []string
 	// View is opaque here. It names the voters when the link was made.
 	View []byte
-	// Admin is the device that made the link, if it could recover the strand and is not among those. Otherwise it is zero.
+	// Admin is the device that made the link, if it could recover the strand. Otherwise it is zero.
 	Admin ids.Device
 }
 
@@ -121,7 +121,7 @@ func parse(prefix, text string) (*Link, error) {
 		return nil, errMalformed
 	}
 	l := &Link{Strand: strand, Name: m.Name, Caps: m.Caps, Expires: time.Unix(m.Expires, 0).UTC(), View: m.View}
-	l.Admin, _ = ids.DeviceFrom(m.Admin) // most links have none
+	l.Admin, _ = ids.DeviceFrom(m.Admin) // a link by any other member has none
 	if len(m.Seed) == ed25519.SeedSize {
 		l.Key = ed25519.NewKeyFromSeed(m.Seed)
 	}

@@ -66,6 +66,16 @@ func (k RecoveryKey) Private(strand ids.Strand) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed[:]), nil
 }
 
+// ParseAddress reads a strand's address, as a link whose key no strand knows.
+func ParseAddress(text string) (l Link, ok bool) {
+	found, err := parse(addressPrefix, text)
+	if found == nil || err != nil {
+		return Link{}, false
+	}
+	_, found.Key, err = ed25519.GenerateKey(nil)
+	return *found, err == nil
+}
+
 // Recover joins a recovery key to the address of its strand, or to any link to that strand, however old.
 func Recover(key, address string) (Link, error) {
 	k, err := ParseRecoveryKey(key)

@@ -46,9 +46,10 @@ type Hooks struct {
 	Changed func()
 	// Receive takes a message that the device has sent to itself.
 	Receive func(from ids.Device, e *wire.Envelope)
-	// Heard and LookUp are as in [courier.Options].
+	// Heard, LookUp and Advice are as in [courier.Options].
 	Heard  func(from ids.Device, s *wire.Standing)
 	LookUp func()
+	Advice func() string
 }
 
 // Open loads a strand's replica. The caller must close that after cancelling the scope and waiting for it.
@@ -69,7 +70,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks) (*Strand, e
 	s.Courier = courier.New(courier.Options{
 		Paths:  d.Network,
 		Strand: id, Send: s.Post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
-		Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp,
+		Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp, Advice: hooks.Advice,
 	})
 	return s, nil
 }

@@ -74,6 +74,7 @@ func TestTwoRecoveriesOfOneBackupAreTwoHistories(t *testing.T) {
 						server.mustExec(increment)
 					}
 					phone.start()
+					phone.follow(server)
 					phone.awaitFresh(3)
 					before := phone.strand().Status().Position
 
@@ -84,6 +85,7 @@ func TestTwoRecoveriesOfOneBackupAreTwoHistories(t *testing.T) {
 						server.mustExec("UPDATE t SET n = n + 100")
 					}
 					phone.start()
+					phone.follow(server)
 					phone.awaitFresh(int64(100 * commits))
 					if after := phone.strand().Status().Position; clock == 0 && after <= before {
 						c.Fatalf("the position went from %d to %d", before, after)
@@ -140,7 +142,7 @@ func TestAReplicaNoticesThatItsVotersWereRolledBack(t *testing.T) {
 }
 
 // forkSleeper has an admin that has lost its rights, without hearing of it, recover the strand while the voters are out of
-// reach. A device that slept through that believes it, and commits a queued write there.
+// reach. The user of a device that slept through that follows it, and commits a queued write there.
 func (c *cluster) forkSleeper(dismiss func(exAdmin *device)) (exAdmin, sleeper *device, queued string) {
 	exAdmin, sleeper = c.join("admin"), c.join("write")
 	exAdmin.awaitFresh(0)
@@ -153,8 +155,8 @@ func (c *cluster) forkSleeper(dismiss func(exAdmin *device)) (exAdmin, sleeper *
 	exAdmin.start()
 	sleeper.start()
 	queued = sleeper.queue(increment)
-	_, err := exAdmin.strand().Recover(c.Context())
-	c.must(err)
+	exAdmin.mustRecover(c.devices[:3]...)
+	sleeper.follow(exAdmin)
 	if w := sleeper.settled(queued); w.State != outbox.Committed {
 		c.Fatalf("settled as %+v", w)
 	}
@@ -177,6 +179,7 @@ func TestASleeperReturnsFromAnExAdminsRecovery(t *testing.T) {
 		},
 		"after a second false recovery": func(c *cluster, exAdmin, sleeper *device) {
 			exAdmin.restoreAndRecover(exAdmin.image())
+			sleeper.follow(exAdmin)
 			sleeper.awaitFresh(11)
 		},
 		"though the ex-admin removed it": func(c *cluster, exAdmin, sleeper *device) {
@@ -235,9 +238,9 @@ func TestOldVotersThatReturnDoNotUndoATrueRecovery(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		phone, admin := c.devices[3], c.join("admin")
 		c.isolate(admin, phone)
-		_, err := admin.strand().Recover(c.Context())
-		c.must(err)
+		admin.mustRecover(c.devices[:3]...)
 		admin.mustExec(increment)
+		phone.follow(admin)
 		phone.awaitFresh(1)
 		c.devices[0].mustExec("UPDATE t SET n = 1000")
 		c.net.SetFate(healthy)
@@ -278,15 +281,18 @@ func TestAnOldAppealDoesNotHoldUpANewOne(t *testing.T) {
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)
 		admin.mustExec(increment)
+		exAdmin.follow(admin)
+		sleeper.follow(admin)
 		c.converge(1, exAdmin, sleeper)
 		sleeper.clockError.Store(int64(31 * 24 * time.Hour))
 		time.Sleep(time.Minute)
 
 		c.isolate(exAdmin, sleeper)
 		admin.remove(exAdmin)
-		_, err = exAdmin.strand().Recover(c.Context())
+		_, err = exAdmin.strand().Recover(c.Context(), admin.id)
 		c.must(err)
 		exAdmin.mustExec("UPDATE t SET n = 100")
+		sleeper.follow(exAdmin)
 		sleeper.awaitFresh(100)
 		c.net.SetFate(healthy)
 		c.converge(1, sleeper)
@@ -308,6 +314,7 @@ func TestAnAdminRecoversFromARecoveryThatDiedBeforeItWasCopied(t *testing.T) {
 				_, err := first.strand().Recover(c.Context())
 				c.must(err)
 				c.overhear(func(e *wire.Envelope) bool { return e.GetCall().GetPages() != nil }, func() {
+					second.follow(first)
 					c.eventually("the second believes it", func() bool { return second.warnsOf("not confirmed") })
 					time.Sleep(time.Minute)
 					first.crash()

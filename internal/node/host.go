@@ -112,6 +112,11 @@ func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire
 	if err := n.checkBars(l.Strand, creator); err != nil {
 		return err
 	}
+	if held, err := n.Strand(l.Strand.String()); err == nil {
+		if err := held.Admission().FollowAsHost(ctx, l); err != nil {
+			return err
+		}
+	}
 	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
 		return err
 	}

@@ -87,10 +87,11 @@ func TestALinkOutlivesTheCorrectionOfTheOnlyVotersClock(t *testing.T) {
 	})
 }
 
-func TestALinkOutlivesARecoveryByAVoter(t *testing.T) {
+func TestALinkOutlivesARecoveryByTheVoterThatMadeIt(t *testing.T) {
 	run(t, 2, 0, func(c *cluster) {
 		admin, phone := c.devices[0], c.newDevice()
 		l := admin.invite("write")
+		l.Admin = admin.id
 		c.devices[1].crash()
 		time.Sleep(time.Minute)
 		_, err := admin.strand().Recover(c.Context())

@@ -83,7 +83,7 @@ func TestAVoterThatGoesBackToAnEarlierHistoryVotesThere(t *testing.T) {
 		exAdmin.awaitFresh(0)
 		c.isolate(exAdmin)
 		c.must(admin.op(roster.Grant(exAdmin.id.String(), caps.MustParse("write"))))
-		_, err = exAdmin.strand().Recover(c.Context())
+		_, err = exAdmin.strand().Recover(c.Context(), idsOf(c.devices[:2]...)...)
 		c.must(err)
 		exAdmin.mustExec(increment)
 		time.Sleep(5 * time.Second)

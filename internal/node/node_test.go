@@ -267,6 +267,7 @@ func TestRecoverAdoptsTheBestReplicaAndBringsOthersAlong(t *testing.T) {
 		if recovery.Unvouched == "" {
 			c.Fatal("the recovery doesn't say that it took the word of a member without storage")
 		}
+		phone.follow(admin)
 		phone.mustExec(increment)
 		c.converge(2, admin, phone)
 	})

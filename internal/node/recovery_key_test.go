@@ -55,6 +55,7 @@ func TestARecoveryKeyContinuesAStrandThatOnlyTheLostPhoneStored(t *testing.T) {
 
 		// The key has been used up by now, and the lost phone turns up with a majority of its own.
 		sleeper.start()
+		sleeper.follow(phone)
 		c.converge(2, sleeper)
 		lost.start()
 		time.Sleep(time.Hour)
@@ -84,9 +85,10 @@ func TestARecoveryByARevokedKeyIsUndone(t *testing.T) {
 		admin.recoveryKey()
 		admin.mustExec(increment)
 		time.Sleep(time.Minute)
-		_, err := finder.strand().RecoverWith(c.Context(), key)
+		_, err := finder.strand().RecoverWith(c.Context(), key, admin.id)
 		c.must(err)
 		finder.mustExec("UPDATE t SET n = 100")
+		sleeper.follow(finder)
 		c.converge(100, sleeper)
 
 		c.net.SetFate(healthy)

@@ -62,6 +62,7 @@ func TestAnEmptiedVoterRejoinsAfterARecovery(t *testing.T) {
 				_, err := admin.strand().Recover(c.Context())
 				c.must(err)
 				for _, d := range voters {
+					d.follow(admin)
 					admin.grant(d, "write,storage")
 				}
 				c.awaitVoters(3, c.devices[1:]...)
@@ -110,6 +111,7 @@ func TestANewLinkBringsBackAnEmptiedPhoneAfterARecovery(t *testing.T) {
 				_, err := admin.strand().Recover(c.Context())
 				c.must(err)
 				admin.mustExec(increment)
+				phone.follow(admin)
 				c.converge(1, phone)
 				time.Sleep(time.Second) // for it to subscribe: only a feed finds a phone that has been emptied
 
@@ -166,6 +168,7 @@ func TestAnEmptiedPhoneFindsItsStrandsAtItsOwnRelays(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)
+		phone.follow(admin)
 		phone.awaitFresh(0)
 		time.Sleep(time.Minute)
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/outbox"
@@ -25,13 +27,22 @@ import (
 // follow has the device's user open a link from a device that is on a recovered history.
 func (d *device) follow(recovered *device) {
 	d.Helper()
-	l := recovered.invite("write")
+	_, key, err := ed25519.GenerateKey(nil) // a member leaves the link unused
+	d.must(err)
+	l := invite.Link{Strand: recovered.strand().ID(), Name: "s", Key: key, View: recovered.strand().View()}
 	d.eventually(d.name+" follows "+recovered.name, func() bool { _, err := d.node.Join(d.Context(), l, d.name); return err == nil })
 }
 
-func (d *device) mustRecover() {
+func idsOf(devices ...*device) (list []ids.Device) {
+	for _, d := range devices {
+		list = append(list, d.id)
+	}
+	return list
+}
+
+func (d *device) mustRecover(lost ...*device) {
 	d.Helper()
-	_, err := d.strand().Recover(d.Context())
+	_, err := d.strand().Recover(d.Context(), idsOf(lost...)...)
 	d.must(err)
 }
 

@@ -29,8 +29,10 @@ const (
 type ruling int
 
 const (
-	// undecided covers silence, and voters that have no objection but have yet to follow the recovery themselves.
+	// undecided covers silence, and voters that have no quorum.
 	undecided ruling = iota
+	// confirmed says that each has found, by a fresh read, that the founder had the right to recover the strand.
+	confirmed
 	// disputed says that the voters have a quorum, and that the founder had no right to recover the strand.
 	disputed
 	// removed is disputed, to a device that is itself no longer a member.
@@ -44,6 +46,12 @@ type hearing struct {
 	ruling ruling
 	voters *wire.Council
 	relays []string
+	// replies are those of the last round.
+	replies map[ids.Device]*wire.Reply
+}
+
+func (a *Arbiter) appealAgainst(voters, recovery *wire.Council) *wire.OpenAppeal {
+	return newAppeal(a.Membership(), a.State().Roster, a.Self, voters, recovery)
 }
 
 // appeal keeps asking the voters that were said to be lost, for as long as an appeal is open. It doesn't block.
@@ -101,16 +109,33 @@ func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
 	asking.Wait()
 	for i, h := range hearings {
 		switch h.ruling {
-		case disputed, removed:
-			_ = a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays, Removed: h.ruling == removed})
+		case disputed:
+			_ = a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays})
 			return
-		case followed:
+		case removed:
+			_ = a.Move(ctx, Move{From: from, To: a.whereNow(h), Relays: h.relays, Removed: true})
+			return
+		case confirmed, followed:
 			_ = a.Remember(func(m *wire.Membership) {
 				m.OpenAppeals = slices.DeleteFunc(m.GetOpenAppeals(), func(d *wire.OpenAppeal) bool { return proto.Equal(d, open[i]) })
 			})
 		case undecided:
+			for d, reply := range h.replies {
+				a.Shown(d, reply.GetCouncils()) // some may have gone on with a rival recovery
+			}
 		}
 	}
+}
+
+// whereNow returns the voters that can give a removed device its verdicts, which may be those of a later recovery.
+func (a *Arbiter) whereNow(h hearing) *wire.Council {
+	for _, d := range council.Devices(h.voters) {
+		now := council.Advance(a.Strand, h.voters, h.replies[d].GetCouncils(), anyone)
+		if most(h.voters, func(d ids.Device) bool { return h.replies[d].GetHistory() == council.History(now) }) {
+			return now
+		}
+	}
+	return h.voters
 }
 
 // hear asks an appeal's voters, or their successors. The recovered roster may list neither them nor their relays.
@@ -122,15 +147,15 @@ func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal) hearing {
 	for round := range maxRounds {
 		asked := h.voters
 		devices := append(council.Devices(asked), found...)
-		a.Network.SetCircle(errand, link.Circle{Relays: h.relays, Peers: devices})
-		replies := a.askAll(ctx, devices, &wire.Appeal{History: council.History(asked), Number: asked.GetNumber(), Founder: d.GetFounder()})
-		for _, reply := range replies {
+		a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(h.relays, a.Membership().GetRelayHints()), Peers: devices})
+		h.replies = a.askAll(ctx, devices, asked, d)
+		for _, reply := range h.replies {
 			h.voters = council.Advance(a.Strand, h.voters, reply.GetCouncils(), nil)
 		}
 		if h.voters != asked {
 			continue
 		}
-		if h.ruling = a.count(asked, replies); h.ruling != undecided || round > 0 {
+		if h.ruling = a.count(asked, d, h.replies); h.ruling != undecided || round > 0 {
 			break
 		}
 		if found = a.lookUp(ctx, d, &h); len(found) == 0 {
@@ -140,38 +165,54 @@ func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal) hearing {
 	return h
 }
 
-func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, appeal *wire.Appeal) map[ids.Device]*wire.Reply {
+// askAll returns once the replies make a ruling, or no more are to be expected.
+func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire.Council, d *wire.OpenAppeal) map[ids.Device]*wire.Reply {
+	var asking sync.WaitGroup
+	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, hearingTime)
 	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	replies := map[ids.Device]*wire.Reply{}
-	for _, d := range devices {
+	type answer struct {
+		from  ids.Device
+		reply *wire.Reply
+	}
+	answers := make(chan answer, len(devices))
+	appeal := &wire.Appeal{History: council.History(voters), Number: voters.GetNumber(), Founder: d.GetFounder(), Recovery: d.GetRecovery()}
+	for _, to := range devices {
 		asking.Go(func() {
-			if reply, err := a.Call(ctx, d, &wire.Call{Request: &wire.Call_Appeal{Appeal: appeal}}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				replies[d] = reply
-			}
+			reply, _ := a.Call(ctx, to, &wire.Call{Request: &wire.Call_Appeal{Appeal: appeal}}) // a refusal says nothing
+			answers <- answer{to, reply}
 		})
 	}
-	asking.Wait()
+	replies := map[ids.Device]*wire.Reply{}
+	for left := len(devices); left > 0 && a.count(voters, d, replies) == undecided; {
+		select {
+		case got := <-answers:
+			replies[got.from], left = got.reply, left-1
+		case <-time.After(timing.Answer / 2):
+			if !slices.ContainsFunc(devices, func(d ids.Device) bool { return replies[d] == nil && (d == a.Self || !a.Network.Path(d).Offline) }) {
+				return replies
+			}
+		}
+	}
 	return replies
 }
 
-// count goes by a majority. If one voter's word were enough, an ex-voter could undo a true recovery.
-func (a *Arbiter) count(voters *wire.Council, replies map[ids.Device]*wire.Reply) ruling {
-	most := func(says func(*wire.Reply) bool) bool {
-		agreeing := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return replies[d] == nil || !says(replies[d]) })
-		return len(agreeing) >= council.Majority(voters)
-	}
-	own := council.History(a.Voters.Voters())
+func most(voters *wire.Council, agrees func(ids.Device) bool) bool {
+	return len(slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return !agrees(d) })) >= council.Majority(voters)
+}
+
+// count goes by a majority. If one voter's word were enough, an ex-voter could undo a true recovery, or pass off a false one.
+// The founder can't speak for its own recovery, since it may be the one voter that the device still knows.
+func (a *Arbiter) count(voters *wire.Council, d *wire.OpenAppeal, replies map[ids.Device]*wire.Reply) ruling {
+	founder, own := council.Founder(d.GetRecovery()), council.History(a.Voters.Voters())
 	switch {
-	case most(func(r *wire.Reply) bool { return r.GetDisputed() && r.GetRemoved() }):
+	case most(voters, func(v ids.Device) bool { return replies[v].GetDisputed() && replies[v].GetRemoved() }):
 		return removed
-	case most((*wire.Reply).GetDisputed):
+	case most(voters, func(v ids.Device) bool { return replies[v].GetDisputed() }):
 		return disputed
-	case most(func(r *wire.Reply) bool { return r.GetHistory() == own }):
+	case most(voters, func(v ids.Device) bool { return v != founder && replies[v].GetConfirmed() }):
+		return confirmed
+	case own != council.History(voters) && most(voters, func(v ids.Device) bool { return v != founder && replies[v].GetHistory() == own }):
 		return followed
 	default:
 		return undecided
@@ -208,24 +249,4 @@ func (a *Arbiter) lookUp(ctx context.Context, d *wire.OpenAppeal, h *hearing) (f
 	defer mu.Unlock()
 	h.relays = slices.Clone(relays)
 	return slices.Clone(found)
-}
-
-// Rule answers an appeal. A dispute rests on a fresh read, so it also shows that this history still has a quorum.
-func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal) *wire.Reply {
-	state, voters := a.State(), a.Voters.Voters()
-	reply := &wire.Reply{History: council.History(voters)}
-	if reply.GetHistory() != appeal.GetHistory() || state.History() != appeal.GetHistory() {
-		return reply
-	}
-	reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), appeal.GetHistory(), appeal.GetNumber()))
-	founder, ok := ids.DeviceFrom(appeal.GetFounder())
-	if !ok || !council.Has(voters, a.Self) || !state.Admits(from) && !state.Removed(from) || a.CatchUp(ctx) != nil {
-		return reply
-	}
-	if state = a.State(); state.History() == appeal.GetHistory() {
-		// A founder that leads here has been rolled back to before its own recovery, which nobody can continue.
-		reply.Disputed = !MayRecover(state.Roster, founder) || founder == a.Voters.Leader()
-		reply.Removed = state.Removed(from)
-	}
-	return reply
 }

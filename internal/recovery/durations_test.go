@@ -9,8 +9,7 @@ import (
 
 func TestDurationsKeepTheirOrder(t *testing.T) {
 	timingtest.Order{
-		"a hearing allows for a whole search":                               {timing.Search, hearingTime},
-		"an inquiry outlasts a hearing":                                     {hearingTime, inquiryTime},
-		"the voters are asked several times while the bearer may be silent": {4 * inquiryPause, timing.Search},
+		"a hearing allows for a whole search":                {timing.Search, hearingTime},
+		"a survey outlasts a relay's memory of a dead voter": {timing.ConnIdle + timing.Sweep, surveyTime},
 	}.Check(t)
 }

@@ -34,6 +34,10 @@ type Survivor struct {
 	// RecoveryKey is nil unless the recovery is to rest on that.
 	RecoveryKey ed25519.PrivateKey
 	Replica     *replica.Replica
+	// Lost are the voters that the admin says are gone for good.
+	Lost []ids.Device
+	// CheckNeed fails if the strand has a working majority.
+	CheckNeed func(ctx context.Context) error
 	// Disk is the present identity of the device's disk.
 	Disk uint64
 	// Copy brings the replica up to an index of another device's.
@@ -91,11 +95,18 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	if err := s.adoptStored(ctx, draft, answers); err != nil {
 		return Result{}, err
 	}
-	unheard := s.unheard(answers)
+	voters := s.voters()
+	missing := unheard(voters, answers)
+	// Voters that have come back meanwhile would go on acknowledging commits that the recovery lacks.
+	if len(voters)-len(missing) >= council.Majority(s.Voters.Voters()) {
+		if err := s.CheckNeed(ctx); err != nil {
+			return Result{}, err
+		}
+	}
 	if err := s.startHistory(ctx, draft); err != nil {
 		return Result{}, err
 	}
-	return Result{Adopted: draft.Position, Position: s.Replica.State().Position, Unvouched: unvouched, Unheard: unheard}, nil
+	return Result{Adopted: draft.Position, Position: s.Replica.State().Position, Unvouched: unvouched, Unheard: missing}, nil
 }
 
 func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {

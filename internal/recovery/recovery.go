@@ -1,8 +1,8 @@
 // Package recovery continues a strand whose majority is gone for good, and decides which recoveries a device believes.
 //
-// A recovery rests on one admin's signature, and that admin may have been removed while the device slept. So before the
-// device believes one, it holds an inquiry among the voters that are said to be lost. If they stay silent it believes
-// the recovery, but keeps an appeal to them open. Should they return and dispute it, the device goes back.
+// A recovery rests on one admin's signature, and that admin may have been removed while the device slept. Only the voters
+// would know, and their silence proves nothing. So a device follows a recovery if most of them confirm it, or else if its
+// user consents. It then keeps an appeal to them open, and goes back should they return and dispute the recovery.
 package recovery
 
 import (
@@ -22,10 +22,8 @@ import (
 type Voters interface {
 	Voters() *wire.Council
 	Leader() ids.Device
-	Probe(need wire.Probe_Need)
+	Adopt(next *wire.Council) bool
 	Introduce(d ids.Device)
-	MajorityAnswers() bool
-	ExpectVoters()
 }
 
 // Options connect an [Arbiter] to its strand.
@@ -55,12 +53,11 @@ type Options struct {
 // Arbiter decides which history of a strand a device is on. It is safe for concurrent use.
 type Arbiter struct {
 	Options
-	inquiring, appealing, summoning atomic.Bool
-	moved                           task.Signal
-	// claim is the recovery that was last shown to the device, and that it might believe.
-	claim atomic.Pointer[claim]
-	// unproven is when a recovery was last shown that this device, having no roster, can't check.
-	unproven atomic.Pointer[time.Time]
+	checking, appealing, summoning atomic.Bool
+	moved, shown                   task.Signal
+	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.
+	claim   atomic.Pointer[claim]
+	refuted atomic.Pointer[wire.Council]
 }
 
 // NewArbiter returns an Arbiter, which does nothing until it is shown a recovery or started.
@@ -75,6 +72,7 @@ func (a *Arbiter) Start() {
 
 // Moved is Start, for a device that has just moved to another history.
 func (a *Arbiter) Moved() {
+	a.claim.Store(nil)
 	a.moved.Broadcast()
 	a.Start()
 }

@@ -97,6 +97,8 @@ type voters struct {
 
 func (v voters) Voters() *wire.Council { return v.current }
 
+func (voters) Adopt(*wire.Council) bool { return false }
+
 func (emptyNetwork) SetCircle(ids.Strand, link.Circle) {}
 func (emptyNetwork) DropCircle(ids.Strand)             {}
 func (emptyNetwork) Lookup(context.Context, [32]byte, []string, func(ids.Device, []byte)) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -27,6 +29,8 @@ import (
 // its followers hear of that. Of the logs that continue the first step's, it takes the one that would win an election.
 
 const (
+	// surveyTime lets the relays find out that a voter which crashed just now is gone.
+	surveyTime = timing.ConnIdle + timing.Pursuit
 	// entriesTime and entriesBytes bound one request for stored entries. A single entry may be far larger.
 	entriesTime, entriesBytes = 10 * time.Minute, 16 << 20
 )
@@ -37,6 +41,8 @@ type progress struct {
 	index  uint64
 	// move is set if the device is on a later history than this one.
 	move *Move
+	// silent says that the device may have something to offer, but has not said so.
+	silent bool
 }
 
 // voters returns the council of a later history that the device is on, or nil.
@@ -56,65 +62,101 @@ func progressOf(state *replica.State, asker uint64) *wire.Reply {
 	return reply
 }
 
-// holders lists the other devices that are known to have a replica, the voters first.
-func (s Survivor) holders() []ids.Device {
-	list := council.Devices(s.Voters.Voters())
-	for _, d := range s.Replica.State().Roster.Active(func(d roster.Device) bool { return !slices.Contains(list, d.ID) }) {
-		list = append(list, d.ID)
+// voters lists the other voters, by the newest council that the device has heard of or copied.
+func (s Survivor) voters() []ids.Device {
+	newest := s.Voters.Voters()
+	if copied := s.Replica.State().Council(); council.History(copied) == council.History(newest) && council.Compare(copied, newest) > 0 {
+		newest = copied
 	}
-	return slices.DeleteFunc(list, func(d ids.Device) bool { return d == s.Self })
+	return slices.DeleteFunc(council.Devices(newest), func(d ids.Device) bool { return d == s.Self })
 }
 
-// survey lists the devices that answer, the furthest first, and equals in the order given. A voter may hold commits
-// that nobody else does, so until a deadline it is asked again, unless its relays say that it is gone.
-func (s Survivor) survey(ctx context.Context, devices []ids.Device, deadline time.Time) []progress {
+// holders lists the other devices that are known to have a replica, the given voters first.
+func (s Survivor) holders(voters []ids.Device) []ids.Device {
+	list := slices.Clone(voters)
+	for _, d := range s.Replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.Self && !slices.Contains(voters, d.ID) }) {
+		list = append(list, d.ID)
+	}
+	return list
+}
+
+// survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
+// commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
+func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
+	devices, deadline := s.holders(voters), time.Now().Add(surveyTime)
 	answers := make([]progress, len(devices))
 	var asking sync.WaitGroup
 	for i, d := range devices {
 		asking.Go(func() {
-			for silent := true; silent; {
-				answers[i], silent = s.askProgress(ctx, d)
-				silent = silent && council.Has(s.Voters.Voters(), d) && !s.Network.Path(d).Offline && time.Now().Before(deadline) && ctx.Err() == nil
+			for again := true; again; again = answers[i].silent && time.Now().Before(deadline) && task.Sleep(ctx, timing.FirstRetry) {
+				answers[i] = s.askProgress(ctx, d)
+				answers[i].silent = answers[i].silent && slices.Contains(voters, d) && !slices.Contains(s.Lost, d) && !s.Network.Path(d).Offline
 			}
 		})
 	}
-	asking.Wait()
+	if asking.Wait(); ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
+		names, flags := s.name(silent)
+		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
+			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
+	}
 	slices.SortStableFunc(answers, func(a, b progress) int {
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
-	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 })
+	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
+}
+
+// name describes some devices, and gives the flags that say that they are lost.
+func (s Survivor) name(devices []progress) (names, flags string) {
+	var described, lost []string
+	for _, p := range devices {
+		described, lost = append(described, s.Replica.State().Roster.Describe(p.device)), append(lost, "--lost "+p.device.String())
+	}
+	return strings.Join(described, ", "), strings.Join(lost, " ")
 }
 
 // askProgress gives the index 0 for a device that has nothing to offer, or is silent.
-func (s Survivor) askProgress(ctx context.Context, d ids.Device) (p progress, silent bool) {
+func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
-	reply, _ := s.Call(ctx, d, call) // a refusal offers nothing
-	if reply.GetHistory() == call.GetHistory() {
-		p = progress{d, reply.GetIndex(), nil}
-	} else if move, ok := s.later(reply.GetCouncils()); ok {
-		p = progress{d, reply.GetIndex(), &move}
+	reply, err := s.Call(ctx, d, call)
+	if err != nil {
+		// One that is too busy to answer, or is about to restart, has refused nothing.
+		refused := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)
+		return progress{device: d, silent: !refused}
 	}
-	return p, reply == nil && ctx.Err() != nil
+	if reply.GetHistory() == call.GetHistory() {
+		return progress{device: d, index: reply.GetIndex()}
+	}
+	move, ok := s.moveAlong(reply.GetCouncils(), s.Replica.State().Roster.MayRecover)
+	if !ok || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
+		return progress{device: d}
+	}
+	return progress{device: d, index: reply.GetIndex(), move: &move}
 }
 
-// unheard lists the other voters that have offered nothing.
-func (s Survivor) unheard(answers []progress) []ids.Device {
-	return slices.DeleteFunc(council.Devices(s.Voters.Voters()), func(d ids.Device) bool {
-		return d == s.Self || slices.ContainsFunc(answers, func(a progress) bool { return a.device == d })
+// unheard lists the voters that have offered nothing.
+func unheard(voters []ids.Device, answers []progress) []ids.Device {
+	return slices.DeleteFunc(slices.Clone(voters), func(d ids.Device) bool {
+		return slices.ContainsFunc(answers, func(a progress) bool { return a.device == d })
 	})
 }
 
 // adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
 // It names the member whose replica it copied, if that is another member and the device doesn't store the strand.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
-	for deadline := time.Now().Add(timing.Pursuit - timing.Answer/2); ; { // the last question leaves before then
-		asked := s.holders()
-		answers = s.survey(ctx, asked, deadline)
+	for {
+		voters := s.voters()
+		asked := s.holders(voters)
+		if answers, err = s.survey(ctx, voters); err != nil {
+			return nil, "", err
+		}
 		state := s.Replica.State()
 		if len(answers) > 0 && answers[0].move != nil {
-			if err := s.Leave(*answers[0].move); err != nil {
+			if err := s.goOnFrom(ctx, *answers[0].move); err != nil {
 				return nil, "", err
 			}
 			continue
@@ -124,17 +166,33 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 			return answers, unvouched, nil
 		}
 		best := answers[0]
-		if d := state.Roster.Devices[best.device]; !d.Storage && !council.Has(s.Voters.Voters(), best.device) && d.Member != state.Roster.Devices[s.Self].Member {
+		if d := state.Roster.Devices[best.device]; !d.Storage && !slices.Contains(voters, best.device) && d.Member != state.Roster.Devices[s.Self].Member {
 			unvouched = state.Roster.Members[d.Member].Name
 		}
 		if err := s.Copy(ctx, best.device, best.index); err != nil {
 			return nil, "", err
 		}
-		// The copy may name devices that joined since this one last heard, and they may hold more.
-		if !slices.ContainsFunc(s.holders(), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
+		// The copy may name voters and devices that this one had not heard of, and they may hold more.
+		if slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			return answers, unvouched, nil
 		}
 	}
+}
+
+// goOnFrom moves to a later history whose majority is gone too. One that works is for the admin to follow, or not:
+// its founder may have been removed, and would be sent this device's queued writes.
+func (s Survivor) goOnFrom(ctx context.Context, m Move) error {
+	answers, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
+	if err != nil {
+		return err
+	}
+	running := slices.DeleteFunc(answers, func(a progress) bool { return a.move == nil || !council.Has(m.To, a.device) })
+	if len(running) < council.Majority(m.To) {
+		return s.Leave(m)
+	}
+	names, flags := s.name(running)
+	return failure.New(failure.Invalid, "the strand has been recovered already, and is stored by %s. If that was an admin's doing, open a link "+
+		"from the recovered strand with `strandline join`. To recover in spite of it, say that its storage is lost (%s)", names, flags)
 }
 
 // adoptStored continues the draft with the best log within reach.

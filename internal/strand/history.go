@@ -189,6 +189,9 @@ func (h *histories) warnings() (warnings []string) {
 	if h.Replica.State().Diverged {
 		warnings = append(warnings, "this device holds commits that the strand lacks. It answers nothing until it has saved them and copied the strand afresh")
 	}
+	if advice := h.arbiter.Advice(); advice != "" {
+		warnings = append(warnings, advice)
+	}
 	if h.Membership().GetAbandonedCopy() != "" {
 		warnings = append(warnings, h.copies.Warnings()...)
 	}

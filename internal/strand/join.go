@@ -31,7 +31,7 @@ type Admission struct {
 
 func (a *Admission) newJoiner() *join.Joiner {
 	return join.New(join.Options{
-		Key: a.Device.Key, Logger: a.Log, Membership: a.Membership, Recovered: a.histories.arbiter.Unproven,
+		Key: a.Device.Key, Logger: a.Log, Membership: a.Membership, Recovered: func() bool { return a.histories.arbiter.Advice() != "" },
 		Remember: func(change func(*wire.Membership)) error {
 			defer a.submitter.Outbox.Kick() // writes that were queued meanwhile may go now
 			return a.Remember(change)
@@ -61,8 +61,8 @@ func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string
 	return a.joiner.Redeem(ctx, l, memberName)
 }
 
-// Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is, and asks a quorum
-// whether the device is still a member. If it is, the link stays unused. If it has been removed, Revisit redeems the link.
+// Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and as the user's
+// consent to any recovery that the link comes from. It then asks a quorum whether the device is still a member. If it is, the link stays unused. If it has been removed, Revisit redeems the link.
 // The caller then starts afresh, which deletes the old replica: a link that doesn't work must not cost the device its last copy.
 func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName string) (isMember bool, err error) {
 	ctx, done, err := a.Bind(ctx)
@@ -74,7 +74,11 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	if err != nil {
 		return false, err
 	}
-	if err := a.followLink(ctx, invited); err != nil || !a.Joined() {
+	err = a.followLink(ctx, invited, nil)
+	if errors.Is(err, recovery.ErrUnreached) && council.Compare(invited.GetCouncil(), a.Courier.Voters()) < 0 {
+		err = nil // the link may only be old
+	}
+	if err != nil || !a.Joined() {
 		return false, err
 	}
 	if !a.Removed() {
@@ -93,24 +97,48 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	return false, err
 }
 
+// FollowAsHost follows a recovery by a link that no user has opened: it came from whoever has the host's address,
+// as every former admin may. So the host must itself know the founder for an admin, by all that it has stored.
+func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link) error {
+	ctx, done, err := a.Bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	invited, err := join.Invited(l, "", "")
+	if err != nil {
+		return err
+	}
+	return a.followLink(ctx, invited, func(authority ids.Device) bool {
+		if a.Replica.State().Roster == nil {
+			return true // it has nothing to lose, or to judge by
+		}
+		draft, err := a.Replica.Draft()
+		if err != nil {
+			return false
+		}
+		defer draft.Release()
+		if draft.AddStored() != nil {
+			return false
+		}
+		r, err := draft.Roster()
+		return err == nil && r.MayRecover(authority)
+	})
+}
+
 // followLink looks for the strand where a link says that it is. Its voters must still prove their descent.
-func (a *Admission) followLink(ctx context.Context, invited *wire.Membership) error {
+func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, vouch council.MayRecover) error {
 	if err := a.Remember(func(m *wire.Membership) { m.RelayHints = invited.GetRelays() }); err != nil {
 		return err
 	}
-	// An emptied device may be stuck before a recovery that it can't check. It has no more to lose than a newcomer.
-	known, voters := a.Courier.Voters(), invited.GetCouncil()
-	isLaterHistory := council.History(voters) != council.History(known) && council.Compare(voters, known) > 0
-	if isLaterHistory && a.Joined() && a.Replica.State().Roster == nil {
-		if err := a.histories.move(ctx, recovery.Move{From: known, To: voters, Steps: []*wire.Council{voters}}); err != nil {
-			return err
-		}
-	}
 	a.circle.update()
-	for _, d := range council.Devices(voters) {
+	for _, d := range council.Devices(invited.GetCouncil()) {
 		a.circle.presence.Hint(d, nil)
 	}
-	return nil
+	if council.History(invited.GetCouncil()) != a.History() {
+		a.circle.lookUp() // the link's voters may have been replaced
+	}
+	return a.histories.arbiter.Follow(ctx, invited.GetCouncil(), vouch)
 }
 
 // redemption has the leader check that the strand fits on this device before the invitation is used up.

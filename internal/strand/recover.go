@@ -15,15 +15,17 @@ import (
 type Recovery = recovery.Result
 
 // Recover continues a strand whose majority is gone for good. See [recovery.Survivor.Recover].
-func (s *Strand) Recover(ctx context.Context) (Recovery, error) { return s.RecoverWith(ctx, nil) }
+func (s *Strand) Recover(ctx context.Context, lost ...ids.Device) (Recovery, error) {
+	return s.RecoverWith(ctx, nil, lost...)
+}
 
 // RecoverWith is Recover on the authority of an admin's recovery key, unless that is nil.
-func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey) (Recovery, error) {
-	return s.histories.recover(ctx, key)
+func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey, lost ...ids.Device) (Recovery, error) {
+	return s.histories.recover(ctx, key, lost)
 }
 
 // recover continues a strand whose majority is gone for good, on the authority of this device or of a recovery key.
-func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey) (Recovery, error) {
+func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) (Recovery, error) {
 	ctx, done, err := h.Bind(ctx)
 	if err != nil {
 		return Recovery{}, err
@@ -40,7 +42,7 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey) (Recove
 	h.roles.drop()
 	result, err := recovery.Survivor{
 		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
-		Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
+		Lost: lost, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
@@ -62,6 +64,10 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	if h.Removed() || !recovery.MayRecover(r, authority) {
 		return recovery.ErrNotAdmin
 	}
+	return h.checkNeed(ctx)
+}
+
+func (h *histories) checkNeed(ctx context.Context) error {
 	switch _, err := h.Courier.ReadIndex(ctx); {
 	case err == nil:
 		return failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery")

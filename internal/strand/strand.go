@@ -70,6 +70,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		Receive: func(from ids.Device, e *wire.Envelope) { s.router.Receive(from, e) },
 		Heard:   func(from ids.Device, standing *wire.Standing) { s.router.heard(from, standing) },
 		LookUp:  func() { s.circle.lookUp() },
+		Advice:  func() string { return s.histories.arbiter.Advice() },
 	})
 	if err != nil {
 		return nil, err
@@ -196,6 +197,9 @@ func (s *Strand) View() []byte {
 	c := s.local.Courier.Voters()
 	return wire.Marshal(council.Renumbered(c, c.GetNumber(), council.Devices(c)...))
 }
+
+// Advice tells of a recovery that waits for the user's consent, or is empty.
+func (s *Strand) Advice() string { return s.histories.arbiter.Advice() }
 
 // Closed returns a channel that is closed once the strand is.
 func (s *Strand) Closed() <-chan struct{} { return s.local.Context().Done() }

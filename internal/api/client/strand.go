@@ -168,13 +168,13 @@ func (s *Strand) RemoveHost(ctx context.Context, address string) (strandline.Pos
 }
 
 // Recover continues a strand whose storage majority is gone for good.
-func (s *Strand) Recover(ctx context.Context) (strandline.Recovery, error) {
-	return s.RecoverWithKey(ctx, "")
+func (s *Strand) Recover(ctx context.Context, lost ...string) (strandline.Recovery, error) {
+	return s.RecoverWithKey(ctx, "", lost...)
 }
 
 // RecoverWithKey is Recover on the authority of an admin's recovery key, unless that is empty.
-func (s *Strand) RecoverWithKey(ctx context.Context, key string) (strandline.Recovery, error) {
-	return call[strandline.Recovery](ctx, s.client, http.MethodPost, s.path+"/recover", jsonapi.Recover{RecoveryKey: key})
+func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string) (strandline.Recovery, error) {
+	return call[strandline.Recovery](ctx, s.client, http.MethodPost, s.path+"/recover", jsonapi.Recover{RecoveryKey: key, Lost: lost})
 }
 
 func (s *Strand) commit(ctx context.Context, method, path string, request any) (strandline.Position, error) {

@@ -7,10 +7,11 @@ import (
 
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/timing"
 )
 
-// recoverAsFormerAdmin has a removed admin recover during an outage, and take in a device that slept through the removal.
-// Once the voters are back, that device must return to them, report what it lost, and send its queued writes again, once.
+// recoverAsFormerAdmin has a removed admin recover during an outage, beside a device that slept through the removal.
+// That must commit nothing until its user follows the recovery. Once the voters are back, it must return to them, report what it lost, and send its queued writes again, once.
 // The false history is judged by itself.
 func (f *fault) recoverAsFormerAdmin() error {
 	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
@@ -35,7 +36,7 @@ func (f *fault) recoverAsFormerAdmin() error {
 		}
 		f.Rewind(shared)
 		f.keep(former, sleeper)
-		forked, queued := f.fork(former, sleeper)
+		forked, queued := f.fork(former, sleeper, others)
 		if err := endOutage(); err != nil || f.stopped() {
 			return err
 		}
@@ -55,12 +56,21 @@ func (f *fault) recoverAsFormerAdmin() error {
 }
 
 // fork returns the record of the false history, and writes that the sleeper queued after it, whose verdicts nobody has seen.
-func (f *fault) fork(former, sleeper *machine) (forked *check.Record, queued []check.Op) {
+func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.Record, queued []check.Op) {
+	var lost []string
+	for _, m := range away {
+		lost = append(lost, m.device)
+	}
 	f.await(f.ctx, check.Converges, "a false recovery", func(ctx context.Context) error {
-		_, err := former.strand.Recover(ctx)
+		_, err := former.strand.Recover(ctx, lost...)
 		return err
 	})
-	if f.stopped() || !f.awaitCommit(sleeper.node) {
+	for began := time.Now(); time.Since(began) < timing.Pursuit && !f.stopped(); sleep(f.ctx, pollInterval) {
+		if f.read(sleeper.node, check.Fresh).Code == "" {
+			f.breach(check.RemovedWrites, "%s followed a removed admin's recovery unasked", sleeper.name)
+		}
+	}
+	if f.stopped() || !f.follow(f.session, former, sleeper) || !f.awaitCommit(sleeper.node) {
 		return nil, nil
 	}
 	forked = f.useAndAudit(f.session)

@@ -67,11 +67,14 @@ func (f *fault) recoverAgain() (err error) {
 			return err
 		}
 		// A device that nobody asks may miss a whole history.
-		for _, n := range nodes[1:] {
+		var back []*machine
+		for i, n := range nodes[1:] {
 			if s.dismiss(n); round == recoveries-1 || f.random.IntN(4) > 0 {
 				s.admit(n)
+				back = append(back, machines[1+i])
 			}
 		}
+		f.follow(s, voter, back...)
 		history := f.useAndAudit(s)
 		for i, n := range nodes {
 			if lost := held[n].Audit.Ledger; i > 0 && s.nodeNamed(n.name) != nil && len(lost) > len(backedUp.Audit.Ledger) {

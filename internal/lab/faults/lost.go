@@ -23,18 +23,23 @@ func (f *fault) recoverWithKey() error {
 		})
 		f.loadLightly(f.session) // which also shows every device the key
 		f.wait(time.Second/2, 2*time.Second)
-		if err := errors.Join(f.destroy(admin), f.destroyMajority(member)); err != nil || f.stopped() {
+		if err := f.destroy(admin); err != nil {
+			return err
+		}
+		lost, err := f.destroyMajority(member)
+		if err != nil || f.stopped() {
 			return err
 		}
 		var address string
 		f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) (err error) {
-			_, err = member.strand.RecoverWithKey(ctx, key.Key)
+			_, err = member.strand.RecoverWithKey(ctx, key.Key, lost...)
 			return err
 		})
 		f.await(f.ctx, check.Converges, "an address", func(ctx context.Context) (err error) {
 			address, err = member.strand.Address(ctx)
 			return err
 		})
+		survivors := f.lasting(devnet.Storage, devnet.Device)
 		heir, err := f.add(f.ctx, devnet.Device, "")
 		if err != nil || f.stopped() {
 			return err
@@ -44,6 +49,7 @@ func (f *fault) recoverWithKey() error {
 				f.breach(check.SingleUse, "a recovery used up the admin's key")
 			}
 			f.admit(heir.node)
+			f.follow(f.session, member, survivors...)
 			f.awaitWork("it has been recovered", f.nodes()...)
 		})
 		f.auditHistory(f.session)

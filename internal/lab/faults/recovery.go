@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/netlab"
@@ -13,15 +14,17 @@ import (
 // recoverStrand destroys a majority of the voters under load, has the admin recover, and adds storage again.
 func (f *fault) recoverStrand() error {
 	admin, doomed := f.admin(), len(f.lasting(devnet.Storage))/2+1
-	if err := f.destroyMajority(admin); err != nil || f.stopped() {
+	lost, err := f.destroyMajority(admin)
+	if err != nil || f.stopped() {
 		return err
 	}
 	f.recovered = true
 	recovered := f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
-		recovery, err := admin.strand.Recover(ctx)
+		recovery, err := admin.strand.Recover(ctx, lost...)
 		f.note("from position %d, or %v", recovery.Adopted, err)
 		return err
 	})
+	recovered = recovered && f.follow(f.session, admin, f.lasting(devnet.Storage, devnet.Device)...)
 	for _, m := range f.lasting(devnet.Storage) {
 		recovered = recovered && f.grant(m, "storage")
 	}
@@ -38,18 +41,36 @@ func (f *fault) recoverStrand() error {
 }
 
 // destroyMajority ends voters one after the other, with a commit by the payer before each, so a survivor holds every
-// acknowledged commit and none may be lost.
-func (f *fault) destroyMajority(payer *machine) error {
+// acknowledged commit and none may be lost. It returns their ids.
+func (f *fault) destroyMajority(payer *machine) (lost []string, _ error) {
 	for left := len(f.lasting(devnet.Storage))/2 + 1; left > 0 && f.awaitCommit(payer.node); left-- {
 		victim := f.aim(devnet.Storage)
 		if left == 1 {
 			victim = cmp.Or(f.leader(f.ctx), victim)
 		}
 		if err := f.destroy(victim); err != nil {
-			return err
+			return nil, err
 		}
+		lost = append(lost, victim.device)
 	}
-	return nil
+	return lost, nil
+}
+
+// follow has the user of each machine open the address of a strand that has been recovered, and reports whether all did.
+func (f *fault) follow(s *session, recovered *machine, machines ...*machine) bool {
+	var address string
+	return s.await(f.ctx, check.Converges, "an address", func(ctx context.Context) (err error) {
+		address, err = s.nodeNamed(recovered.name).strand.Address(ctx)
+		return err
+	}) && each(machines, func(m *machine) error {
+		if !s.await(f.ctx, check.Converges, m.name+" to follow the recovery", func(ctx context.Context) error {
+			_, err := m.client.Join(ctx, address, strandline.JoinOptions{NoWait: true})
+			return err
+		}) {
+			return errors.New("it has not followed")
+		}
+		return nil
+	}) == nil
 }
 
 // destroy ends a machine and its disk in the middle of their work. With root it falls silent first, so that a leader

@@ -185,7 +185,13 @@ func TestRecoveryAdoptsTheBestReplica(t *testing.T) {
 		s.stayDead(s.voters...)
 	})
 	queued := s.enqueue(s.devices[1], s.transfer(0, 1, 1))
-	recovery, err := admin.strand.Recover(s.ctx)
+	var lost []string
+	for _, m := range s.voters {
+		lost = append(lost, m.device)
+	}
+	recovery, err := admin.strand.Recover(s.ctx, lost...)
+	s.must(err)
+	_, err = s.devices[1].client.Join(s.ctx, recovery.Address, strandline.JoinOptions{})
 	s.must(err)
 	if op := s.commit(s.devices[1]); op.Position <= recovery.Adopted || recovery.Warning == "" {
 		t.Errorf("after %+v a commit has position %d", recovery, op.Position)
@@ -193,6 +199,8 @@ func TestRecoveryAdoptsTheBestReplica(t *testing.T) {
 	s.verdict(s.devices[1], queued)
 	for _, m := range s.voters {
 		s.must(s.takeDown(s.ctx, m, kill, func() error { return nil }))
+		_, err = m.client.Join(s.ctx, recovery.Address, strandline.JoinOptions{})
+		s.must(err)
 		s.commit(m)
 	}
 }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 
@@ -48,6 +50,9 @@ func (w *world) recoverRepeatedly(backedUp *check.Record) {
 		for _, m := range back {
 			m.start()
 		}
+		for _, m := range back {
+			w.eventually(m.name+" follows the recovery", func() bool { return m.follows(founder) })
+		}
 		sound = w.useAndAudit(append(back, founder))
 	}
 }
@@ -60,6 +65,17 @@ func (m *machine) recovers() bool {
 	_, err := c.strand.Recover(c.ctx)
 	// A sole voter may not have noticed its loss, which the other devices still must.
 	return err == nil || errors.Is(err, failure.Invalid) && c.read(check.Fresh).Code == ""
+}
+
+// follows has a machine's user open a link from a recovered strand.
+func (m *machine) follows(founder *machine) bool {
+	from, c := founder.client(), m.client()
+	if from.strand == nil || c.strand == nil {
+		return false
+	}
+	unknown := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // a member leaves the link unused
+	_, err := c.node.Join(c.ctx, invite.Link{Strand: from.strand.ID(), Key: unknown, View: from.strand.View()}, m.name)
+	return err == nil
 }
 
 // useAndAudit has each machine work, from its first fresh read on, and ends the history.
