@@ -30,6 +30,23 @@ func hasFrom(l lexer) bool {
 	return false
 }
 
+// skipExpression consumes one item of a list, and the comma or parenthesis that ends it.
+func (l *lexer) skipExpression() {
+	for !l.accept(",") && !l.accept(")") && l.nextOuter().kind != tokenEnd {
+		continue
+	}
+}
+
+// isCompound reports whether the rest of a query has several parts.
+func isCompound(l lexer) bool {
+	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
+		if t.is("union") || t.is("except") || t.is("intersect") {
+			return true
+		}
+	}
+	return false
+}
+
 // selectsAll reports whether the rest of an INSERT starts as a copy of a whole table does.
 func selectsAll(l lexer) bool {
 	if !l.accept("select") {

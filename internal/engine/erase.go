@@ -49,6 +49,33 @@ func clearUnused(n uint32, page *pages.Page) {
 	}
 }
 
+// clearFreePages zeroes the free pages that a transaction has written. SQLite doesn't journal a page that it takes from
+// the free list, so undoing a statement or savepoint frees it again with its rows still in it.
+func (c *conn) clearFreePages() error {
+	const firstTrunk, maxLeaves = 32, pages.Size/4 - 2
+	f := c.file
+	if len(f.written) == 0 {
+		return nil
+	}
+	var page pages.Page
+	field := func(at uint32) uint32 { return binary.BigEndian.Uint32(page[at:]) }
+	if _, err := f.ReadAt(page[:], 0); err != nil {
+		return err
+	}
+	// SQLite counts pages from 1. A trunk holds the next one's number, a count, and that many numbers of free pages.
+	for trunk, left := field(firstTrunk), f.count; trunk != 0 && left > 0; trunk, left = field(0), left-1 {
+		if _, err := f.ReadAt(page[:], int64(trunk-1)*pages.Size); err != nil {
+			return err
+		}
+		for i := range min(field(4), maxLeaves) {
+			if n := field(8+4*i) - 1; f.written[n] != nil && f.written[n] != pages.Blank {
+				f.written[n] = pages.Blank // SQLite zeroes its cached copy when it next takes the page
+			}
+		}
+	}
+	return nil
+}
+
 // An R*Tree keeps each node in a blob of a fixed size, and leaves a deleted cell's bytes behind the last one in use.
 const nodesSuffix = "_node"
 

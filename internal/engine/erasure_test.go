@@ -65,7 +65,7 @@ func TestRowsThatHaveMovedLeaveNoTrace(t *testing.T) {
 						}
 					}
 				}
-				s.want(`SELECT count(*), integrity_check FROM t, pragma_integrity_check WHERE body LIKE printf('secret%05d %%x', id)`, "1500|ok")
+				s.want(`SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM t WHERE body LIKE printf('secret%05d %%x', id)`, "1500|ok")
 			})
 		}
 	}
@@ -91,5 +91,29 @@ func TestDeletedPlacesLeaveNoTrace(t *testing.T) {
 			}
 		}
 		s.want(`SELECT count(*), rtreecheck('places'), (SELECT hex(data) FROM plain_node) FROM places WHERE south >= 0`, "50|ok|00000000FF")
+	}
+}
+
+func TestUndoneRowsLeaveNoTrace(t *testing.T) {
+	const fill = `INSERT INTO t SELECT require(value < 2000, 'full') || 'xylophone' || value FROM generate_series(1, %d)`
+	for _, statements := range [][]string{
+		{`SAVEPOINT a`, fmt.Sprintf(fill, 1999), `ROLLBACK TO a`},
+		{fmt.Sprintf(fill, 2000)},
+	} {
+		s := newStrand(t, `CREATE TABLE t(v UNIQUE); INSERT INTO t VALUES(zeroblob(90000))`)
+		s.exec(`DELETE FROM t`)
+		tx := s.begin(admin)
+		for _, sql := range statements {
+			_, _ = tx.Run(background, stmt(sql))
+		}
+		s.run(tx, `INSERT INTO t VALUES(zeroblob(5000))`)
+		must(t, s.commit(admin, tx))
+		s.exec(`INSERT INTO t VALUES(zeroblob(6000))`)
+		for n, page := range s.head.Changes.Pages {
+			if bytes.Contains(page[:], []byte("ylophone")) {
+				t.Errorf("after %s, page %d holds the word", statements[0], n)
+			}
+		}
+		s.want(`SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM t`, "2|ok")
 	}
 }

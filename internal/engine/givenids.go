@@ -64,21 +64,54 @@ func (c *conn) compileNoting(p *prepared) error {
 			columns = append(columns, caps.Fold(text(column[1])))
 		}
 	}
-	names, values := make([]string, len(columns)), make([]string, len(columns))
-	for i, column := range columns {
-		names[i] = fmt.Sprint("c", i)
-		if values[i] = names[i]; column == p.target.rowIDColumn {
-			values[i] = noteGivenID + "(" + names[i] + ")"
-		}
-	}
 	end := endOfSource(l)
 	noting := &prepared{shape: p.shape, sql: p.sql}
-	noting.text = fmt.Sprintf("%s WITH strand_given(%s) AS (%s) SELECT %s FROM strand_given WHERE 1 %s",
-		p.text[:s.source], strings.Join(names, ", "), p.text[s.source:end], strings.Join(values, ", "), p.text[end:])
-	noting.copies = false
+	noting.text = p.text[:s.source] + " " + notingSource(p.text[s.source:end], columns, p.target.rowIDColumn) + " " + p.text[end:]
 	if _, err := c.compile(noting, &c.members); err != nil {
 		return err
 	}
 	p.noting = noting
 	return nil
+}
+
+// notingSource returns a VALUES or SELECT that gives the same rows as source, and notes the values of one of their columns.
+func notingSource(source string, columns []string, id string) string {
+	l := lexer{text: source}
+	first := l.next()
+	if first.is("with") {
+		first = l.skipCommonTables()
+	}
+	start, compound := l.start, isCompound(l)
+	if first.is("values") && !compound {
+		return notingRows(l, columns, id)
+	}
+	names, values := make([]string, len(columns)), make([]string, len(columns))
+	for i, column := range columns {
+		names[i] = fmt.Sprint("c", i)
+		if values[i] = names[i]; column == id {
+			values[i] = noteGivenID + "(" + names[i] + ")"
+		}
+	}
+	if compound {
+		// A subquery's columns take the affinity of its first part, which could turn another part's integers into floats.
+		untyped := strings.Repeat(", CAST(NULL AS BLOB)", len(columns))[1:]
+		source = source[:start] + " SELECT" + untyped + " WHERE 0 UNION ALL " + source[start:]
+	}
+	return fmt.Sprintf("WITH strand_given(%s) AS (%s) SELECT %s FROM strand_given WHERE 1", strings.Join(names, ", "), source, strings.Join(values, ", "))
+}
+
+// notingRows is notingSource for a lexer that has just passed the word VALUES.
+func notingRows(l lexer, columns []string, id string) string {
+	var noting strings.Builder
+	copied := 0
+	for more := true; more && l.accept("("); more = l.accept(",") {
+		for _, column := range columns {
+			start := l.end
+			if l.skipExpression(); column == id {
+				noting.WriteString(l.text[copied:start] + noteGivenID + "(" + l.text[start:l.start] + ")")
+				copied = l.start
+			}
+		}
+	}
+	return noting.String() + l.text[copied:]
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -195,5 +196,28 @@ func TestASearchTableIsCheckedAsItIsNow(t *testing.T) {
 		s.query(`SELECT * FROM search('bicycle')`)
 		s.exec(`UPDATE search SET body = body || ' bell'`)
 		s.want(check, "ok")
+	}
+}
+
+func TestNotingRowIDsChangesNoValue(t *testing.T) {
+	for _, source := range []string{
+		`SELECT NULL, r FROM a UNION ALL SELECT NULL, 9007199254740993`,
+		`SELECT NULL, x FROM a UNION ALL SELECT NULL, 5 UNION ALL VALUES(NULL, 6), (NULL, 7.0)`,
+		`WITH b AS (SELECT * FROM a) SELECT NULL, r AS n FROM b UNION SELECT NULL, i FROM b ORDER BY n DESC LIMIT 5`,
+		`SELECT NULL, x FROM a UNION SELECT NULL, 'A' EXCEPT SELECT NULL, 'b'`,
+		`SELECT NULL, value FROM generate_series(1, 4) ORDER BY -value`,
+		`SELECT DISTINCT NULL, * FROM (SELECT r FROM a UNION ALL SELECT 1)`,
+		`VALUES(NULL, (SELECT r FROM a)), (coalesce(NULL, NULL) -- ,(
+		, 2), ((NULL), (SELECT count(*) FROM t))`,
+		`WITH b AS (SELECT 1, 2) VALUES(NULL, CAST(1 AS REAL)), (NULL, 2)`,
+		`VALUES(NULL, 0)` + strings.Repeat(`,(NULL,')')`, 5000),
+	} {
+		var rows []string
+		for _, can := range []string{"write", "insert:t"} {
+			s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, v); CREATE TABLE a(r REAL, x TEXT COLLATE NOCASE, i INT); INSERT INTO a VALUES(1, 'a', 3)`)
+			must(t, s.try(member("eve", can), `INSERT INTO t `+source))
+			rows = append(rows, show(s.query(`SELECT id, quote(v) FROM t`)))
+		}
+		equal(t, rows[1], rows[0])
 	}
 }

@@ -28,6 +28,7 @@ type transaction struct {
 	dumped           bool // a dump's virtual tables wait for loadDumpedTables
 	restoring        bool // it puts a file back as it is, whatever is wrong with that
 	queried          bool // a step whose result goes back to the device was a query
+	undid            bool // a statement or savepoint may have been rolled back
 	reloaded         bool // see reloadSchema
 	deferring        bool // defer_foreign_keys has been set since the script's last transaction ended
 	foreignKeysOff   bool
@@ -78,6 +79,11 @@ func (c *conn) commit() error {
 	}
 	if err := c.exec("COMMIT"); err != nil {
 		return err
+	}
+	if c.undid {
+		if err := c.clearFreePages(); err != nil {
+			return err
+		}
 	}
 	return c.renewLeafKeys()
 }
@@ -187,6 +193,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 		}
 		p.release()
 		c.forgetSchemaAfter(p)
+		c.undid = c.undid || err != nil || p.kind == Savepoint
 	}
 	if err != nil && (!c.unbegun && c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
 		c.ended = true
