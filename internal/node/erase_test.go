@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -266,5 +267,31 @@ func TestAJoinThatFailedBarsNoTicket(t *testing.T) {
 			_, _ = admin.exec(increment)
 			return slices.ContainsFunc(emptied.node.Strands(), func(s *strand.Strand) bool { return s.Status().Ready })
 		})
+	})
+}
+
+func TestWritesQueuedDuringAJoinThatFailsGetAVerdictWhichStays(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, used := c.devices[0], c.devices[0].invite("write")
+		_, err := c.newDevice().node.Join(c.Context(), used, "first")
+		c.must(err)
+		late := c.newDevice()
+		var joining sync.WaitGroup
+		joining.Go(func() { _, err = late.node.Join(c.Context(), used, "late") })
+		time.Sleep(oneWay)
+		id := late.queue(increment)
+		for range 2 {
+			if joining.Wait(); !errors.Is(err, failure.InviteUsed) {
+				c.Fatal("the join gave", err)
+			}
+			ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+			w, awaitErr := late.strand().Outbox().Await(ctx, id)
+			if cancel(); awaitErr != nil || w.State != outbox.Rejected {
+				c.Fatalf("the write is %+v, %v", w, awaitErr)
+			}
+			_, err = late.node.Join(c.Context(), used, "late")
+		}
+		c.must(late.node.Forget(late.strand()))
+		admin.wantCount(strand.Fresh, 0)
 	})
 }

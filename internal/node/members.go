@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"regexp"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
@@ -24,14 +21,6 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-var nameCharacters = regexp.MustCompile(`^[\pL\pN][\pL\pN_.-]*$`)
-
-// validName keeps a strand's name fit for a URL, a file name and a command line.
-// A count in the pattern would add milliseconds to the start of every command.
-func validName(name string) bool {
-	return nameCharacters.MatchString(name) && utf8.RuneCountInString(name) <= 64
-}
-
 // CreateOptions describe a new strand.
 type CreateOptions struct {
 	// From is the database to start from, or nil for an empty one.
@@ -46,7 +35,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 		return nil, failure.New(failure.Invalid, "%q can't name a strand: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
 	}
 	taken := failure.New(failure.Invalid, "this device is already in a strand called %q", name)
-	if n.freeName(name) != name {
+	if n.isTaken(name) {
 		return nil, taken
 	}
 	founding := roster.Founding{Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, Relays: n.config.Relays}
@@ -57,7 +46,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 	})
 	n.changing.Lock()
 	defer n.changing.Unlock()
-	if err == nil && n.freeName(name) != name {
+	if err == nil && n.isTaken(name) {
 		err = taken
 	}
 	if err != nil {
@@ -88,20 +77,6 @@ func (n *Node) hold(id ids.Strand, m *wire.Membership) *slot {
 	return s
 }
 
-// freeName returns a valid name that is as close as it can be to one that came from another device.
-func (n *Node) freeName(wanted string) string {
-	if !validName(wanted) {
-		wanted = "strand"
-	}
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	name := wanted
-	for i := 2; n.names[name] != nil; i++ {
-		name = fmt.Sprintf("%s-%d", wanted, i)
-	}
-	return name
-}
-
 // Join redeems an invitation, and returns once the device is a member. The copy follows in the background.
 // A device that is one already only takes the link's relays as hints, and leaves it unused.
 // After unknown_outcome the node keeps trying by itself, also across a restart.
@@ -130,6 +105,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 		return nil, err
 	}
 	m.NoCopy = j.noCopy
+	n.recall(j.link.Strand)
 	readmitted := false
 	if held, err := n.Strand(j.link.Strand.String()); err == nil {
 		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName); err != nil {
@@ -236,6 +212,7 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 	if voters == nil || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
 		return
 	}
+	n.recall(id)
 	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: t.GetRelays(), Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
 	if err != nil {
 		n.device.Logger.Error("the strand could not be restored", "error", err)
@@ -259,6 +236,6 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 		return n.open(slot)
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
-	m.Name = n.freeName(m.GetName())
+	m.Name = n.returningName(m.GetName(), id)
 	return n.add(n.device.Disk.NewBatch(), id, m, n.recordedCreator(id))
 }

@@ -83,6 +83,9 @@ type Node struct {
 	rerouted chan struct{}
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
 	displacements atomic.Int64
+	// recalled says that the node has tried to read its own tickets ahead of another's word. recalling guards it.
+	recalled  bool
+	recalling task.LongLock
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
 	// addressSalt is empty until the host address has been renewed.
@@ -110,7 +113,7 @@ func Open(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: c, ready: make(chan struct{}), rerouted: make(chan struct{}, 1), calls: newCalls(),
+		config: c, ready: make(chan struct{}), rerouted: make(chan struct{}, 1), calls: newCalls(), recalling: task.NewLongLock(),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())

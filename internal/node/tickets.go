@@ -38,7 +38,7 @@ var errNotFiled = errors.New("no relay shows the node's tickets yet")
 
 // keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle.
 func (n *Node) keepTickets() {
-	relays := relay.Hints(n.config.Relays, []ids.Device{n.device.Self}, ticketRelays)
+	relays := n.ticketRelays()
 	for tries := 1; relays != nil && task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.Rarely)) && n.device.Awake(n.ctx) == nil; tries++ {
 		if err := n.fileTickets(relays); err != nil {
 			n.device.Logger.Debug("the node's tickets are not filed yet", "cause", err)
@@ -49,6 +49,25 @@ func (n *Node) keepTickets() {
 			tries = 0
 		case <-n.ctx.Done():
 		}
+	}
+}
+
+func (n *Node) ticketRelays() []string {
+	return relay.Hints(n.config.Relays, []ids.Device{n.device.Self}, ticketRelays)
+}
+
+// recall comes before a strand that the node doesn't hold is added on another's word. It may be one of several that
+// the disk has lost, whose names the node's own tickets know best.
+func (n *Node) recall(id ids.Strand) {
+	relays := n.ticketRelays()
+	if relays == nil || n.slotOf(id) != nil || n.Suspended() {
+		return
+	}
+	n.recalling.Lock()
+	defer n.recalling.Unlock()
+	if !n.recalled {
+		_, _ = n.lookUpTickets(relays) // keepTickets tries again
+		n.recalled = true
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Roster) Apply(s engine.System, ctx Context, op []byte) (o Outcome, err 
 	if o.Result, err = c.apply(m); err != nil {
 		return o, err
 	}
-	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil
+	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
 	o.Roster, err = r.Refresh(s, o.Touched)
 	return o, err
 }
@@ -113,6 +113,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.takeSeat(op.TakeSeat, m.GetEndorsement())
 	case *rosterpb.Op_NameDevice:
 		return nil, c.nameDevice(op.NameDevice)
+	case *rosterpb.Op_SetAlias:
+		return nil, c.setAlias(op.SetAlias)
 	case *rosterpb.Op_HandToHosts:
 		return nil, c.handToHosts()
 	default:

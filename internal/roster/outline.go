@@ -28,7 +28,9 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	for _, d := range r.Devices {
 		matters := d.Member == r.Devices[reader].Member || d.Storage || r.Members[d.Member].Caps.Has(caps.Admin)
 		if whole || matters && !d.Removed || d.ID == reader {
-			d.Consent, d.Endorsement = nil, nil
+			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
+				d.Alias = ""
+			}
 			o.Devices, listed[d.Member] = append(o.Devices, d), true
 		}
 	}

@@ -32,6 +32,8 @@ type Roster struct {
 
 	eras         []int64 // of DiscoveryKeys
 	namesDevices bool
+	// hasAliases says that their table exists.
+	hasAliases bool
 	// defaultStorage created or recovered the strand, and so stores it whenever there are too few hosts.
 	// It is zero once an admin has granted that device storage, or taken it away.
 	defaultStorage ids.Device
@@ -59,6 +61,8 @@ type Device struct {
 	// AddedBy is the member who invited it.
 	AddedBy string
 	Joined  time.Time
+	// Alias, unless empty, is what the device calls the strand.
+	Alias string
 	// Consent is the device's own proof that it joined. See [CheckConsent].
 	Consent []byte
 	// Endorsement is its signature on the last recovery before it took its seat, by which it can believe that again.

@@ -95,6 +95,9 @@ func (r *Roster) complete(s engine.System, read func(table) error) (*Roster, err
 	if r.namesDevices {
 		err = cmp.Or(err, read(namesTable))
 	}
+	if r.hasAliases {
+		err = cmp.Or(err, read(aliasesTable))
+	}
 	if err == nil && len(r.DiscoveryKeys) == 0 {
 		err = errors.New("the strand has no settings")
 	}
@@ -122,7 +125,7 @@ func (r *Roster) addSettings(w *row) {
 	if s.Version != version {
 		w.fail(fmt.Errorf("the strand's tables are version %d, and this program reads version %d", s.Version, version))
 	}
-	r.Name, r.Relays, r.namesDevices = s.Name, s.Relays, s.NamesDevices
+	r.Name, r.Relays, r.namesDevices, r.hasAliases = s.Name, s.Relays, s.NamesDevices, s.HasAliases
 	r.defaultStorage, _ = ids.DeviceFrom(s.DefaultStorage)
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	for _, k := range s.DiscoveryKeys {
@@ -158,7 +161,7 @@ func (r *Roster) addInvitation(w *row) {
 
 func (r *Roster) saveSettings(s engine.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
-	m.NamesDevices, m.DefaultStorage = r.namesDevices, r.defaultStorage[:]
+	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

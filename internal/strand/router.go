@@ -111,7 +111,7 @@ func (r *Router) SendTicket(to ids.Device) {
 		r.source.Unsubscribe(to)
 		d := state.Roster.Devices[to]
 		r.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{
-			Name: state.Roster.Name, Relays: state.Roster.Relays, Councils: council.ForTicket(r.ID, state.Config.GetCouncils(), to, d.Endorsement),
+			Name: state.Roster.NameOn(to), Relays: state.Roster.Relays, Councils: council.ForTicket(r.ID, state.Config.GetCouncils(), to, d.Endorsement),
 			Consent: d.Consent, Endorsement: d.Endorsement, JoinedAt: d.Since,
 		}}})
 	}

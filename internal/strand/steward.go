@@ -29,6 +29,8 @@ type steward struct {
 	// running says which tasks are being performed.
 	running     [role.Tasks]atomic.Bool
 	handingOver atomic.Bool
+	// aliased says that this run has recorded the strand's name here, which the replica may not show yet.
+	aliasing, aliased atomic.Bool
 }
 
 // adjust brings everything in line with the replica and the membership.
@@ -43,6 +45,9 @@ func (s *steward) adjust() {
 		return
 	}
 	s.circle.update()
+	if s.owesAlias() {
+		s.Chore(&s.aliasing, s.recordAlias)
+	}
 	if _, todo := role.Next(s.Facts()); todo != role.None {
 		s.Chore(&s.running[todo], func(ctx context.Context) error { return s.perform(ctx, todo) })
 	} else if !s.Removed() && s.mayHandToHosts(s.Replica.State()) {

@@ -141,7 +141,8 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 }
 
 // maySend reports whether queued writes can leave the device.
-func (s *Submitter) maySend() bool { return s.Joined() && !s.Device.Suspended.Load() }
+// Those of a device whose join has failed go too, for their verdicts.
+func (s *Submitter) maySend() bool { return (s.Joined() || s.Removed()) && !s.Device.Suspended.Load() }
 
 func idIn(m *wire.Submit, i int) outbox.ID {
 	return outbox.ID{Incarnation: m.GetIncarnation(), Sequence: m.GetTransactions()[i].GetSequence()}

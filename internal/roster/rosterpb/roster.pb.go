@@ -38,6 +38,7 @@ type Op struct {
 	//	*Op_NameDevice
 	//	*Op_HandToHosts
 	//	*Op_ReplaceRelay
+	//	*Op_SetAlias
 	Change        isOp_Change `protobuf_oneof:"change"`
 	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
 	unknownFields protoimpl.UnknownFields
@@ -196,6 +197,15 @@ func (x *Op) GetReplaceRelay() *ReplaceRelay {
 	return nil
 }
 
+func (x *Op) GetSetAlias() string {
+	if x != nil {
+		if x, ok := x.Change.(*Op_SetAlias); ok {
+			return x.SetAlias
+		}
+	}
+	return ""
+}
+
 func (x *Op) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -255,6 +265,10 @@ type Op_ReplaceRelay struct {
 	ReplaceRelay *ReplaceRelay `protobuf:"bytes,30,opt,name=replace_relay,json=replaceRelay,proto3,oneof"`
 }
 
+type Op_SetAlias struct {
+	SetAlias string `protobuf:"bytes,40,opt,name=set_alias,json=setAlias,proto3,oneof"` // what the actor calls the strand
+}
+
 func (*Op_Invite) isOp_Change() {}
 
 func (*Op_Revoke) isOp_Change() {}
@@ -278,6 +292,8 @@ func (*Op_NameDevice) isOp_Change() {}
 func (*Op_HandToHosts) isOp_Change() {}
 
 func (*Op_ReplaceRelay) isOp_Change() {}
+
+func (*Op_SetAlias) isOp_Change() {}
 
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -654,6 +670,7 @@ type Settings struct {
 	DiscoveryKeys  []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`    // newest first
 	NamesDevices   bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`      // strand_private_device_names exists
 	DefaultStorage []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"` // the device that created or recovered the strand, and stores it whenever there are too few hosts
+	HasAliases     bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`            // strand_private_aliases exists
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -735,6 +752,13 @@ func (x *Settings) GetDefaultStorage() []byte {
 		return x.DefaultStorage
 	}
 	return nil
+}
+
+func (x *Settings) GetHasAliases() bool {
+	if x != nil {
+		return x.HasAliases
+	}
+	return false
 }
 
 type DiscoveryKey struct {
@@ -845,7 +869,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xc7\x04\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xe6\x04\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -861,7 +885,8 @@ const file_roster_proto_rawDesc = "" +
 	"\vname_device\x18\x14 \x01(\v2\x1d.strandline.roster.NameDeviceH\x00R\n" +
 	"nameDevice\x12$\n" +
 	"\rhand_to_hosts\x18\x15 \x01(\bH\x00R\vhandToHosts\x12F\n" +
-	"\rreplace_relay\x18\x1e \x01(\v2\x1f.strandline.roster.ReplaceRelayH\x00R\freplaceRelay\x12 \n" +
+	"\rreplace_relay\x18\x1e \x01(\v2\x1f.strandline.roster.ReplaceRelayH\x00R\freplaceRelay\x12\x1d\n" +
+	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
@@ -893,7 +918,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\x87\x02\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xa8\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -902,7 +927,9 @@ const file_roster_proto_rawDesc = "" +
 	"\x06relays\x18\x04 \x03(\tR\x06relays\x12F\n" +
 	"\x0ediscovery_keys\x18\x05 \x03(\v2\x1f.strandline.roster.DiscoveryKeyR\rdiscoveryKeys\x12#\n" +
 	"\rnames_devices\x18\x06 \x01(\bR\fnamesDevices\x12'\n" +
-	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\"2\n" +
+	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\x12\x1f\n" +
+	"\vhas_aliases\x18\b \x01(\bR\n" +
+	"hasAliases\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
@@ -966,6 +993,7 @@ func file_roster_proto_init() {
 		(*Op_NameDevice)(nil),
 		(*Op_HandToHosts)(nil),
 		(*Op_ReplaceRelay)(nil),
+		(*Op_SetAlias)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"fmt"
+	"regexp"
+	"unicode/utf8"
+
+	"github.com/strandline/strandline/internal/ids"
+)
+
+const maxName = 64
+
+var nameCharacters = regexp.MustCompile(`^[\pL\pN][\pL\pN_.-]*$`)
+
+// validName keeps a strand's name fit for a URL, a file name and a command line.
+// A count in the pattern would add milliseconds to the start of every command.
+func validName(name string) bool {
+	return nameCharacters.MatchString(name) && utf8.RuneCountInString(name) <= maxName
+}
+
+// suffixed returns a valid name that is as close as it can be to one that came from another device.
+func suffixed(wanted, suffix string) string {
+	if !validName(wanted) {
+		wanted = "strand"
+	}
+	letters := []rune(wanted)
+	return string(letters[:min(len(letters), maxName-len(suffix))]) + suffix
+}
+
+func (n *Node) isTaken(name string) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.names[name] != nil
+}
+
+// freeName names a strand that is new to this device.
+func (n *Node) freeName(wanted string) string {
+	name := suffixed(wanted, "")
+	for i := 2; n.isTaken(name); i++ {
+		name = suffixed(wanted, fmt.Sprint("-", i))
+	}
+	return name
+}
+
+// returningName names a strand that this device has had before. If its name is gone, it takes none that freeName
+// could have given to another, which programs may still be using.
+func (n *Node) returningName(former string, id ids.Strand) string {
+	if validName(former) && !n.isTaken(former) {
+		return former
+	}
+	return n.freeName(suffixed(former, "-"+id.String()[:8]))
+}

@@ -1,0 +1,89 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// inTwoOfOneName has a device join two strands called "s", and returns their founders.
+func (c *cluster) inTwoOfOneName(d *device) (first, second *device) {
+	first, second = c.devices[0], c.newFounder()
+	for _, founder := range []*device{first, second} {
+		s, err := d.node.Join(c.Context(), founder.invite("write,storage"), d.name)
+		c.must(err)
+		c.must(s.WaitReady(c.Context()))
+	}
+	time.Sleep(time.Minute)
+	return first, second
+}
+
+// awaitName returns what a device calls a founder's strand, once that has called on it.
+func (d *device) awaitName(founder *device) (name string) {
+	d.Helper()
+	d.eventually("the strand comes back", func() bool {
+		_, _ = founder.exec(increment)
+		s, err := d.node.Strand(founder.strand().ID().String())
+		if err == nil {
+			name = s.Name()
+		}
+		return err == nil
+	})
+	return name
+}
+
+func TestStrandsComeBackUnderTheNamesThatTheyHad(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		d := c.newDevice()
+		first, second := c.inTwoOfOneName(d)
+		d.empty()
+		c.isolate(first)
+		d.start()
+		if name := d.awaitName(second); name != "s-2" {
+			c.Fatal("the second came back as", name)
+		}
+		c.net.SetFate(healthy)
+		if name := d.awaitName(first); name != "s" {
+			c.Fatal("the first came back as", name)
+		}
+	})
+}
+
+func TestADevicesOwnTicketsNameTheStrandsThatDoNotKnowTheirAliases(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		d := c.newDevice()
+		d.stop()
+		d.adapt = c.devices[0].adapt
+		d.start()
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope) // an earlier version records no alias
+			return oneWay, wire.Unmarshal(message, e) == nil && e.GetSubmit() != nil && strings.Contains(string(message), "\x03s-2")
+		})
+		_, second := c.inTwoOfOneName(d)
+		d.empty()
+		d.start()
+		if name := d.awaitName(second); name != "s-2" {
+			c.Fatal("the second came back as", name)
+		}
+	})
+}
+
+func TestAStrandWhoseNameIsGoneTakesNoneThatMayHaveBeenAnothers(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		d := c.newDevice()
+		first, second := c.inTwoOfOneName(d)
+		d.empty()
+		c.isolate(second)
+		d.start()
+		_, err := d.node.Create(c.Context(), "s", node.CreateOptions{})
+		c.must(err)
+		if name := d.awaitName(first); name != "s-"+first.strand().ID().String()[:8] {
+			c.Fatal("the first came back as", name)
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package roster
+
+import (
+	"cmp"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
+)
+
+// An alias is what a device calls the strand, where that is not the strand's own name, as when it is in two of one name.
+// The strand keeps it, so that a device which has lost its disk gets each strand back under the name that its programs use.
+
+const createAliases = `CREATE TABLE IF NOT EXISTS strand_private_aliases(id TEXT PRIMARY KEY, alias TEXT NOT NULL) STRICT, WITHOUT ROWID`
+
+// maxAlias is in bytes, and above any name that a device gives a strand.
+const maxAlias = 512
+
+var aliasesTable = table{`SELECT id, alias FROM strand_private_aliases`, (*Roster).addAlias}
+
+func (r *Roster) addAlias(w *row) {
+	id := w.device()
+	d := r.Devices[id]
+	d.Alias = next[string](w)
+	r.Devices[id] = d
+}
+
+// NameOn returns what a device calls the strand.
+func (r *Roster) NameOn(d ids.Device) string { return cmp.Or(r.Devices[d].Alias, r.Name) }
+
+// SetAlias records what the acting device calls the strand.
+func SetAlias(name string) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_SetAlias{SetAlias: text(name)}})
+}
+
+func (c *change) setAlias(name string) error {
+	if len(name) > maxAlias {
+		return errUnknownOp
+	}
+	if !c.hasAliases {
+		c.hasAliases = true
+		if err := cmp.Or(c.db.Exec(createAliases), c.saveSettings(c.db)); err != nil {
+			return err
+		}
+	}
+	return c.write(`REPLACE INTO strand_private_aliases VALUES (?, ?)`, c.Actor.String(), name)
+}
