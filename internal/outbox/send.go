@@ -90,7 +90,15 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 	if err := o.Disk.Sync(); err != nil {
 		return err
 	}
+	removed := o.Removed != nil && o.Removed()
 	answers, undelivered := o.Courier.Deliver(ctx, m)
+	if removed && errors.Is(undelivered, failure.Forbidden) {
+		// The strand has never known this device, as after a join that failed, so it has none of its writes.
+		for i := range answers {
+			answers[i].Verdict = cmp.Or(answers[i].Verdict, &wire.Verdict{Failure: wire.FailureOf(undelivered)})
+		}
+		undelivered = nil
+	}
 	for _, answer := range answers {
 		if o.Committed != nil && answer.Verdict != nil && answer.Verdict.GetFailure() == nil {
 			o.Committed(answer.Index)
