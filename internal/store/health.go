@@ -170,7 +170,9 @@ func (h *health) retry(err error, write func() error) error {
 		return nil
 	}
 	h.complaints.Do(func() { h.log.Error("the disk refused a write; waiting until it takes it", "error", err) })
-	for ; err != nil; err = write() {
+	_ = h.note(err)
+	// The first repeat comes at once, so that a single failure holds nobody up.
+	for err = write(); err != nil; err = write() {
 		err = h.note(err)
 		select {
 		case <-h.stopped:

@@ -24,6 +24,8 @@ type patientFS struct {
 	created atomic.Bool
 	// refused counts the writes that are waiting. Commits stay out of Pebble meanwhile, where they couldn't be cancelled.
 	refused atomic.Int32
+	// failedAt is when a call on a table's file last failed.
+	failedAt atomic.Pointer[time.Time]
 	// abandoned holds the error of a write that gave up. The database on disk then ends there, as at a power cut.
 	// Pebble is told that later writes and deletions succeed, and the store's callers are told the truth.
 	abandoned atomic.Pointer[error]
@@ -53,7 +55,7 @@ func (p *patientFS) open(open func() (*pebble.DB, error)) (*pebble.DB, error) {
 func (p *patientFS) insist(name string, write func() error) error {
 	if p.err() != nil {
 		if isTable(name) {
-			return pauseAfter(write())
+			return p.pauseAfter(write())
 		}
 		return nil
 	}
@@ -169,14 +171,18 @@ func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if !isTable(name) {
 		return file, err
 	} else if err != nil {
-		return nil, pauseAfter(err)
+		return nil, p.pauseAfter(err)
 	}
 	return tableFile{file, p, name}, nil
 }
 
-// pauseAfter holds back a failure of a table's file, since Pebble repeats a failed flush or compaction at once.
-func pauseAfter(err error) error {
-	if MayPass(err) {
+// pauseAfter holds back a failure of a table's file that follows another, since Pebble repeats a failed flush or
+// compaction at once.
+func (p *patientFS) pauseAfter(err error) error {
+	if !MayPass(err) {
+		return err
+	}
+	if last := p.failedAt.Swap(new(time.Now())); last != nil && time.Since(*last) < 10*recheck {
 		time.Sleep(recheck)
 	}
 	return err
@@ -212,10 +218,10 @@ func (f tableFile) Write(b []byte) (int, error) {
 
 func (f tableFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
-	return n, pauseAfter(err)
+	return n, f.fs.pauseAfter(err)
 }
 
-func (f tableFile) SyncData() error { return pauseAfter(f.File.SyncData()) }
+func (f tableFile) SyncData() error { return f.fs.pauseAfter(f.File.SyncData()) }
 
 // Preallocate does nothing. Pebble would reserve megabytes for the log of every idle node.
 func (tableFile) Preallocate(_, _ int64) error { return nil }
