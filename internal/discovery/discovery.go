@@ -74,6 +74,8 @@ type Presence struct {
 	view View
 	// lost says that the voters were missed, and have not been reached through the listed relays since.
 	lost bool
+	// lookUps counts those since the voters were missed.
+	lookUps int
 	// listedAt is the leader's log index when it was first reached again.
 	listedAt uint64
 	// foundPeers and foundRelays came from rendezvous records and tickets.
@@ -143,7 +145,7 @@ func (p *Presence) announce(republish bool) {
 }
 
 func sameCircle(a, b link.Circle) bool {
-	return a.Storage == b.Storage && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers) && slices.Equal(a.Stores, b.Stores)
+	return a.Storage == b.Storage && a.Lost == b.Lost && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers) && slices.Equal(a.Stores, b.Stores)
 }
 
 // circles returns the strand's own circle, and that of the hints, which is empty unless they are needed.
@@ -164,9 +166,9 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 	circle.Peers = slices.DeleteFunc(slices.Compact(circle.Peers), func(d ids.Device) bool { return d == p.Self })
 
 	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.GetRelayHints(), p.OwnRelays, p.foundRelays))
-	circle.Relays = slices.Concat(m.GetRelays(), aliases)
+	circle.Relays, circle.Lost = slices.Concat(m.GetRelays(), aliases), p.lost
 	if p.lost && len(others) > 0 && !m.GetRemoved() {
-		hinted = link.Circle{Relays: others, Peers: circle.Peers, Stores: circle.Stores, Storage: circle.Storage}
+		hinted = link.Circle{Relays: others, Peers: circle.Peers, Stores: circle.Stores, Storage: circle.Storage, Lost: true}
 	}
 	return circle, hinted
 }
@@ -265,7 +267,7 @@ func (p *Presence) Reached(leader, own uint64) {
 		p.listedAt = leader
 	}
 	if own >= p.listedAt && (len(p.hinted.Relays) == 0 || p.listedRelayWorks()) {
-		p.lost, p.listedAt, p.foundRelays = false, 0, nil
+		p.lost, p.lookUps, p.listedAt, p.foundRelays = false, 0, 0, nil
 		p.announce(false)
 	}
 }
@@ -277,14 +279,15 @@ func (p *Presence) listedRelayWorks() bool {
 // Replacements maps each listed relay, without its pass, to the address that the network has found to work in its place.
 func (p *Presence) Replacements() map[string]string {
 	p.mu.Lock()
-	listed := p.view.Membership.GetRelays()
+	listed, told := p.view.Membership.GetRelays(), slices.Concat(p.OwnRelays, p.view.Membership.GetRelayHints())
 	p.mu.Unlock()
 	replacements := map[string]string{}
 	for _, r := range p.Network.Relays(p.Strand) {
 		next, err := relay.ParseAddress(r.Replacement)
 		needsIt := func(text string) bool {
 			a, _ := relay.ParseAddress(text) // one that doesn't parse matches nothing
-			return a.Public() == r.Address && (a.Public() != next.Public() || a.Pass != next.Pass)
+			// The network may have a new pass from any strand, and one strand must not learn what another was told.
+			return a.Public() == r.Address && (a.Key != next.Key || a.Pass != next.Pass && hasPass(told, next))
 		}
 		if err == nil && slices.ContainsFunc(listed, needsIt) {
 			replacements[r.Address] = r.Replacement
@@ -293,11 +296,25 @@ func (p *Presence) Replacements() map[string]string {
 	return replacements
 }
 
+// hasPass reports whether some addresses include a relay's with its pass.
+func hasPass(addresses []string, of relay.Address) bool {
+	return slices.ContainsFunc(addresses, func(text string) bool {
+		a, err := relay.ParseAddress(text)
+		return err == nil && a.Key == of.Key && a.Pass == of.Pass
+	})
+}
+
 // LookUp asks the relays who stores the strand now. It pauses before it returns, so it may be called in a loop.
 func (p *Presence) LookUp(ctx context.Context) {
 	p.Lost()
 	p.mu.Lock()
-	view, relays := p.view, p.allRelays()
+	view, lists := p.view, [][]string{p.allRelays()}
+	// The network stops at the first relays that have a record, which may be a dead voter's. So while that leads nowhere,
+	// each lookup also asks one more in turn.
+	if all := lists[0]; p.lookUps > 0 && len(all) > 2 {
+		lists = append(lists, all[p.lookUps%len(all):][:1])
+	}
+	p.lookUps++
 	p.mu.Unlock()
 	var secrets [][32]byte
 	if view.Roster != nil {
@@ -306,11 +323,13 @@ func (p *Presence) LookUp(ctx context.Context) {
 		secrets = append(secrets, l.Secret())
 	}
 	for _, secret := range secrets {
-		ctx, cancel := context.WithTimeout(ctx, timing.Answer)
-		if err := p.Network.Lookup(ctx, secret, relays, p.follow); err != nil {
-			p.Logger.Debug("rendezvous failed", "error", err)
+		for _, relays := range lists {
+			ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+			if err := p.Network.Lookup(ctx, secret, relays, p.follow); err != nil {
+				p.Logger.Debug("rendezvous failed", "error", err)
+			}
+			cancel()
 		}
-		cancel()
 	}
 	task.Sleep(ctx, lookUpPause)
 }

@@ -54,6 +54,8 @@ type Circle struct {
 	Stores []ids.Device
 	// Storage asks for a standby reservation, and for idle paths to other storage to be kept open.
 	Storage bool
+	// Lost says that too few of the voters answer, so that they are worth seeking at every relay.
+	Lost bool
 }
 
 // Handler receives what the network delivers. Its methods are called concurrently and must not block.

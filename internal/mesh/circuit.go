@@ -171,7 +171,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if judge {
 		c.judgeAt = time.Time{}
 	}
-	mayResend := func(age time.Duration) bool { return age >= c.route.lag(now) && p.mesh.relays.Retries.Spend(now) }
+	mayResend := func(age time.Duration) bool { return age >= c.route.lag(now) && p.mayRetry(now) }
 	if (c.Expire(now, mayResend) || judge && c.Stalled()) && !c.timedOut(now, judge) {
 		return time.Time{}
 	}

@@ -30,13 +30,13 @@ type pool struct {
 type circle struct {
 	pool          *pool
 	peers, stores []ids.Device
-	storage       bool
+	storage, lost bool
 }
 
-// tie counts the circles of one pool that hold a device, and how many of those this device stores.
+// tie counts the circles of one pool that hold a device, how many of those this device stores, and how many are lost.
 type tie struct {
-	pool             *pool
-	circles, storing int32
+	pool                   *pool
+	circles, storing, lost int32
 }
 
 // directory knows which devices are in circles, and through which relays. A change costs time in proportion to that
@@ -102,7 +102,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), c.Storage}
+		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), c.Storage, c.Lost}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
@@ -134,6 +134,9 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 		}
 		ties[i].circles += int32(change)
 		ties[i].storing += int32(storing)
+		if c.lost {
+			ties[i].lost += int32(change)
+		}
 		if ties[i].circles == 0 {
 			ties = slices.Delete(ties, i, i+1)
 		}
@@ -179,19 +182,41 @@ func (d *directory) refresh(r *relation, device ids.Device) {
 	}
 }
 
-// whereabouts returns the relays of the circles that hold a device, and how many pools they come from. They are in
-// the order of another device, or of a pair, which is how the choice of a relay is spread.
-func (d *directory) whereabouts(device, orderOf ids.Device) (relays []relay.Address, pools int) {
-	const maxPools = 4
+// isSought reports whether a device is a voter, and in a circle that is lost.
+func (d *directory) isSought(device ids.Device) bool {
+	return d.stores[device] > 0 && slices.ContainsFunc(d.ties[device], func(t tie) bool { return t.lost > 0 })
+}
+
+// likelyPools returns the pools in which to look for a device: those of the circles that are lost, and the newest few
+// of the rest. A pool in which no relay works comes after those in which one does.
+func (d *directory) likelyPools(device ids.Device, works func(relay.Address) bool) []*pool {
+	const few = 4
+	var lost, working, dead []*pool
+	for _, t := range slices.Backward(d.ties[device]) {
+		switch {
+		case len(t.pool.relays) == 0:
+		case t.lost > 0:
+			lost = append(lost, t.pool)
+		case len(working) == few:
+		case slices.ContainsFunc(t.pool.relays, works):
+			working = append(working, t.pool)
+		case len(dead) < few:
+			dead = append(dead, t.pool)
+		}
+	}
+	rest := slices.Concat(working, dead)
+	return append(lost, rest[:min(len(rest), few)]...)
+}
+
+// whereabouts returns the relays of some pools. They are in the order of another device, or of a pair, which is how
+// the choice of a relay is spread.
+func (d *directory) whereabouts(pools []*pool, orderOf ids.Device) (relays []relay.Address) {
 	var ranked [][]relay.Address
 	longest := 0
-	for _, t := range slices.Backward(d.ties[device]) {
-		if len(t.pool.relays) == 0 || len(ranked) == maxPools {
-			continue
-		}
-		order := t.pool.homes
+	for _, p := range pools {
+		order := p.homes
 		if orderOf != d.self {
-			order = t.pool.rank(orderOf)
+			order = p.rank(orderOf)
 		}
 		ranked, longest = append(ranked, order), max(longest, len(order))
 	}
@@ -202,7 +227,7 @@ func (d *directory) whereabouts(device, orderOf ids.Device) (relays []relay.Addr
 			}
 		}
 	}
-	return relays, len(ranked)
+	return relays
 }
 
 // parse returns relays without weights. The slice is shared with any circle that has the same list.

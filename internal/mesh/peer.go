@@ -41,6 +41,8 @@ type peer struct {
 	relation relation
 	turn     turn
 	search   search
+	// retries counts those since the peer was last heard.
+	retries int
 
 	// flags is what the peer last said of itself, and stamp the highest in its handshakes.
 	flags session.Flags

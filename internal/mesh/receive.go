@@ -132,6 +132,7 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 	c.confirmed = true
 	if a.Acknowledged {
 		p.mesh.relays.Retries.Earn()
+		p.mesh.relays.LateRetries.Earn()
 	}
 	if c.idle(now) > timing.RouteIdle {
 		c.leaveRoute()
@@ -163,6 +164,7 @@ func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
 func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	p, m := c.peer, c.peer.mesh
 	c.activeAt, p.heardAt, p.usedAt, p.flags, p.search = now.Round(0), now, now, a.Flags, search{}
+	p.retries = 0
 	if delay := c.Delay(); delay > 0 {
 		p.delay = delay
 	}

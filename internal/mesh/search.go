@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/relayconn"
 	"github.com/strandline/strandline/internal/session"
 	"github.com/strandline/strandline/internal/task"
@@ -43,8 +44,20 @@ func (p *peer) candidates() (relays []*relayconn.Conn, enough int) {
 			subtle.XORBytes(order[:], order[:], p.id[:])
 		}
 	}
-	addresses, pools := m.directory.whereabouts(p.id, order)
-	return m.relays.Conns(addresses), pools * likelyRelays
+	pools := p.likelyPools()
+	return m.relays.Conns(m.directory.whereabouts(pools, order)), len(pools) * likelyRelays
+}
+
+func (p *peer) likelyPools() []*pool {
+	return p.mesh.directory.likelyPools(p.id, func(a relay.Address) bool { return !p.mesh.relays.IsDown(a) })
+}
+
+// isWorthEveryRelay reports whether a search that has failed should go on to the unlikely relays, where a device lives
+// that can't reach its likely ones. A crowd must not do that for each voter that is merely off, so it takes a strand
+// that has no majority, or a fellow voter.
+func (p *peer) isWorthEveryRelay() bool {
+	is := p.is()
+	return p.search.rounds > 0 && (is.voter && is.served || p.mesh.directory.isSought(p.id))
 }
 
 // isSleeper reports whether the peer stores nothing. Such a device comes and goes all day, and calls when it is back.
@@ -71,6 +84,9 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 		return route{}, false
 	}
 	relays, enough := p.candidates()
+	if p.isWorthEveryRelay() {
+		enough = len(relays)
+	}
 	var suspect, down *relayconn.Conn
 	for _, c := range relays {
 		switch {
@@ -143,6 +159,20 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 	}
 }
 
+// mayRetry reports whether the budget allows a resend to the peer, or a probe for it, and counts it if so.
+// A peer that stays silent soon moves to a budget of its kind, and so leaves enough to find a way to the others.
+func (p *peer) mayRetry(now time.Time) bool {
+	budget := &p.mesh.relays.Retries
+	if p.retries >= relayconn.PeersShare {
+		budget = &p.mesh.relays.LateRetries
+	}
+	if !budget.Spend(now) {
+		return false
+	}
+	p.retries++
+	return true
+}
+
 // timedOut is called when the peer has missed an acknowledgement, and reports whether to go on.
 //
 // A slow peer must not send its callers to other relays, or slowness would breed work. So the relay is asked first,
@@ -173,7 +203,7 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
 	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence > timing.TryElsewhere+2*delay
 	due := now.Sub(c.probedAt) >= task.Backoff(c.probes, timing.PingGap, 2*timing.MaxResendGap)
-	if c == p.current && routeInDoubt && due && p.mesh.relays.Retries.Spend(now) {
+	if c == p.current && routeInDoubt && due && p.mayRetry(now) {
 		c.probeElsewhere(now)
 	}
 	return true

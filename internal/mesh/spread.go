@@ -26,7 +26,7 @@ func (m *Mesh) Spread(device ids.Device, way int) {
 	for i := range device {
 		device[i] = ^device[i]
 	}
-	addresses, _ := m.directory.whereabouts(p.id, device)
+	addresses := m.directory.whereabouts(p.likelyPools(), device)
 	if relays := m.relays.Conns(addresses); len(relays) > 0 {
 		if at := relays[way%len(relays)]; at != c.route.relay && !at.Down() && !at.Suspect() {
 			c.setRoute(now, route{relay: at}, true)

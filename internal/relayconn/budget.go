@@ -9,9 +9,11 @@ const (
 	// phoneRetries is enough to leave a dead relay with several sessions. Storage has far more of those.
 	phoneRetries   = 16
 	storageRetries = 1000
+	// PeersShare is how many retries in a row one peer gets from [Set.Retries].
+	PeersShare = 4
 )
 
-// Budget is a device's one allowance for packets that are sent because others went unanswered: resends after a
+// Budget is a device's allowance for packets that are sent because others went unanswered: resends after a
 // timeout, repeated pings, and probes of other relays. So a network that is failing gets little more than first tries.
 // It outlasts sleep.
 type Budget struct {
@@ -22,6 +24,9 @@ type Budget struct {
 
 // Earn counts a packet that got through.
 func (b *Budget) Earn() { b.spent = max(b.spent-retryShare, 0) }
+
+// refund takes back one retry.
+func (b *Budget) refund() { b.spent = max(b.spent-1, 0) }
 
 // Spend reports whether a retry may be sent now, and counts it if so.
 func (b *Budget) Spend(now time.Time) bool {

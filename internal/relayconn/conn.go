@@ -39,6 +39,7 @@ type Conn struct {
 	wanted, needed  bool
 	standing        hop.Standing
 	successor       *Conn
+	successorsPass  hop.Pass
 	successorsNamed int
 	observed        netip.AddrPort
 	// relayTime is what the relay's clock said at relayTimeAt.
@@ -219,7 +220,7 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 		switch f.Type {
 		case hop.TypeStatus:
 			if status, ok := hop.ParseStatus(f.Body); ok {
-				c.heardBy(p.Peer)
+				c.heardBy(now, p.Peer)
 				c.noteStatus(now, status)
 			}
 		case hop.TypeBye:
@@ -271,7 +272,7 @@ func (c *Conn) noteSuccessor(address string) {
 			successor.successorsNamed = c.successorsNamed
 		}
 	}
-	if successor != c.successor {
+	if c.successorsPass = a.Pass; successor != c.successor {
 		c.successor, c.set.rehome = successor, true
 	}
 }

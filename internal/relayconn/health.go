@@ -26,6 +26,8 @@ type health struct {
 	trip                        time.Duration
 	// askedFrom is the counter of the last packet before those pings.
 	askedFrom uint64
+	// paid says that the first of them came from the budget.
+	paid bool
 
 	down, leaving bool
 	// failures counts every failure, so that a route can tell that one has happened since it was chosen.
@@ -75,8 +77,11 @@ func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
 	if c.active {
 		s.RoundTrip = c.trip
 	}
-	if used := c.Address(); c.successor != nil {
-		s.Replacement = c.successor.Address().String()
+	if used, next := c.Address(), c.successor; next != nil {
+		// Only an address that has worked, and with no pass but the one that was named.
+		if next.passWorks && (!next.down || next.leaving) && next.Address().Pass == c.successorsPass {
+			s.Replacement = next.Address().String()
+		}
 	} else if c.passWorks && used.HostPort == listed.HostPort && used.Pass != listed.Pass {
 		s.Replacement = used.String() // a relay has only one pass
 	}
@@ -94,6 +99,7 @@ func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
 func (c *Conn) Check(now time.Time) {
 	due := c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
 	if due && (!c.active || c.set.Retries.Spend(now)) {
+		c.paid = c.active
 		c.ping(now)
 	}
 }
@@ -153,7 +159,9 @@ func (c *Conn) pingGap() time.Duration {
 // missed is called when the latest ping is overdue.
 func (c *Conn) missed(now time.Time) {
 	if c.pings >= pingsToFail {
-		c.fail(now, c.silence())
+		if c.giveUp(now, c.silence()); !c.streamIsUntried(now) {
+			c.dropStream()
+		}
 		return
 	}
 	c.confirmed = false
@@ -177,6 +185,10 @@ func (c *Conn) answered(now time.Time, s hop.Status) {
 		c.problem = "it answers far more slowly than another relay"
 		return
 	}
+	if c.paid && c.pings == 1 {
+		c.set.Retries.refund() // the relay was not at fault, and a silent peer behind it must not use up its pings
+	}
+	c.paid = false
 	c.pings, c.answeredAt, c.answeredTo = 0, now, max(c.answeredTo, c.askedFrom)
 	switch {
 	case c.leaving:
@@ -241,9 +253,13 @@ func (c *Conn) failAddress(now time.Time, problem string) {
 }
 
 func (c *Conn) fail(now time.Time, problem string) {
+	c.giveUp(now, problem)
+	c.dropStream()
+}
+
+func (c *Conn) giveUp(now time.Time, problem string) {
 	c.markDown(now, problem)
 	c.pings, c.busy, c.confirmed, c.leaving, c.standing, c.held = 0, 0, false, false, hop.Unreserved, nil
-	c.dropStream()
 	c.stale = true
 }
 

@@ -30,8 +30,11 @@ type reach struct {
 	// passWorks says that the relay has taken a hello with the pass of the address in use.
 	passWorks bool
 
-	stream  *datagram.Stream
-	dialing bool
+	stream   *datagram.Stream
+	streamAt time.Time
+	dialing  bool
+	// byTCP says that the relay's last answer came that way.
+	byTCP bool
 	// silentSince is the first ping since anything came from the relay.
 	silentSince time.Time
 	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
@@ -104,12 +107,13 @@ func (c *Conn) nextEndpoint() {
 }
 
 // heardBy settles on the way by which the relay has answered. On a slow link that may be one tried earlier.
-func (c *Conn) heardBy(from datagram.Endpoint) {
-	if from.Stream != nil {
-		c.set.udpBlocked = !c.set.udpWorks
+func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
+	if c.byTCP = from.Stream != nil; c.byTCP {
+		// A relay that works by UDP is heard at each keepalive. The network may have changed without notice.
+		c.set.udpBlocked = now.Sub(c.set.udpAt) > timing.RouteIdle
 		return
 	}
-	c.set.udpWorks, c.set.udpBlocked = true, false
+	c.set.udpAt, c.set.udpBlocked = now, false
 	if i := slices.Index(c.ips, from.Addr); i >= 0 {
 		c.ip = i
 	}
@@ -175,14 +179,14 @@ func (c *Conn) silence() string {
 	}
 }
 
-// considerStream tries TCP soon if UDP has never worked on this network. Otherwise it waits for a long and total
+// considerStream tries TCP soon if UDP has never worked on this network, or last failed for this relay. Otherwise it waits for a long and total
 // silence, since a crowd that took congestion for a firewall would add its handshakes to the congestion.
 func (c *Conn) considerStream(now time.Time) {
 	s := c.set
 	if c.silentSince.IsZero() {
 		c.silentSince = now
 	}
-	udpFails := c.pings > 1 && (!s.udpWorks || now.Sub(c.silentSince) > timing.MinRelayRest)
+	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.silentSince) > timing.MinRelayRest)
 	if s.Serve == nil || c.stream != nil || c.dialing || !udpFails && !s.udpBlocked {
 		return
 	}
@@ -208,7 +212,7 @@ func (c *Conn) considerStream(now time.Time) {
 
 func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
 	c.seal()
-	c.stream, c.confirmed, c.pings, c.observed = stream, false, 0, netip.AddrPort{}
+	c.stream, c.streamAt, c.confirmed, c.pings, c.observed = stream, now, false, 0, netip.AddrPort{}
 	c.set.Go(func(ctx context.Context) func(time.Time) {
 		defer context.AfterFunc(ctx, stream.Close)()
 		stream.Serve(c.set.Serve)
@@ -219,6 +223,12 @@ func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
 		}
 	})
 	c.ping(now)
+}
+
+// streamIsUntried reports whether a stream is new and has brought nothing yet. Its first answer may only be late, and
+// is what would tell the device how long to wait.
+func (c *Conn) streamIsUntried(now time.Time) bool {
+	return c.heardAt.Before(c.streamAt) && now.Sub(c.streamAt) < timing.Dial
 }
 
 func (c *Conn) leaveStream(now time.Time) {

@@ -40,7 +40,8 @@ type Need struct {
 // Set is all of a device's connections.
 type Set struct {
 	Options
-	Retries Budget
+	// Retries are for relays, and for peers up to their share. LateRetries are for peers that have had it.
+	Retries, LateRetries Budget
 	// Counts are totals, for metrics.
 	Counts struct{ Opened, Failed int64 }
 	// Restarted lists the connections whose relay has a new run, until the owner empties it.
@@ -61,8 +62,9 @@ type Set struct {
 	// that started together don't find a relay dead together.
 	phase  float64
 	rehome bool
-	// Since the network last changed, a relay has answered by UDP, or only by TCP.
-	udpWorks, udpBlocked bool
+	// udpAt is when a relay last answered by UDP on this network. udpBlocked says that lately they have only by TCP.
+	udpAt      time.Time
+	udpBlocked bool
 
 	batch    *datagram.Batch
 	unsealed []*Conn
@@ -88,6 +90,12 @@ func (s *Set) Conn(a relay.Address) *Conn {
 	return c
 }
 
+// IsDown reports whether a relay is known to be [Conn.Down].
+func (s *Set) IsDown(a relay.Address) bool {
+	c := s.conns[a.Key]
+	return c != nil && c.down
+}
+
 // Conns returns the connections to some relays, in order. A retired relay's successor comes straight after it,
 // so that all devices rank that alike.
 func (s *Set) Conns(relays []relay.Address) (conns []*Conn) {
@@ -101,7 +109,7 @@ func (s *Set) Conns(relays []relay.Address) (conns []*Conn) {
 
 // SetNeeds says where the device should be reachable.
 func (s *Set) SetNeeds(needs []Need, storage, hub bool) {
-	s.Retries.storage = storage
+	s.Retries.storage, s.LateRetries.storage = storage, storage
 	s.needs, s.rehome, s.keepalive = needs, true, timing.Keepalive
 	if hub {
 		s.keepalive = timing.HubKeepalive
@@ -155,16 +163,16 @@ func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, hand
 	case prefix.Conn&testBit != 0:
 		c.refused(now, prefix.Version, refusal)
 	case c.stream != nil:
-		s.udpWorks, s.udpBlocked = true, false
+		s.udpAt, s.udpBlocked, c.byTCP = now, false, false
 		c.leaveStream(now)
 	}
 }
 
 // Changed says that the device is on another network, so that what it knew of each relay may no longer hold.
 func (s *Set) Changed(now time.Time) {
-	s.udpWorks, s.udpBlocked, s.rehome = false, false, true
+	s.udpAt, s.udpBlocked, s.rehome = time.Time{}, false, true
 	for _, c := range s.conns {
-		c.failedAt, c.troubleSince, c.stale, c.trip = time.Time{}, time.Time{}, true, 0
+		c.failedAt, c.troubleSince, c.stale, c.trip, c.byTCP = time.Time{}, time.Time{}, true, 0, false
 		if c.active {
 			c.dropStream()
 			c.confirmed, c.pings = false, 0
