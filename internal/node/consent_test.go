@@ -350,3 +350,43 @@ func TestAVoterThatWasEmptiedBeforeARecoveryIsToldHowToRejoin(t *testing.T) {
 		c.awaitVoters(2, emptied)
 	})
 }
+
+func TestAStolenVoterDoesNotCallBackTheRecoveryThatRemovedIt(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		stolen, phone, admin := c.devices[0], c.devices[1], c.join("admin")
+		stolen.stop()
+		admin.mustRecover()
+		admin.remove(stolen)
+		admin.mustExec(increment)
+		phone.follow(admin)
+		phone.awaitFresh(1)
+
+		c.isolate(stolen)
+		stolen.start()
+		stolen.remove(admin)
+		stolen.mustExec("UPDATE t SET n = 100")
+		c.net.SetFate(healthy)
+		time.Sleep(10 * time.Minute)
+		for _, d := range []*device{admin, phone} {
+			if d.wantCount(strand.Fresh, 1); !d.warnsOf("dispute the recovery") {
+				c.Fatal(d.name, "warns", d.strand().Status().Warnings)
+			}
+		}
+
+		// Had it been the other way round, the user would know.
+		phone.follow(stolen)
+		phone.awaitFresh(100)
+	})
+}
+
+func TestARemovedAdminKeepsWhatItCommittedOnItsOwnHistory(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		voter, exAdmin := c.devices[0], c.join("admin")
+		c.isolate(exAdmin)
+		voter.remove(exAdmin)
+		exAdmin.mustRecover(voter)
+		exAdmin.mustExec(increment)
+		c.net.SetFate(healthy)
+		c.eventually("a copy", func() bool { return len(exAdmin.abandoned()) == 1 && exAdmin.warnsOf(exAdmin.abandoned()[0]) })
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -37,6 +38,9 @@ const (
 	disputed
 	// removed is disputed, to a device that is itself no longer a member.
 	removed
+	// contested is disputed or removed, but only with the word of an admin that this device's history has removed.
+	// Each history then takes the other's admin for a former one, as when the lost device was stolen, and the user must choose.
+	contested
 	// followed says that they are on this device's history now.
 	followed
 )
@@ -80,6 +84,10 @@ func (a *Arbiter) appeal() {
 // Warnings tells the user of a recent recovery that the old voters have neither followed nor disputed.
 func (a *Arbiter) Warnings() []string {
 	const notice = 24 * time.Hour
+	if a.contested.Load() {
+		return []string{"the former storage members dispute the recovery that this device follows, but they include an admin's device that has been removed since. " +
+			"If that device was not stolen, and the recovery was no admin's, open a link from their strand with `strandline join` to go back"}
+	}
 	r := a.State().Roster
 	for _, d := range slices.Backward(a.Membership().GetOpenAppeals()) {
 		founder, _ := ids.DeviceFrom(d.GetFounder())
@@ -107,6 +115,7 @@ func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
 		asking.Go(func() { hearings[i] = a.hear(ctx, d) })
 	}
 	asking.Wait()
+	a.contested.Store(slices.ContainsFunc(hearings, func(h hearing) bool { return h.ruling == contested }))
 	for i, h := range hearings {
 		switch h.ruling {
 		case disputed:
@@ -119,6 +128,7 @@ func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
 			_ = a.Remember(func(m *wire.Membership) {
 				m.OpenAppeals = slices.DeleteFunc(m.GetOpenAppeals(), func(d *wire.OpenAppeal) bool { return proto.Equal(d, open[i]) })
 			})
+		case contested:
 		case undecided:
 			for d, reply := range h.replies {
 				a.Shown(d, reply.GetCouncils()) // some may have gone on with a rival recovery
@@ -184,7 +194,7 @@ func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire
 		})
 	}
 	replies := map[ids.Device]*wire.Reply{}
-	for left := len(devices); left > 0 && a.count(voters, d, replies) == undecided; {
+	for left := len(devices); left > 0 && slices.Contains([]ruling{undecided, contested}, a.count(voters, d, replies)); {
 		select {
 		case got := <-answers:
 			replies[got.from], left = got.reply, left-1
@@ -205,11 +215,18 @@ func most(voters *wire.Council, agrees func(ids.Device) bool) bool {
 // The founder can't speak for its own recovery, since it may be the one voter that the device still knows.
 func (a *Arbiter) count(voters *wire.Council, d *wire.OpenAppeal, replies map[ids.Device]*wire.Reply) ruling {
 	founder, own := council.Founder(d.GetRecovery()), council.History(a.Voters.Voters())
+	r := a.State().Roster
+	disputes := func(v ids.Device) bool {
+		isExAdmin := r != nil && r.Devices[v].Removed && r.Members[r.Devices[v].Member].Caps.Has(caps.Admin)
+		return replies[v].GetDisputed() && !isExAdmin
+	}
 	switch {
-	case most(voters, func(v ids.Device) bool { return replies[v].GetDisputed() && replies[v].GetRemoved() }):
+	case most(voters, func(v ids.Device) bool { return disputes(v) && replies[v].GetRemoved() }):
 		return removed
-	case most(voters, func(v ids.Device) bool { return replies[v].GetDisputed() }):
+	case most(voters, disputes):
 		return disputed
+	case most(voters, func(v ids.Device) bool { return replies[v].GetDisputed() }):
+		return contested
 	case most(voters, func(v ids.Device) bool { return v != founder && replies[v].GetConfirmed() }):
 		return confirmed
 	case own != council.History(voters) && most(voters, func(v ids.Device) bool { return v != founder && replies[v].GetHistory() == own }):

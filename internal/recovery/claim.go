@@ -86,7 +86,7 @@ func (a *Arbiter) check(ctx context.Context, m Move) bool {
 		return (council.Compare(m.To, m.From) > 0 || a.rivalDisputes(ctx, m.To)) && a.Move(ctx, m) == nil
 	case disputed, removed:
 		a.refuted.Store(recovery)
-	case undecided, followed:
+	case undecided, contested, followed:
 	}
 	return false
 }

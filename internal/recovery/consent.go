@@ -19,6 +19,13 @@ var errDisputed = failure.New(failure.Forbidden, "the link is from a recovery th
 // device is there already, or past it. Each recovery on the way must pass vouch, unless that is nil.
 func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, vouch council.MayRecover) error {
 	history := council.History(named)
+	// A link from the history that the device left takes it back only if that goes on, since most such links are merely old.
+	if own := a.Membership(); vouch == nil && appealAbout(own, history) >= 0 {
+		from := a.Voters.Voters()
+		if h := a.hear(ctx, own.GetOpenAppeals()[appealAbout(own, history)]); h.ruling == contested {
+			return a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays})
+		}
+	}
 	m, err := a.awaitClaim(ctx, named)
 	if err != nil || a.isOnOrPast(history) {
 		return err

@@ -55,6 +55,8 @@ type Arbiter struct {
 	Options
 	checking, appealing, summoning atomic.Bool
 	moved, shown                   task.Signal
+	// contested says that an open appeal had that ruling at its last hearing.
+	contested atomic.Bool
 	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.
 	claim   atomic.Pointer[claim]
 	refuted atomic.Pointer[wire.Council]
@@ -73,6 +75,7 @@ func (a *Arbiter) Start() {
 // Moved is Start, for a device that has just moved to another history.
 func (a *Arbiter) Moved() {
 	a.claim.Store(nil)
+	a.contested.Store(false)
 	a.moved.Broadcast()
 	a.Start()
 }

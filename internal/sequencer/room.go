@@ -42,7 +42,12 @@ func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 // gets so far as to learn the size, and the repeat of a redemption that has committed changes nothing and still succeeds.
 func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {
 	room, size := j.tx.GetRoomPages(), h.writer.Size()
-	if room == 0 || size <= room || len(done.Touched) == 0 {
+	switch {
+	case len(done.Touched) == 0:
+		return nil
+	case room == 0 && roster.IsRedeem(j.tx.GetOp()) && done.Roster.Devices[j.from].Storage:
+		return failure.New(failure.Invalid, "this device would store the strand, so it needs a copy. Nothing is used up: join again without --no-copy")
+	case room == 0 || size <= room:
 		return nil
 	}
 	return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device has room for %.1f MB. The invitation is not used up: "+

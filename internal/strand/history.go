@@ -62,7 +62,10 @@ func (h *histories) move(ctx context.Context, m recovery.Move) error {
 		return err
 	}
 	defer release()
-	return h.moveExclusively(m)
+	if err := h.moveExclusively(m); err != nil || !m.Removed {
+		return err
+	}
+	return h.leave(ctx) // no copy will follow, which is when others save what they abandon
 }
 
 // moveExclusively saves each step before the next, and tells the courier last, so that nothing is read from the old

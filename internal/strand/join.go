@@ -40,7 +40,7 @@ func (a *Admission) newJoiner() *join.Joiner {
 			if a.Removed() {
 				return join.Verdict{}, local.ErrRemoved
 			}
-			receipt, err := a.submitter.SubmitOwn(ctx, a.redemption(op))
+			receipt, err := a.submitter.SubmitOwn(ctx, a.redemption(op, a.KeepsNoCopy()))
 			return join.Verdict{Judged: receipt.Index != 0, Position: receipt.Position, Results: receipt.Results}, err
 		},
 		Hopeless: func() bool {
@@ -62,9 +62,10 @@ func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string
 }
 
 // Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and as the user's
-// consent to any recovery that the link comes from. It then asks a quorum whether the device is still a member. If it is, the link stays unused. If it has been removed, Revisit redeems the link.
+// consent to any recovery that the link comes from. It then asks a quorum whether the device is still a member.
+// If it is, the link stays unused. If it has been removed, Revisit redeems the link.
 // The caller then starts afresh, which deletes the old replica: a link that doesn't work must not cost the device its last copy.
-func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName string) (isMember bool, err error) {
+func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName string, noCopy bool) (isMember bool, err error) {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return false, err
@@ -93,7 +94,7 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	a.Device.Network.SetCircle(errand, discovery.CircleOf(invited, a.Device.Self))
 	defer a.Device.Network.DropCircle(errand)
 	a.Courier.Adopt(invited.GetCouncil())
-	_, err = a.submitter.SubmitOwn(ctx, a.redemption(roster.Redeem(l, a.Device.Key, memberName)))
+	_, err = a.submitter.SubmitOwn(ctx, a.redemption(roster.Redeem(l, a.Device.Key, memberName), noCopy))
 	return false, err
 }
 
@@ -142,9 +143,9 @@ func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, vo
 }
 
 // redemption has the leader check that the strand fits on this device before the invitation is used up.
-func (a *Admission) redemption(op []byte) *wire.Transaction {
+func (a *Admission) redemption(op []byte, noCopy bool) *wire.Transaction {
 	tx := &wire.Transaction{Op: op, Clock: a.Device.Now().Unix()}
-	if !a.KeepsNoCopy() {
+	if !noCopy {
 		tx.RoomPages = max(a.roomForCopy(), 1)
 	}
 	return tx

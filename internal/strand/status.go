@@ -39,6 +39,9 @@ func (s *Strand) Status() Status {
 		head.Release()
 	}
 	status.Warnings = append(s.warnings(status), s.roomWarnings()...)
+	if status.Removed && s.local.Membership().GetAbandonedCopy() != "" {
+		status.Warnings = append(status.Warnings, s.histories.copies.Warnings()...)
+	}
 	if seat.Occupied {
 		status.Leader = seat.Leader
 	}
