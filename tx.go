@@ -104,7 +104,7 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
 	}
 	raw, err := t.inner.Run(ctx, bound)
 	if err != nil {
-		return nil, err
+		return nil, t.explain(ctx, err)
 	}
 	return t.result(raw), nil
 }
@@ -117,7 +117,16 @@ func (t *Tx) RunAll(ctx context.Context, statements []Statement) ([]*Result, err
 	}
 	bound, unbound := bindAll(statements)
 	raw, err := t.inner.RunAll(ctx, bound)
-	return convert(raw, t.result), cmp.Or(err, unbound)
+	return convert(raw, t.result), cmp.Or(t.explain(ctx, err), unbound)
+}
+
+// explain words a statement's failure. Update asks for its key when it ends, but the caller of Begin may well drop
+// the error of Rollback.
+func (t *Tx) explain(ctx context.Context, err error) error {
+	if t.managed {
+		return err
+	}
+	return t.inner.Explain(ctx, err)
 }
 
 // bindAll stops at the first statement whose arguments are unfit.

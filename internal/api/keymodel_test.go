@@ -130,6 +130,15 @@ var endings = []ending{
 			return errOf(tx.Exec(payment(key)))
 		}, strandline.Key(key)))
 	}},
+	{"guard, then close", paid, false, func(p *payer, key string) error {
+		tx := p.DB("bank", client.Fresh).Begin()
+		tx.SetKey(key)
+		defer func() { _ = tx.Rollback(p.Context()) }()
+		if _, err := tx.Exec(p.Context(), "SELECT require(NOT "+isPaid(key)+", 'old')"); err != nil {
+			return err
+		}
+		return errOf(tx.Commit(p.Context(), client.SQL(payment(key))))
+	}},
 	{"queue", paid, true, func(p *payer, key string) error {
 		return p.await(must(p.strand.Queue(p.Context(), paying(key), strandline.Key(key))))
 	}},

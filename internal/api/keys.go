@@ -193,6 +193,7 @@ func (s *stream) keyRemainder() {
 // condition may fail just because they committed in an earlier attempt, and the client would then take them for undone.
 // It returns the last step that it has dealt with.
 func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int, outcomes []hrana.Outcome) (last int) {
+	s.reach(&steps[first].Stmt, &steps[first].Stmt) // an open transaction then asks as it ends
 	if s.key == "" || !s.autocommit() || first > 0 && isPassing(outcomes[first-1].Err) {
 		return first
 	}

@@ -62,6 +62,9 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 	if change(next); proto.Equal(before, next) {
 		return nil
 	}
+	if was := before.GetVerifiedDisk(); was != 0 && was != next.GetVerifiedDisk() && s.Device.Witness.FateOf(was).Change >= store.Copied {
+		next.RestoredMs = s.Device.Now().UnixMilli()
+	}
 	if err := SaveMembership(s.Device.Disk, s.ID, next); err != nil {
 		s.Log.Error("the strand's membership was not saved", "error", err)
 		return err

@@ -11,8 +11,8 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 )
 
-// salvageNotice is how long the status tells of damage that may have cost queued writes.
-const salvageNotice = 30 * 24 * time.Hour
+// SalvageNotice is how long the status tells of damage that may have cost queued writes.
+const SalvageNotice = 30 * 24 * time.Hour
 
 func (s *Strand) warnings(status Status) (warnings []string) {
 	warn := func(when bool, format string, args ...any) {
@@ -37,8 +37,12 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(m.GetNoCopy() && s.local.KnownState().Roster != nil && s.local.KnownState().Roster.Devices[s.local.Device.Self].Storage,
 		"this device is meant to store the strand, but keeps no copy. Fetch one with `strandline copy`")
 	salvaged := time.UnixMilli(m.GetSalvagedMs()).UTC()
-	warn(s.local.Device.Now().Sub(salvaged) < salvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
+	warn(s.local.Device.Now().Sub(salvaged) < SalvageNotice, "this device's records were found damaged on %s. Writes that were queued "+
 		"then, and are not in the outbox now, may never have been sent", salvaged.Format(time.DateOnly))
+	restored, isHost := time.UnixMilli(m.GetRestoredMs()).UTC(), state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Host
+	warn(!isHost && s.local.Device.Now().Sub(restored) < SalvageNotice && s.local.Device.Now().Sub(salvaged) >= SalvageNotice,
+		"this device's folder was found restored, copied or emptied on %s. If that took it back in time, writes that were queued "+
+			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.local.Device.Disk.FullFor(status.Bytes), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
 	warn(s.local.Device.Quota.Over(s.local.ID), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+

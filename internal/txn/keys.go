@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -37,6 +38,21 @@ func (t *Tx) CheckKey(ctx context.Context) error {
 		return nil
 	}
 	return t.manager.submitter.CheckKey(ctx, t.options.Key)
+}
+
+// Explain gives the key's outcome in place of a statement's rejection, which in a repeat may be the doing of its own first
+// attempt, as when that has spent the balance. A duplicate is left as it is: callers expect those, and go on.
+func (t *Tx) Explain(ctx context.Context, err error) error {
+	if !errors.Is(err, failure.Rejected) || engine.IsDuplicate(err) {
+		return err
+	}
+	switch outcome := t.CheckKey(ctx); {
+	case outcome == nil || errors.Is(outcome, failure.Rejected):
+		return err
+	case errors.Is(outcome, failure.Invalid):
+		return outcome
+	}
+	return failure.OfOneAttempt(err)
 }
 
 // CheckKey fails unless a key is known to have no outcome. It leaves the key as it is.

@@ -543,6 +543,8 @@ type Membership struct {
 	AdoptedTerm uint64 `protobuf:"varint,18,opt,name=adopted_term,json=adoptedTerm,proto3" json:"adopted_term,omitempty"`
 	// When the node's records were last found damaged, and queued writes may have been lost.
 	SalvagedMs int64 `protobuf:"varint,15,opt,name=salvaged_ms,json=salvagedMs,proto3" json:"salvaged_ms,omitempty"`
+	// When the folder was last found to be a copy or a backup, or to have been emptied, which may have lost them too.
+	RestoredMs int64 `protobuf:"varint,60,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
 	// The log index of a commit that this device had made, but not applied, when it last stopped.
 	Acknowledged uint64 `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// There may be later ones: the device had crashed, and stopped again before it had reached a majority.
@@ -705,6 +707,13 @@ func (x *Membership) GetAdoptedTerm() uint64 {
 func (x *Membership) GetSalvagedMs() int64 {
 	if x != nil {
 		return x.SalvagedMs
+	}
+	return 0
+}
+
+func (x *Membership) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
 	}
 	return 0
 }
@@ -1262,7 +1271,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x85\a\n" +
+	"\x04KEPT\x10\x02\"\xa6\a\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1283,7 +1292,9 @@ const file_records_proto_rawDesc = "" +
 	"\aadopted\x18\x0e \x01(\x04R\aadopted\x12!\n" +
 	"\fadopted_term\x18\x12 \x01(\x04R\vadoptedTerm\x12\x1f\n" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
-	"salvagedMs\x12\"\n" +
+	"salvagedMs\x12\x1f\n" +
+	"\vrestored_ms\x18< \x01(\x03R\n" +
+	"restoredMs\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\x12\x1c\n" +
 	"\tforgetful\x18\x11 \x01(\bR\tforgetful\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,36 @@
+# One key, one outcome
+
+Only a commit used to ask for its key's outcome. Eight bugs came of that, and of how a request's writes were numbered.
+
+## The rule
+
+A key is free until its first outcome, which it keeps. Every ending asks for that, and only some make one.
+
+| Ending | If the key is free |
+|---|---|
+| A commit or a rejection | It becomes the outcome |
+| A cancellation, an expiry or a withdrawal | It becomes a rejection |
+| A decline, a rollback, a doubt, damage or a removal | It stays free |
+
+A decline could have been an outcome too. But an application that says "insufficient funds" and retries after a top-up would be locked out, and a rollback that a timeout caused would end the payment for good.
+
+A question is a cancellation of a fresh id. A message with only a key would have been simpler, but an older leader takes that for a withdrawal. It answers a cancellation with "never", which is what it knew before.
+
+## Many writes under one key
+
+| Option | Why not, or why |
+|---|---|
+| Number writes as they run | The bug |
+| Number each write by its place in the text | A transaction holds many. If a repeat groups them otherwise, as when a script falls back to steps, some get unused keys |
+| Keep a list for each key, and match by digest from a cursor | It would have covered the earlier releases for nothing. But a write in doubt leaves the cursor unknown, and two attempts can commit in another order |
+| **A transaction uses up a range of places** | Kept. No statement can commit twice, whatever runs around it. A write from Go, JSON or the outbox spans them all, so it meets any request's |
+
+Rows of the earlier releases have no places, and their two numberings differ. They are matched by digest, and a write that matches none doesn't run.
+Each part also leaves a row under its old number, since an older voter may lead next during an upgrade.
+
+## Wrong guesses
+
+- With exact ranges, the repeat in the first report no longer paid twice, but it did give the bonus that its first attempt had skipped. A transaction now also spans what was skipped just before it.
+- That made a skipped write with the same statements match its neighbour's row, and so "succeed". A match now needs the same last place.
+- The model test then found that a read transaction in front of a write left its place free for another request under the key. It counts as skipped.
+- A repeat can skip a payment because its guard sees that payment. Nothing ran, so nothing asked. Skipped writes now ask.
