@@ -107,10 +107,10 @@ func (a *app) join(ctx context.Context, node *client.Client, link string, o stra
 	s, err := node.Join(ctx, link, o)
 	switch {
 	case errors.Is(err, failure.NoQuorum) && o.RecoveryKey != "":
-		err = withHint(err, "The key is not used up. Try a newer address, from a member's `strandline address`. If most of the storage is gone for good, "+
+		err = withHint(err, "Try again with the same key and a newer address, from a member's `strandline address`. If most of the storage is gone for good, "+
 			"first run `strandline recover --recovery-key` on a member's device.")
 	case errors.Is(err, failure.NoQuorum):
-		err = withHint(err, "The link is not used up. Try it again when the strand's storage devices are online.")
+		err = withHint(err, "Try the same link again when the strand's storage devices are online.")
 	case errors.Is(uncertain(err), failure.UnknownOutcome):
 		err = withHint(err, "Run the command again with the same link, and it will carry on.")
 	}
