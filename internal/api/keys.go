@@ -26,6 +26,8 @@ type keyring struct {
 	key    string // the Idempotency-Key
 	places uint32
 	spans  map[*hrana.Stmt]span
+	// ends holds the places that COMMIT, ROLLBACK or a close follows. A BEGIN there is of a transaction that only reads.
+	ends map[uint32]bool
 	// at is the span of the statement in progress.
 	at span
 	// skipped is the first of the places that have been skipped since the last transaction, or 0. The next one spans them too,
@@ -50,7 +52,7 @@ func (s *stream) newKeyring(key string, requests []hrana.Request) keyring {
 	if key == "" {
 		return keyring{}
 	}
-	k := keyring{key: key, spans: map[*hrana.Stmt]span{}, twins: map[uint64]uint32{}, at: span{first: 1}}
+	k := keyring{key: key, spans: map[*hrana.Stmt]span{}, ends: map[uint32]bool{}, twins: map[uint64]uint32{}, at: span{first: 1}}
 	if s.tx != nil { // its BEGIN came earlier
 		k.places, k.at.last = 1, 1
 	}
@@ -63,6 +65,9 @@ func (s *stream) newKeyring(key string, requests []hrana.Request) keyring {
 		}
 		k.spans[q] = span{k.places + 1, k.places + count(sql)}
 		k.places = k.spans[q].last
+		if kind := engine.Classify(sql); kind == engine.Commit || kind == engine.Rollback {
+			k.ends[k.places] = true
+		}
 	}
 	for i := range requests {
 		switch q := &requests[i]; q.Op {
@@ -80,6 +85,8 @@ func (s *stream) newKeyring(key string, requests []hrana.Request) keyring {
 			}
 		case hrana.CloseSQL:
 			delete(stored, q.Stmt.ID)
+		case hrana.Close:
+			k.ends[k.places] = true
 		default:
 		}
 	}
@@ -177,7 +184,7 @@ func (s *stream) keyTransaction(begunEarlier bool) {
 	s.open.first, s.open.number, s.keyed, s.open.earlier = s.at.first, s.numbered, true, begunEarlier
 	s.skipped = cmp.Or(s.skipped, s.at.first) // until it turns out to need its key
 	s.open.skipped = s.skipped
-	if begunEarlier {
+	if begunEarlier || !s.ends[s.at.last] {
 		s.extendKey(s.at.last)
 	}
 }
