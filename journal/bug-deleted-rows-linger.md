@@ -10,7 +10,11 @@ A model found it, testing the SQL engine and the rules of membership (`rules`).
 
 The test then found whole words left in FTS5, as the keys by which its index finds its leaves. After each commit, a key that no longer starts its leaf's first word is replaced by that word.
 
-**Cost.** A few hundred bytes are cleared for each page written. A commit that changes a large FTS5 segment reads its keys.
-A page that was last written by an earlier release keeps its old copies until it is next written.
+A third place was the free list. SQLite doesn't journal a page that it takes from there, so a savepoint or statement that is undone frees it again with its rows in it. Such pages are zeroed at the commit.
 
-**Test.** `TestRowsThatHaveMovedLeaveNoTrace` and `TestADeletedWordIsNoKeyOfTheIndex`.
+**Cost.** A few hundred bytes are cleared for each page written. A commit that changes a large FTS5 segment reads its keys.
+
+**Still open.** A page that was last written by an earlier release keeps its old copies until it is next written, or its table is rebuilt. A donor can't clear it for a joiner, since copies are proved by checksums.
+The leader would have to sweep every old strand, over many commits, with a stored mark of how far it has got, and every replica would fetch those pages. That is not built. `TestOldPagesAreClearedOfDeletedRows` shows the fault.
+
+**Test.** `TestRowsThatHaveMovedLeaveNoTrace`, `TestUndoneRowsLeaveNoTrace` and `TestADeletedWordIsNoKeyOfTheIndex`.

@@ -8,6 +8,8 @@ A model found it, testing the SQL engine and the rules of membership (`rules`).
 
 **Fix.** After each statement, the unused end of every node that it wrote is zeroed through a blob handle. SQL would need defensive mode switched off, which makes every statement compile again.
 
+The first version also cleared the nodes that a dump inserts by name, before the table from which it learns a cell's size was there, and so zeroed live cells. `TestScriptsMatchTheSQLiteShell` caught that.
+
 **Cost.** Each node that is written is read once more.
 
 **Test.** `TestDeletedPlacesLeaveNoTrace`.

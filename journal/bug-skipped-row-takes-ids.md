@@ -9,7 +9,8 @@ A model found it, testing the SQL engine and the rules of membership (`rules`).
 **Fix.** Such a member's `INSERT` runs in a form that passes each id through a function, so it is judged by what it gave. An id may not be beyond what the statement's rows could have been assigned. One that exists is still fine, as upserts need that.
 
 The first attempt compared with the highest id inserted. A second row with `NULL` then took the id after the chosen one, and so excused it.
+It also read every source through a subquery, which takes the affinity of its first part, and so stored a later part's integers as floats. Now `VALUES` is rewritten in place, and a compound starts with an empty part that has no affinity.
 
-**Cost.** A statement that names the id column is compiled twice, and runs as an `INSERT … SELECT`.
+**Cost.** A statement that names the id column is compiled twice.
 
-**Test.** `TestARowIDIsJudgedByWhatWasGiven`.
+**Test.** `TestARowIDIsJudgedByWhatWasGiven` and `TestNotingRowIDsChangesNoValue`.

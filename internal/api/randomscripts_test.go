@@ -11,6 +11,8 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/engine"
 )
 
 const (
@@ -109,6 +111,8 @@ type shellRun struct {
 	states []string
 	// orphans says that it left one, with foreign keys off.
 	orphans bool
+	// strayRollback says that it failed at a ROLLBACK that ended no transaction.
+	strayRollback bool
 }
 
 func runInShell(t *testing.T, statements []string) (r shellRun) {
@@ -119,7 +123,8 @@ func runInShell(t *testing.T, statements []string) (r shellRun) {
 		strings.Join(statements, ";\n"+look) + ";\n" + look + ".print ended\nBEGIN;\n.print closed\nPRAGMA foreign_key_check;\n"
 	cmd := exec.CommandContext(t.Context(), "sqlite3", "-bail", "-init", os.DevNull, path)
 	cmd.Stdin = strings.NewReader(input)
-	out, _ := cmd.Output() // it says how far it got
+	out, _ := cmd.CombinedOutput() // it says how far it got
+	r.strayRollback = strings.Contains(string(out), "cannot rollback")
 	for line := range strings.Lines(string(out)) {
 		if strings.HasPrefix(line, "log ") {
 			r.states = append(r.states, strings.TrimSpace(line))
@@ -150,29 +155,54 @@ func TestRandomScriptsMatchTheSQLiteShell(t *testing.T) {
 			for seed := share; seed < seeds; seed += shares {
 				statements := randomScript(seed)
 				want := runInShell(t, statements)
+				script := strings.Join(statements, ";\n") + ";"
 				for _, r := range routes {
 					if slices.Contains([]string{"sql", "queue", "driver", "sequence"}, r.name) {
-						compareRandomScript(t, d, r, strings.Join(statements, ";\n")+";", want)
+						compareRandomScript(t, d, r, script, want)
 					}
+				}
+				if !want.strayRollback { // which clients send after any error, so a stream takes it
+					compareRandomScript(t, d, route{name: "batch", run: runAsBatch}, script, want)
 				}
 			}
 		})
 	}
 }
 
+// runAsBatch sends each statement as a step that runs only if the one before it succeeded.
+func runAsBatch(t *testing.T, d *device, strand, script string) error {
+	var steps []hrana.Step
+	for i, sql := range must(engine.Split(script)) {
+		steps = append(steps, hrana.Step{If: hrana.After(i - 1), Stmt: client.SQL(sql)})
+	}
+	pipeline := hrana.Pipeline{Requests: []hrana.Request{{Op: hrana.Batch, Steps: steps}, {Op: hrana.Close}}}
+	reply, _, err := d.DB(strand, client.Fresh).Pipeline(t.Context(), pipeline, "")
+	check(err)
+	for _, step := range reply.Responses[0].Steps {
+		if step.Err != nil {
+			return step.Err.Failure()
+		}
+	}
+	return nil
+}
+
 func compareRandomScript(t *testing.T, d *device, r route, script string, want shellRun) {
 	check(runScript(t, d, "family", familyReset))
 	err := r.run(t, d, "family", script)
 	got := must(d.Strand("family").Run(t.Context(), client.Transaction{SQL: familyState})).Rows[0][0].(string)
+	onStream := r.name == "sequence" || r.name == "batch"
+	// Statement by statement, no savepoint can start a transaction, a setting needs a statement to apply to, and each commit must keep the foreign keys.
+	fairRefusal := r.name == "batch" && err != nil && (strings.Contains(err.Error(), "send BEGIN first") || strings.Contains(err.Error(), "one transaction only") ||
+		strings.Contains(err.Error(), "FOREIGN KEY") && (strings.Contains(script, "= OFF") || strings.Contains(script, "defer_")))
 	var wrong string
 	switch last := want.states[len(want.states)-1]; {
-	case err == nil && (want.failed || want.leftOpen && r.name != "sequence"): // a stream may go on to end its transaction
+	case err == nil && (want.failed || want.leftOpen && !onStream): // a stream may go on to end its transaction
 		wrong = "it succeeded, where the shell fails or is left in a transaction"
 	case err == nil && got != last:
 		wrong = "the shell leaves " + last
-	case err != nil && got != want.states[0] && (r.name != "sequence" || !slices.Contains(want.states, got)):
+	case err != nil && got != want.states[0] && (!onStream || !slices.Contains(want.states, got)):
 		wrong = "it failed, and left what the shell never committed"
-	case err != nil && !want.failed && !want.leftOpen && !want.orphans:
+	case err != nil && !want.failed && !want.leftOpen && !want.orphans && !fairRefusal:
 		wrong = "the shell runs it"
 	default:
 		return

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -57,7 +58,9 @@ func (c *conn) replaceColumn(table, column, replacement string) error {
 		return c.withoutChecks(func() error { return c.redefine(table, column, create, changed) })
 	})
 	if err == nil {
-		err = c.resolveColumn(table, replacement)
+		// Loading a schema doesn't look a collation up, and comparing does.
+		name := sqlite3.QuoteIdentifier(column)
+		err = cmp.Or(c.resolveColumn(table, replacement), c.exec("SELECT "+name+" < 0 FROM main."+sqlite3.QuoteIdentifier(table)+" WHERE 0"))
 	}
 	if err != nil {
 		return err

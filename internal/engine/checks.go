@@ -86,11 +86,11 @@ func (c *conn) addColumn(p *prepared, args []byte) error {
 }
 
 // resolveColumn compiles the expressions in a column's new definition. SQLite reads them only as part of a stored schema,
-// where a quoted name that is missing passes for a string.
+// where a quoted name that is missing passes for a string, and a parameter for NULL.
 func (c *conn) resolveColumn(table, definition string) error {
 	l := lexer{text: definition}
 	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
-		if start := l.end; t.is("as") || t.is("check") {
+		if start, ahead := l.end, l; (t.is("as") || t.is("check") || t.is("default")) && ahead.accept("(") {
 			l.nextOuter()
 			if err := c.exec("SELECT " + definition[start:l.end] + " FROM " + sqlite3.QuoteIdentifier(table) + " WHERE 0"); err != nil {
 				return err

@@ -76,12 +76,15 @@ func TestReplaceCannotSkipADeleteTrigger(t *testing.T) {
 		CREATE VIEW post AS SELECT id FROM notes;
 		CREATE TRIGGER p INSTEAD OF INSERT ON post BEGIN INSERT INTO notes VALUES(NEW.id, NULL, strand_member()); END;
 		CREATE TABLE plain(k PRIMARY KEY, v); CREATE TRIGGER "delete" AFTER INSERT ON plain BEGIN DELETE FROM notes WHERE id = 3; END;
+		CREATE TABLE keyed(k PRIMARY KEY) WITHOUT ROWID; CREATE TRIGGER d2 AFTER DELETE ON keyed BEGIN SELECT 1; END; INSERT INTO keyed VALUES(1);
+		CREATE TABLE bare(id INTEGER PRIMARY KEY); CREATE TRIGGER d3 DELETE ON bare BEGIN SELECT 1; END; INSERT INTO bare VALUES(1);
 		INSERT INTO notes VALUES(1, 'a', 'ann'); INSERT INTO plain VALUES(1, 1)`)
 	eve := member("eve", "write")
 	must(t, s.tryAnyhow(eve, `REPLACE INTO notes VALUES(2, 'b', 'eve'), (3, 'c', 'eve')`))
 	for _, sql := range []string{
 		`INSERT OR REPLACE INTO notes VALUES(1, 'x', 'eve')`, `replace INTO Notes VALUES(9, 'a', 'eve')`, `INSERT INTO notes VALUES(9, 'a', 'eve')`,
 		`UPDATE or replace notes SET id = 1 WHERE id = 2`, `UPDATE notes SET slug = 'a' WHERE id = 2`, `REPLACE INTO post VALUES(1)`,
+		`REPLACE INTO keyed VALUES(1)`, `REPLACE INTO bare VALUES(1)`, `REPLACE INTO bare SELECT * FROM keyed`,
 	} {
 		wantFailure(t, s.tryAnyhow(eve, sql), failure.Forbidden, "skip the trigger d")
 	}

@@ -170,3 +170,17 @@ func TestAnExportsIndexIsBuiltAgainIfItDisagrees(t *testing.T) {
 	must(t, s.restoreFrom(t, path, false))
 	s.want(`SELECT state, integrity_check FROM t, pragma_integrity_check`, "DRAFT|ok")
 }
+
+// Such a table could not be created again, so no export of the strand could be restored.
+func TestAlterColumnRefusesWhatCreateTableWould(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v TEXT, w); CREATE TABLE u(v)`)
+	for _, definition := range []string{
+		`COLLATE nowhere`, `CHECK (nowhere(v))`, `CHECK (v IN (SELECT v FROM u))`, `CHECK (v > ?)`, `DEFAULT (w)`, `DEFAULT (?)`, `DEFAULT ((SELECT 1))`,
+		`CHECK (count(v))`, `CHECK (v COLLATE nowhere > '')`, `REFERENCES u(a, b)`, `CHECK (RAISE(IGNORE))`, `DEFAULT ("w")`, `CHECK (abs(v, 1))`,
+	} {
+		created := s.pool.Trial(background, s.base(), admin, script(t, `CREATE TABLE other(w, v TEXT `+definition+`)`), false, Budget{}).Err
+		if s.pool.Trial(background, s.base(), admin, script(t, `ALTER TABLE t ALTER v TO v TEXT `+definition), false, Budget{}).Err == nil && created != nil {
+			t.Errorf("%s was taken, though CREATE TABLE says %v", definition, created)
+		}
+	}
+}
