@@ -2,8 +2,9 @@ package engine
 
 import "github.com/zeebo/xxh3"
 
-// HashOfWork is the XXH3 of a program without the time, seed and position that its device happened to have. So it is the
-// same whenever the application runs the same statements and is shown the same. A one-shot program has none of the three.
+// HashOfWork is the XXH3 of a program without the time, seed and position that its device happened to have, or its
+// requests for effects. So it is the same whenever the application runs the same statements and is shown the same.
+// A one-shot program has none of these.
 func HashOfWork(program []byte) uint64 {
 	var r programReader
 	if r.open(program) != nil {
@@ -12,6 +13,15 @@ func HashOfWork(program []byte) uint64 {
 	r.flags &^= flagClock | flagSeed | flagPosition
 	h := xxh3.New()
 	_, _ = h.Write(r.append(nil)) // never fails
-	_, _ = h.Write(r.rest)
+	unhashed := r.rest
+	for s, ok := r.next(); ok; s, ok = r.next() {
+		if s.asked { // the second release asked for no effects
+			state := len(unhashed) - len(r.rest) - len(appendBytes(nil, s.seen)) - 1
+			_, _ = h.Write(unhashed[:state])
+			_, _ = h.Write([]byte{stepAnswered})
+			unhashed = unhashed[state+1:]
+		}
+	}
+	_, _ = h.Write(unhashed)
 	return h.Sum64()
 }
