@@ -98,8 +98,10 @@ type part struct {
 // strand returns the strand in the present node or, if that lacks it, the closed one that went before.
 func (s *Strand) strand() *part {
 	p := s.part.Load()
-	if present := s.owner.node(); present != p.node || p.Membership().GetEraseCopy() { // dropping a copy reopens the strand
-		if next, err := present.Strand(p.ID().String()); err == nil {
+	present := s.owner.node()
+	// Dropping a copy reopens the strand, and so does a Forget that is refused at the last moment.
+	if reopened := present != p.node || p.Membership().GetEraseCopy(); reopened || p.Removed() && isClosed(p.Closed()) {
+		if next, err := present.Strand(p.ID().String()); err == nil && (reopened || next.Removed()) {
 			p = &part{next, present}
 			s.part.Store(p)
 		}

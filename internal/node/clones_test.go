@@ -18,7 +18,7 @@ import (
 // workElsewhere has a device vote in a new strand of its own.
 func (d *device) workElsewhere() {
 	d.Helper()
-	s, err := d.node.Create(d.Context(), "elsewhere", node.CreateOptions{})
+	s, err := d.node.Create(d.Context(), fmt.Sprint("elsewhere-", len(d.node.Strands())), node.CreateOptions{})
 	d.must(err)
 	_, err = s.Submit(d.Context(), strand.Request{Program: d.program("CREATE TABLE notes(x)")})
 	d.must(err)
@@ -80,6 +80,7 @@ func TestAVoterThatGaveWayToItsCloneElectsNoLaggard(t *testing.T) {
 		})
 		holder.crash()
 		replug()
+		original.workElsewhere() // by which it finds the clone's mark, at the latest
 		original.workElsewhere()
 		lagging.start()
 		lagging.wantNoQuorum()
@@ -87,6 +88,25 @@ func TestAVoterThatGaveWayToItsCloneElectsNoLaggard(t *testing.T) {
 		lagging.awaitCount(1)
 		c.awaitVoters(3, holder, original, lagging)
 	})
+}
+
+func TestAnOnlyVoterThatWakesLooksForItsCloneBeforeItAnswers(t *testing.T) {
+	for _, reads := range []bool{false, true} {
+		t.Run(fmt.Sprint("it reads: ", reads), func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+				original := c.devices[0]
+				original.mustExec(increment)
+				time.Sleep(5 * time.Second)
+				const spend = "UPDATE t SET n = n - 1"
+				original.replaceByClone(func() { c.devices[1].mustExec(spend) })()
+				if reads {
+					original.wantNoQuorum()
+				} else if _, err := original.exec(spend); err == nil {
+					c.Fatal("one credit was spent twice")
+				}
+			})
+		})
+	}
 }
 
 func TestAVoterGivesWayToOneCloneAfterAnother(t *testing.T) {

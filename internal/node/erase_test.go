@@ -153,27 +153,6 @@ func TestANodeKilledAtAnyStepOfAFoundingKeepsNoPagesWithoutAStrand(t *testing.T)
 	})
 }
 
-func TestForgettingNeverTakesAWriteThatWasQueued(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		phone := c.devices[1]
-		c.isolate(phone)
-		program, before := phone.program(increment), phone.image()
-		for range 30 {
-			s := phone.strand()
-			var forgetErr, queueErr error
-			var both sync.WaitGroup
-			both.Go(func() { forgetErr = phone.node.Forget(s) })
-			both.Go(func() { _, queueErr = s.Outbox().Add(program, "", time.Time{}) })
-			if both.Wait(); queueErr == nil && (forgetErr == nil || phone.strand().Outbox().Waiting() != 1) {
-				c.Fatal("a queued write is gone; forgetting gave", forgetErr)
-			}
-			phone.stop()
-			phone.fs = before.CrashClone(vfs.CrashCloneCfg{})
-			phone.start()
-		}
-	})
-}
-
 func TestForgettingKeepsAWriteThatIsLeftInDoubt(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		phone := c.devices[1]

@@ -63,6 +63,8 @@ type Config struct {
 	Host *HostQuota
 	// Now is the wall clock. Timers don't use it.
 	Now func() time.Time
+	// MayPause says that the process can be stopped, or its machine sleep, unasked. No simulation's can.
+	MayPause bool
 	// Cores is nil except in a simulation, which gives the node some, and makes SQL take time on them.
 	Cores *sequencer.Cores
 }
@@ -127,6 +129,9 @@ func Open(c Config) (*Node, error) {
 	}
 	n.device.Storing = sync.OnceFunc(func() {
 		n.spawn(n.mendRelays)
+		if c.MayPause {
+			n.spawn(func() { n.device.Witness.WatchForPauses(n.ctx, n.device.Awake) })
+		}
 		n.spawn(func() { n.device.Witness.KeepTime(n.ctx, n.device.Awake) })
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
@@ -349,6 +354,7 @@ func (n *Node) Suspend() {
 func (n *Node) Resume() {
 	n.device.Network.Resume()
 	n.device.Suspended.Store(false)
+	n.device.Witness.Resumed()
 	n.rouse()
 }
 

@@ -41,6 +41,7 @@ func (s *Seat) recoverFrom(v *voter) {
 	switch h := v.halted.Load(); {
 	case h.unseated:
 		_ = s.Remember(func(m *wire.Membership) { m.Seat = 0 }) // if this fails, the group ignores the seat anyway
+	case errors.Is(h.err, errDisowned): // the device is in doubt now, which is dealt with as such
 	case h.trouble == consensus.Behind:
 		s.FellBehind(s.Replica.State().Index + 1)
 	case h.trouble == consensus.Diverged:

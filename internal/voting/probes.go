@@ -48,7 +48,7 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	s.answerProbe(from, a)
 }
 
-// askers are the devices that wait for the end of an election. The zero value is empty.
+// askers are the devices that wait for the end of an election, or for this node to look for a clone. The zero value is empty.
 type askers struct {
 	mu      sync.Mutex
 	waiting map[ids.Device]asker
@@ -83,6 +83,17 @@ func (s *Seat) answerAskers() {
 // answerProbe says how this device stands. Fresh reads rest on the term, seat, voters and commit index being
 // those of one moment after the probe came: see package courier.
 func (s *Seat) answerProbe(to ids.Device, a asker) {
+	if a.probe.GetReading() && s.Occupied() && !s.Device.Witness.Alert() {
+		s.askers.note(to, a)
+		if !s.waking.Swap(true) {
+			s.Go(func() {
+				s.Device.Witness.AwaitAlert()
+				s.waking.Store(false)
+				s.answerAskers()
+			})
+		}
+		return
+	}
 	standing, commit := s.standingFor(to, a), uint64(0)
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()

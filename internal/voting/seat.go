@@ -55,6 +55,8 @@ type Seat struct {
 	// leaderless says that the last search for a leader failed.
 	leaderless  atomic.Bool
 	callingRoll atomic.Bool
+	// waking says that the askers wait for the node to look for a clone.
+	waking atomic.Bool
 	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
 	vouchedFor, seeking atomic.Bool
 	askers              askers
@@ -83,7 +85,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
 		Floor: consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()},
-		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness}, Host: v, Logger: s.Log,
+		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Logger: s.Log,
 		Liveness: s.shared.Liveness, Elections: &s.shared.elections,
 	})
 	if err != nil {

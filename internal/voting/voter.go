@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,15 +44,23 @@ type voter struct {
 // meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
 const meteredHandicap = time.Second
 
-// witnessedLog raises the node's counter whenever a vote or an entry has become durable.
+// witnessedLog raises the node's counter whenever a vote or an entry has become durable. It lets none be acknowledged
+// under a disk id that has ended.
 type witnessedLog struct {
 	*replica.Log
 	witness *witness.Witness
+	disk    uint64
 }
 
+var errDisowned = errors.New("this device's disk no longer answers for its seat")
+
 func (l witnessedLog) SyncWithin(d time.Duration) error {
-	defer l.witness.Worked()
-	return l.Log.SyncWithin(d)
+	err := l.Log.SyncWithin(d)
+	if l.witness.AwaitAlert(); l.witness.Disk() != l.disk {
+		return errDisowned
+	}
+	l.witness.Worked()
+	return err
 }
 
 func (v *voter) stop(h halt) {

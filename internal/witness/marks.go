@@ -276,10 +276,15 @@ func (m *marks) secret(lineage uint64) [32]byte {
 }
 
 // markable returns the relays at which this run may leave a mark now.
-func (m *marks) markable() (relays []string) {
+func (m *marks) markable() []string {
 	if !m.w.mayMark() {
 		return nil
 	}
+	return m.answered()
+}
+
+// answered returns the relays whose first word this run has had.
+func (m *marks) answered() (relays []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for address, relay := range m.relays {

@@ -62,6 +62,7 @@ type Witness struct {
 	self             atomic.Pointer[identity]
 	marks            *marks
 	clock            *steadyClock
+	pauses           pauses
 	// disownedAt is the highest count that has proved this run's disk old. The next count is above it.
 	disownedAt atomic.Uint64
 	// promised says that a vote or an entry has been synced in this run, since any such proof.
@@ -100,7 +101,7 @@ func Open(o Options) (*Witness, error) {
 	if err := w.begin(own, lineage); err != nil {
 		return nil, err
 	}
-	w.marks = newMarks(w)
+	w.marks, w.pauses.reading = newMarks(w), task.NewLongLock()
 	w.counter = task.NewWorker(func() {
 		w.save(countEvery / 4)
 		time.Sleep(countEvery)
