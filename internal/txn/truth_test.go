@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestNoDefaultTransactionIsAheadOfTheNextStaleRead(t *testing.T) {
@@ -123,5 +124,42 @@ func TestARemoteTransactionThatReadItsPositionCannotMove(t *testing.T) {
 		w.exec(debit)
 		time.Sleep(time.Minute)
 		w.wantCode(errOf(w.run(tx, balance)), failure.SnapshotExpired)
+	})
+}
+
+func TestAnEffectFromBeforeALocalMoveIsThatOfTheNewSnapshot(t *testing.T) {
+	for name, o := range map[string]txn.Options{"fresh": {}, "optimistic": {Level: txn.Chained, First: statements(claim)[0]}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.contend(o, claim) // so that it lines up at its second statement
+				tx := w.begin(o)
+				claimed := must(w.run(tx, claim))
+				w.exec(claim, "INSERT INTO orders VALUES (NULL, 'theirs')")
+				w.begin(txn.Options{ReadOnly: true})
+				w.sees(tx, "SELECT note FROM orders", "[[theirs]]")
+				if count := must(tx.RowsAffected(w.Context(), claimed)); count != 0 {
+					w.Errorf("beside the winner's order, it was told of %d rows", count)
+				}
+			})
+		})
+	}
+}
+
+func TestACommitWhoseEffectsAreLostIsStillAcknowledged(t *testing.T) {
+	simulate(t, func(w *world) {
+		commit := func() (position uint64, countErr error) {
+			tx := w.begin(txn.Options{Key: wire.AutomaticKey + "whose results are not stored"})
+			r := must(w.run(tx, credit))
+			return must(tx.Finish(w.Context(), true)).Position, errOf(tx.RowsAffected(w.Context(), r))
+		}
+		first := must(commit())
+		for range 60 { // which push them out of the leader's memory, and beyond what it reads back from its log
+			w.exec("INSERT INTO noise VALUES (1) RETURNING zeroblob(250000)")
+			w.exec("INSERT INTO noise VALUES (1) RETURNING zeroblob(250000)")
+		}
+		again, err := commit()
+		if w.wantCode(err, failure.Invalid); again != first {
+			w.Errorf("the repeat is at %d, want %d", again, first)
+		}
 	})
 }
