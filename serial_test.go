@@ -104,7 +104,8 @@ func (s *story) play(random *rand.Rand, name string, run func(sql string) (*stra
 			}
 		}
 	}
-	do("SELECT count(*) > 0 FROM stock")
+	// A device learns by their first statement which transactions must not follow others. This has it start afresh.
+	do("SELECT count(*) > 0 AS spell%d FROM stock", time.Now().Unix()/3)
 	for range 1 + random.IntN(3) {
 		switch n := random.IntN(3); random.IntN(15) {
 		case 0:
@@ -289,7 +290,7 @@ func (db *serialSQLite) try(s *story, end string) (wrong string) {
 	defer func() { must(0, db.Exec(end)) }()
 	db.SetLastInsertRowID(0)
 	for _, step := range s.told {
-		if s.way == "fresh" && s.committed == 0 {
+		if s.way == "fresh" && s.committed == 0 && s.latest == db.position { // nobody confirmed it
 			db.skipTo(step)
 		}
 		truth := db.run(step.sql)

@@ -26,4 +26,6 @@ A local move now refreshes such results. On a voter the answer has no room for t
 ## The differential test
 
 `TestEveryWayMatchesSerialSQLite` runs fresh, chained, optimistic, remote and one-shot transactions at once, with timeouts and lost sessions, and replays the commits in plain SQLite. A transaction that did not commit must match the state that it was stamped with,
-or for a validated rollback some state during its call. It excuses one thing: the automatic id that a fresh transaction is shown behind others in a chain, if it then doesn't commit.
+or for a validated rollback some state during its call. It excuses one thing: the automatic id that a fresh transaction is shown behind others in a chain, if nothing then confirms it.
+
+At first it seldom met such an id. One differing answer makes a device stop giving them to transactions that begin alike, and all of the test's did. We saw that only by taking each fix out in turn, and finding that the test still passed.

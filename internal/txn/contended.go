@@ -29,15 +29,15 @@ func (t *Tx) runLocally(ctx context.Context, s engine.Statement) (*engine.Result
 	}
 	before := t.local.Record
 	result, differs, err := t.speculation.Run(ctx, s)
-	if t.local = t.speculation.Tx; !differs {
+	if t.local, t.ahead = t.speculation.Tx, t.speculation.Ahead(); !differs {
 		return result, err
 	}
 	t.place.leave(nil, nil) // it is on the committed state now, and no longer on the chain's
-	if ctx.Err() != nil && !t.speculation.Ahead() {
+	if ctx.Err() != nil && !t.ahead {
 		return result, err
 	}
 	m.gate.Note(true) // it would have conflicted
-	if t.speculation.Ahead() {
+	if t.ahead {
 		// Its row ids hold only in this chain, so it can't wait, and no committed state has them. Its like must not follow others.
 		m.openings.note(t.opening, 0, true)
 		return nil, t.local.End(errFollowed)

@@ -21,7 +21,7 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{}, err
 	}
 	write := commit && t.local.Wrote()
-	if !write && t.options.Level < Optimistic {
+	if !write && t.options.Level < Optimistic && !t.ahead {
 		return Receipt{Position: t.reading.Env.Position}, nil
 	}
 	if index, err := t.checkAfterWaking(ctx); err != nil {
@@ -112,8 +112,8 @@ func (t *Tx) deliver(ctx context.Context, tx *wire.Transaction, write bool) (Rec
 		return p.collect(ctx, write)
 	case unreached != nil:
 		return Receipt{}, unreached
-	case write:
-		return m.submitter.submit(ctx, tx, true)
+	case write || t.ahead: // its snapshot never had those ids
+		return m.submitter.submit(ctx, tx, write)
 	case fresh != 0 && r.Snapshot.Covers(fresh) && !r.Base.Provisional:
 		return Receipt{Position: r.Env.Position, Index: fresh}, nil
 	}

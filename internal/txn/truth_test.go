@@ -3,6 +3,7 @@ package txn_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -161,5 +162,29 @@ func TestACommitWhoseEffectsAreLostIsStillAcknowledged(t *testing.T) {
 		if w.wantCode(err, failure.Invalid); again != first {
 			w.Errorf("the repeat is at %d, want %d", again, first)
 		}
+	})
+}
+
+func TestADeclineThatRestsOnAnIDGivenInAdvanceIsValidated(t *testing.T) {
+	const order = "INSERT INTO orders VALUES (NULL, '')"
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, opening)
+		first, second := w.begin(txn.Options{}), w.begin(txn.Options{})
+		must(w.run(first, opening))
+		must(w.run(second, opening))
+		w.sees(first, balance, "[[100]]")
+		w.insert(first, order)
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() { w.exec(debit) })
+		others.Go(func() {
+			time.Sleep(10 * time.Millisecond) // so that the second is in line, and joins its chain
+			w.wantCode(errOf(first.Finish(w.Context(), true)), failure.Conflict)
+		})
+		w.sees(second, balance, "[[100]]") // which waits for the first
+		if id := w.insert(second, order); id != 2 {
+			w.Fatalf("it was given id %d, and so followed nobody", id)
+		}
+		w.wantCode(errOf(second.Finish(w.Context(), false)), failure.Conflict)
 	})
 }

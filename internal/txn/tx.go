@@ -34,6 +34,8 @@ type Tx struct {
 	place *place
 	// speculation is set if it is Fresh and has a place.
 	speculation *engine.Speculation
+	// ahead says that it has been given a row id that holds only if those before it in its chain commit.
+	ahead bool
 	// opening is its first statement. From that follow linesUpAt, the number of the statement before which it is to
 	// wait for a place or else 0, and whether that must be the first of a chain.
 	opening   string
@@ -65,6 +67,9 @@ func (t *Tx) SetKey(key string) { t.options.Key = key }
 
 // Err is the failure that ended the transaction early, if one did.
 func (t *Tx) Err() error { return t.record().Err() }
+
+// Ahead reports whether the transaction has been given a row id in advance. Then [Tx.Finish] validates even its rollback.
+func (t *Tx) Ahead() bool { return t.ahead }
 
 // Ran reports whether the transaction has been given a statement.
 func (t *Tx) Ran() bool { return t.ran }
