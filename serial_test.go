@@ -192,6 +192,7 @@ func (r *serialRun) transact(db *strandline.Strand, way, name string, random *ra
 	}
 	var err error
 	var holds bool // though it has not committed
+	var stamped *story
 	switch {
 	case way == "one-shot":
 		s.committed, err = s.batch(ctx, db, name, rand.New(rand.NewPCG(seed, 0)))
@@ -206,10 +207,11 @@ func (r *serialRun) transact(db *strandline.Strand, way, name string, random *ra
 		if err = body(tx); err == nil {
 			s.committed, err = tx.Commit(ctx)
 		} else {
-			holds = tx.Rollback() == nil && way == "chained" && errors.Is(err, errDeclined)
+			holds = tx.Rollback() == nil && way != "optimistic" && errors.Is(err, errDeclined)
 		}
 		if at := tx.Stamp().Position; onlyCommitted && at != 0 && tx.Err() == nil {
-			holds, s.earliest, s.latest = true, max(s.earliest, at), at
+			// However it ended, what it saw is also that of its stamp.
+			stamped = &story{way: way, told: s.told, earliest: max(s.earliest, at), latest: at}
 		}
 	}
 	s.takeTheRest()
@@ -229,6 +231,9 @@ func (r *serialRun) transact(db *strandline.Strand, way, name string, random *ra
 	defer r.mu.Unlock()
 	if r.acknowledged = max(r.acknowledged, s.committed); s.committed != 0 || holds {
 		r.stories = append(r.stories, s)
+	}
+	if stamped != nil && s.committed == 0 {
+		r.stories = append(r.stories, stamped)
 	}
 }
 

@@ -200,15 +200,16 @@ func (t *Tx) CommitWith(ctx context.Context, last []Statement) (Reply, error) {
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.
 //
-// If the transaction is [Chained], it waits to learn whether what the transaction saw, its errors
-// included, is current. Likewise with a [Key], to learn that no earlier attempt has an outcome.
+// If the transaction is [Chained], or under contention was given a row id in advance, it waits to learn whether what it saw,
+// its errors included, is current. Likewise with a [Key], to learn that no earlier attempt has an outcome.
 // Any error, such as [ErrConflict], means that nothing may be concluded from it.
 func (t *Tx) Rollback() error {
 	if t.managed || t.ended {
 		return nil
 	}
 	defer t.end()
-	if !t.chained || !t.inner.Ran() {
+	ahead := t.inner.Ahead() && !failure.BeginAgain(t.inner.Err()) // otherwise its caller has been told
+	if !t.chained && !ahead || !t.inner.Ran() {
 		t.inner.Close()
 		return t.inner.CheckKey(t.ctx)
 	}

@@ -214,8 +214,8 @@ func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int
 	}
 	s.skipped = cmp.Or(s.skipped, s.at.first)
 	question := strandline.Key(s.keyFor(s.at, 0, s.numbered+1, &wire.KeyPart{Skipped: true}))
-	_, err := s.strand.Update(ctx, func(*strandline.Tx) error { return failure.Rejected }, question)
-	if !errors.Is(err, failure.Rejected) { // as it also is if the key was withdrawn
+	_, err := s.strand.Update(ctx, func(*strandline.Tx) error { return failure.Rejected }, question, strandline.Remote()) // which waits for no replica
+	if !errors.Is(err, failure.Rejected) {                                                                                // as it also is if the key was withdrawn
 		outcomes[first].Err = hrana.ErrorFrom(explainEnd(ctx, err))
 	}
 	return last
