@@ -47,8 +47,8 @@ type batch struct {
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
-	// lastTried is the digest of its last program that had a trial. No other can be large.
-	lastTried   uint64
+	// lastTried is its last program that had a trial. No other can be large.
+	lastTried   *jobID
 	verdicts    map[ids.Device]*wire.Verdicts
 	count       int
 	answerBytes int
@@ -218,11 +218,11 @@ func (h *head) propose(b *batch) {
 // Oversized remembers a transaction whose delta would not fit in an entry, although it did in its trial. That shows
 // only once later batches have been built on it, so the head is thrown away, and the transaction is rejected when its device sends it again.
 // A batch ends with any large transaction, so the last one is to blame.
-type Oversized struct{ last atomic.Uint64 }
+type Oversized struct{ last atomic.Pointer[jobID] }
 
-func (o *Oversized) holds(tx *wire.Transaction) bool {
+func (o *Oversized) holds(j *job) bool {
 	last := o.last.Load()
-	return last != 0 && last == digest(tx)
+	return last != nil && *last == j.id()
 }
 
 // Applied releases the verdicts of every batch that the replica has applied.
@@ -268,12 +268,6 @@ func (f *flights) load() (count, dirty int, trip time.Duration) {
 func (f *flights) count() int {
 	count, _, _ := f.load()
 	return count
-}
-
-func (f *flights) rosterChanging() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return slices.ContainsFunc(f.batches, func(b *batch) bool { return b.rosterChanged })
 }
 
 // takeOff adds a batch, and returns the changes of all that are in flight.

@@ -1,9 +1,12 @@
 package sequencer
 
 import (
+	"encoding/binary"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -25,15 +28,51 @@ func (c *clock) set(reached time.Time) {
 	}
 }
 
+func (c *clock) isSet() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.last.IsZero()
+}
+
 // read returns the strand's time, given the voters' bounds on the real one.
 func (c *clock) read(earliest, latest time.Time) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.last.IsZero() {
-		return earliest
-	}
 	return task.Later(c.last, task.Later(earliest, task.Earlier(c.last.Add(time.Since(c.at)), latest)))
 }
 
 // Time returns the time that a transaction would see if it ran now. Devices run their own transactions by it.
-func (s *Sequencer) Time() time.Time { return s.clock.read(s.Now()) }
+// If it can't be read it is the Unix epoch, which in a message stands for none.
+func (s *Sequencer) Time() time.Time {
+	if !s.clock.isSet() && s.loadTime() != nil {
+		return time.Unix(0, 0)
+	}
+	return s.clock.read(s.Now())
+}
+
+// loadTime serves a tenure whose head has yet to be opened, since the voters' clocks alone may be behind the strand.
+func (s *Sequencer) loadTime() error {
+	committed, err := s.Replica.Head()
+	if err != nil {
+		return err
+	}
+	defer committed.Release()
+	return s.Pool.System(committed.Base(), func(sys engine.System) error {
+		reached, err := storedTime(sys)
+		s.clock.set(reached)
+		return err
+	})
+}
+
+// storedTime returns a time that no commit has passed. The strand's is saved only when its second has changed.
+func storedTime(s engine.System) (time.Time, error) {
+	rows, err := s.Query(`SELECT state FROM strand_private_sessions WHERE id = 0`)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if len(rows) == 0 || len(column[[]byte](rows[0], 0)) != 8 {
+		return time.Time{}, errors.New("the strand's clock is missing")
+	}
+	saved := time.UnixMilli(int64(binary.BigEndian.Uint64(column[[]byte](rows[0], 0))))
+	return saved.Truncate(time.Second).Add(time.Second - time.Millisecond), nil
+}

@@ -48,6 +48,8 @@ type head struct {
 	memory   *memory
 	seeds    *mathrand.ChaCha8
 
+	// storedUntil is the position at which each device has lost its storage, since the head was opened.
+	storedUntil map[ids.Device]uint64
 	// unswept says that the last sweep stopped before it had finished.
 	unswept bool
 
@@ -74,6 +76,7 @@ func openHead(s *Sequencer) (*head, error) {
 		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
 		roster: committed.Roster, position: committed.Position, seeds: mathrand.NewChaCha8(seed),
 		cuts: make(chan *batch, 2), proposals: proposals{sum: committed.Checksum}, turn: s.Cores.newTurn(),
+		storedUntil: map[ids.Device]uint64{},
 	}
 	h.proposer = task.NewWorker(h.proposeCuts)
 	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
@@ -84,7 +87,9 @@ func openHead(s *Sequencer) (*head, error) {
 		h.close()
 		return nil, err
 	}
-	s.clock.set(h.memory.clock)
+	if !s.clock.isSet() { // or it has been running on since the head was last open
+		s.clock.set(h.memory.clock)
+	}
 	return h, nil
 }
 
@@ -152,7 +157,7 @@ func (h *head) openBatch(began time.Time) error {
 	now := h.clock.read(earliest, latest)
 	h.clock.set(now)
 	h.batching.Store(true)
-	h.open = newBatch(began, h.memory.advanceClock(now))
+	h.open, h.memory.latest = newBatch(began, h.memory.advanceClock(now)), latest
 	return h.lapseInvitations(latest)
 }
 
@@ -351,7 +356,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 	env.Now, env.Position = h.open.now, h.position
 	_, _ = h.seeds.Read(env.Seed[:]) // never fails
-	if h.Oversized.holds(j.tx) {
+	if h.Oversized.holds(j) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
 	if err := h.sweep(j, sweepPages); err != nil {
@@ -426,13 +431,17 @@ func (h *head) lapseInvitations(latest time.Time) error {
 
 func (h *head) changeRoster(done roster.Outcome) {
 	b := h.open
+	for _, d := range h.roster.Active(func(d roster.Device) bool { return d.Storage && !done.Roster.Devices[d.ID].Storage }) {
+		h.storedUntil[d.ID] = h.position + 1
+	}
 	h.roster, b.rosterIDs, b.rosterNarrowed = done.Roster, append(b.rosterIDs, done.Touched...), b.rosterNarrowed || !done.OnlyAdds
 	b.rosterChanged = b.rosterNarrowed || len(b.rosterIDs) > 0
 }
 
-// mayBeSeated errs towards yes: a change of roster that is still in flight may yet give the device a seat.
+// mayBeSeated errs towards yes: a device may be given a seat until the loss of its storage has been applied.
 func (h *head) mayBeSeated(d ids.Device) bool {
-	return h.flights.rosterChanging() || h.Replica.State().Roster.Devices[d].Storage || h.Seated(d)
+	state := h.Replica.State()
+	return state.Position < h.storedUntil[d] || state.Roster.Devices[d].Storage || h.Seated(d)
 }
 
 // isVerdict tells a transaction's own failure from a fault of this machine.

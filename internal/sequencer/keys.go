@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -267,9 +268,15 @@ func (m *memory) sealKey(member, key string) error {
 
 // insertUse leaves a row that is already there as it is. It drops the oldest rows faster than they are added.
 func (m *memory) insertUse(s engine.System, name keyName, digest uint64, v *wire.Verdict) error {
-	err := s.Exec(`DELETE FROM strand_private_keys WHERE id < (SELECT min(id) + 2 FROM strand_private_keys) AND at < ?`, m.clock.Add(-KeyLifetime).Unix())
+	err := cmp.Or(
+		s.Exec(`DELETE FROM strand_private_keys WHERE id < (SELECT min(id) + 2 FROM strand_private_keys) AND at < ?`, m.clock.Add(-KeyLifetime).Unix()),
+		// A row that a fast clock has dated goes to the back, or it would keep all that follow it.
+		s.Exec(`UPDATE strand_private_keys SET id = (SELECT max(id) + 1 FROM strand_private_keys)
+			WHERE id = (SELECT min(id) FROM strand_private_keys) AND at > ?`, m.clock.Add(time.Hour).Unix()))
 	if err != nil {
 		return err
 	}
-	return s.Exec(`INSERT OR IGNORE INTO strand_private_keys(name, digest, at, verdict) VALUES(?, ?, ?, ?)`, []byte(name), int64(digest), m.clock.Unix(), wire.Marshal(v))
+	// The strand's time may lag and then jump, so a key is dated by the latest time that it can be.
+	at := task.Later(m.clock, m.latest)
+	return s.Exec(`INSERT OR IGNORE INTO strand_private_keys(name, digest, at, verdict) VALUES(?, ?, ?, ?)`, []byte(name), int64(digest), at.Unix(), wire.Marshal(v))
 }

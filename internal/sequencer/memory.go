@@ -82,22 +82,19 @@ type memory struct {
 	dirty    []*session
 	clock    time.Time
 	saved    time.Time
+	// latest is the voters' upper bound on the real time, as of the open batch.
+	latest time.Time
 	recentResults
 }
 
 func openMemory(w *engine.Writer, log *replica.Log) (*memory, error) {
 	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{log: log}}
-	row, err := m.row(`SELECT state FROM strand_private_sessions WHERE id = 0`)
-	if err != nil {
-		return nil, err
-	}
-	clock := column[[]byte](row, 0)
-	if len(clock) != 8 {
-		return nil, errors.New("the strand's clock is missing")
-	}
-	m.saved = time.UnixMilli(int64(binary.BigEndian.Uint64(clock)))
-	m.clock = m.saved
-	return m, nil
+	err := w.System(func(s engine.System) (err error) {
+		m.clock, err = storedTime(s)
+		return err
+	})
+	m.saved = m.clock
+	return m, err
 }
 
 // row returns the first row of a query, or nil.

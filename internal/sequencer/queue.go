@@ -11,6 +11,9 @@ import (
 const (
 	// outsiders names the queue of devices that are not members.
 	outsiders = ""
+	// opsLine ends the name of the line for a member's changes of the roster. They don't wait for its SQL, so that an
+	// admin can always remove whoever overloads the strand.
+	opsLine = " ops"
 
 	maxQueuedJobs  = 4096 // for one member
 	maxMemberBytes = 64 << 20
@@ -32,6 +35,8 @@ type job struct {
 	// arrived is when it did, on the waiting clock, and swept says that it has been in the queue during a sweep.
 	arrived time.Duration
 	swept   bool
+	// charged says that its bytes have been counted.
+	charged bool
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
 	tried *trial
 	// maxPages is the size to which it may bring the strand.
@@ -91,6 +96,9 @@ func (q *queue) add(member string, j *job) error {
 	if earlier := q.queued[j.id()]; earlier != nil {
 		earlier.dropped = min(earlier.dropped+1, maxDropped)
 		return nil
+	}
+	if j.tx.GetOp() != nil && !j.submit.GetOrdered() && member != outsiders {
+		member += opsLine
 	}
 	l := q.lineOf(member)
 	crowded := q.bytes > maxTotalBytes && j.size()+l.bytes > bytesPerMillisecond
@@ -161,8 +169,13 @@ func (q *queue) leave(j *job) {
 	q.bytes -= j.size()
 }
 
+// charge counts one step of a job, and its bytes with the first. A debt is paid off as many times over as there are
+// busy members, so it is bounded, or one migration would keep its admin out for an hour.
 func (q *queue) charge(j *job, took time.Duration) {
-	j.line.spent += took + time.Duration(j.size())*time.Millisecond/bytesPerMillisecond
+	if !j.charged {
+		j.charged, took = true, took+time.Duration(j.size())*time.Millisecond/bytesPerMillisecond
+	}
+	j.line.spent = min(j.line.spent+took, q.clock+MaxTime)
 }
 
 func (q *queue) empty() bool { return len(q.waiting) == 0 }

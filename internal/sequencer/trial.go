@@ -172,7 +172,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 		}
 		parcel = h.parcelOf(st)
 	}
-	env.Seed, h.open.lastTried = j.tried.seed, digest(j.tx)
+	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
 	if outcome.Wrote {
 		h.open.parcel = parcel
