@@ -44,6 +44,12 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
 	}
+	if at, lately := n.node().Salvaged(); lately {
+		findings = append(findings, Finding{
+			Severity: Warning, Summary: "The node's records were found damaged on " + at.Format(time.DateOnly) + ".",
+			Advice: "If a strand is missing, join it again. Writes that were queued then, and are in no outbox now, may never have been sent.",
+		})
+	}
 	return worstFirst(findings)
 }
 

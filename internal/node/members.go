@@ -148,7 +148,7 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 		if err := outbox.Disown(n.device.Disk, id, "", n.device.Logger); err != nil {
 			return nil, nil, err
 		}
-		m.Name = n.freeName(j.link.Name)
+		m.Name, m.SalvagedMs = n.freeName(j.link.Name), n.salvagedMs
 		s, err = n.add(n.device.Disk.NewBatch(), id, m, j.creator)
 		return s, undo, err
 	}
@@ -236,6 +236,6 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 		return n.open(slot)
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
-	m.Name = n.returningName(m.GetName(), id)
+	m.Name, m.SalvagedMs, m.RestoredMs = n.returningName(m.GetName(), id), n.salvagedMs, n.device.Now().UnixMilli()
 	return n.add(n.device.Disk.NewBatch(), id, m, n.recordedCreator(id))
 }

@@ -88,6 +88,8 @@ type Node struct {
 	// recalled says that the node has tried to read its own tickets ahead of another's word. recalling guards it.
 	recalled  bool
 	recalling task.LongLock
+	// salvagedMs is when the records were last found damaged, or 0.
+	salvagedMs int64
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
 	// addressSalt is empty until the host address has been renewed.
@@ -154,7 +156,7 @@ func (n *Node) start() (err error) {
 	if err := n.doubtOwnCommits(); err != nil {
 		return err
 	}
-	if err := n.loadGuests(); err != nil {
+	if err := errors.Join(n.loadGuests(), n.loadSalvaged()); err != nil {
 		return err
 	}
 	unfinished, err := n.unfinishedErasures()
@@ -169,7 +171,7 @@ func (n *Node) start() (err error) {
 	for id, s := range n.slots {
 		d.OldSeats[s.membership.GetSeat()] = true
 		if d.Disk.Rebuilt() {
-			s.membership.SalvagedMs = d.Now().UnixMilli()
+			s.membership.SalvagedMs = n.salvagedMs
 			if err := local.SaveMembership(d.Disk, id, s.membership); err != nil {
 				return errors.Join(err, d.Network.Close())
 			}
