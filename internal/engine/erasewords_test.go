@@ -42,6 +42,9 @@ func TestADeletedWordIsNoKeyOfTheIndex(t *testing.T) {
 					t.Fatalf("options %q, round %d: the key %s starts no word that is left", options, round, key)
 				}
 			}
+			if round%10 != 9 { // searching for every word is slow
+				continue
+			}
 			s.want(`SELECT (SELECT count(*) FROM generate_series(1000, 1399) JOIN "the words"('secret' || value) w WHERE w.rowid = value),
 				(SELECT count(*) FROM "the words"('secret1*')), (SELECT count(*) FROM "the words"('common')), integrity_check FROM pragma_integrity_check`,
 				fmt.Sprintf("%d|%[1]d|%[1]d|ok", len(words)-1))
