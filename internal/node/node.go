@@ -260,6 +260,9 @@ func (n *Node) sweep(visit func(*strand.Strand)) {
 
 // Close hands over the strands that this node leads, and stops it.
 func (n *Node) Close() error {
+	d := n.device
+	d.Disk.StopWaiting()
+	n.handOver()
 	n.mu.Lock()
 	closed := n.ctx.Err() != nil
 	n.cancel()
@@ -267,20 +270,14 @@ func (n *Node) Close() error {
 	if closed {
 		return nil
 	}
-	d := n.device
-	d.Disk.StopWaiting()
 	var open []*strand.Strand
-	resigned := false
 	n.changing.Lock() // a strand that is being added must be among them
 	slots := n.allSlots()
 	n.changing.Unlock()
 	for _, slot := range slots {
 		if s := slot.shut(); s != nil {
-			open, resigned = append(open, s), s.Resign() || resigned
+			open = append(open, s)
 		}
-	}
-	if resigned {
-		time.Sleep(handOverTime)
 	}
 	var closing errgroup.Group
 	closing.SetLimit(16)
@@ -294,6 +291,19 @@ func (n *Node) Close() error {
 	d.Donor.Close()
 	d.Pool.Close()
 	return errors.Join(err, d.Disk.Close())
+}
+
+// handOver runs while the node still reads messages, since a leader must hear that its heir has caught up.
+func (n *Node) handOver() {
+	resigned := false
+	for _, slot := range n.allSlots() {
+		if s := slot.strand.Load(); s != nil && n.ctx.Err() == nil {
+			resigned = s.Resign() || resigned
+		}
+	}
+	if resigned {
+		time.Sleep(handOverTime)
+	}
 }
 
 // Device returns the node's identity.
