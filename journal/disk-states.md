@@ -43,4 +43,4 @@ In each pair the voters that are running get the same messages, and have the sam
 
 The first needs a second fault beside the rollback, since A must be away. The others need fewer than three voters, or a laggard that never met the clone.
 
-One gap is not of this kind. A node remembers 32 runs. One that is rolled back, and then restarts more often than that out of its relays' reach while its counter passes the mark, takes the mark for its own.
+One gap only looked like these. A node remembers 32 runs, so restarting more often than that out of the relays' reach made any old mark pass for its own. Runs that filed nothing now push out none that did.

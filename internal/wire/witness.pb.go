@@ -170,7 +170,9 @@ type Lineage struct {
 	// Of the latest run.
 	Generation uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The disk that this folder was last copied from, and its count then.
-	Origin        *Stamp `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *Stamp `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The last run that may have filed a mark.
+	Marker        uint64 `protobuf:"fixed64,11,opt,name=marker,proto3" json:"marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *Lineage) GetOrigin() *Stamp {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Lineage) GetMarker() uint64 {
+	if x != nil {
+		return x.Marker
+	}
+	return 0
 }
 
 // Ending says why a node changed the salt of its disk id.
@@ -545,7 +554,7 @@ const file_witness_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xc7\x02\n" +
+	"generation\"\xdf\x02\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -559,7 +568,8 @@ const file_witness_proto_rawDesc = "" +
 	"generation\x18\t \x01(\x04R\n" +
 	"generation\x12.\n" +
 	"\x06origin\x18\n" +
-	" \x01(\v2\x16.strandline.wire.StampR\x06origin\"\x96\x01\n" +
+	" \x01(\v2\x16.strandline.wire.StampR\x06origin\x12\x16\n" +
+	"\x06marker\x18\v \x01(\x06R\x06marker\"\x96\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +

@@ -76,10 +76,14 @@ func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 			return err
 		}
 	}
+	// Runs that filed nothing must not push out the last that did, or the next, which says where that one ended.
+	if i := slices.IndexFunc(lineage.GetRuns(), func(r *wire.Stamp) bool { return r.GetRun() == lineage.GetMarker() }); i >= 0 {
+		lineage.Runs = lineage.Runs[:min(i+2, len(lineage.Runs))]
+	}
 	lineage.Runs = append(lineage.Runs[max(len(lineage.Runs)-maxRuns, 0):], &wire.Stamp{Run: w.run, StartedFrom: own.GetCounter()})
 	w.count.Store(own.GetCounter())
-	w.savedSalt.Store(own.GetDisk())
 	w.self.Store(&identity{own.GetDisk(), lineage})
+	w.saved.Store(w.self.Load())
 	return nil
 }
 

@@ -113,3 +113,24 @@ func TestARivalThatAnEarlierVersionRecordedIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNumberOfRestartsMakesALostFuturesMarkOnesOwn(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	w := open(t, fs)
+	checked(w)
+	w.UseRelays(ids.Strand{1}, []string{"relay"})
+	w.marks.relays["relay"].answered = true
+	w.marks.publisher.Close() // there is no network
+	must(t, w.raise(0))
+	snapshot, own := fs.CrashClone(vfs.CrashCloneCfg{}), &wire.Mark{Run: w.run, Counter: w.count.Load()}
+	lost := &wire.Mark{Run: w.run, Counter: own.GetCounter() + 2}
+	w.UseRelays(ids.Strand{1}, nil)
+	for range 2 * maxRuns {
+		w = open(t, snapshot)
+		must(t, w.raise(0))
+		snapshot = snapshot.CrashClone(vfs.CrashCloneCfg{})
+	}
+	if !w.isOwn(own) || w.isOwn(lost) {
+		t.Fatalf("its own mark: %v; the lost one: %v", w.isOwn(own), w.isOwn(lost))
+	}
+}

@@ -320,8 +320,9 @@ func (m *marks) publish(ctx context.Context, within time.Duration, stopped bool)
 	if m.w.judgeNews(found, lineage); err != nil {
 		return nil
 	}
-	if m.doubtUnlessShown(); m.w.savedSalt.Load() != m.w.self.Load().salt {
-		m.w.counter.Kick() // a mark must not outlast a crash that the doubt doesn't
+	m.doubtUnlessShown()
+	if saved := m.w.saved.Load(); saved.salt != m.w.self.Load().salt || saved.lineage.GetMarker() != m.w.run {
+		m.w.counter.Kick() // a mark must not outlast a crash that the account of it doesn't
 		return nil
 	}
 	if relays = m.markable(); relays != nil {

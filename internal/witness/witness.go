@@ -57,12 +57,13 @@ type Witness struct {
 	inherited bool
 	counter   *task.Worker
 
-	// count and savedSalt are as the disk has them.
-	count, savedSalt atomic.Uint64
-	self             atomic.Pointer[identity]
-	marks            *marks
-	clock            *steadyClock
-	pauses           pauses
+	// count and saved are as the disk has them.
+	count  atomic.Uint64
+	saved  atomic.Pointer[identity]
+	self   atomic.Pointer[identity]
+	marks  *marks
+	clock  *steadyClock
+	pauses pauses
 	// disownedAt is the highest count that has proved this run's disk old. The next count is above it.
 	disownedAt atomic.Uint64
 	// promised says that a vote or an entry has been synced in this run, since any such proof.
@@ -136,7 +137,11 @@ func (w *Witness) save(slack time.Duration) {
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
 func (w *Witness) raise(slack time.Duration) error {
 	batch := w.disk.NewBatch()
+	mayMark := w.lineage().GetMarker() != w.run && (w.Checked(false) || w.promised.Load()) && w.marks.answered() != nil
 	w.mu.Lock()
+	if mayMark {
+		w.amend(func(l *wire.Lineage) { l.Marker = w.run })
+	}
 	next := max(w.count.Load(), w.disownedAt.Load()) + 1
 	for d, stamp := range w.unsaved {
 		batch.Set(peerKey(d, stamp.GetDisk()), wire.Marshal(stamp))
@@ -154,7 +159,7 @@ func (w *Witness) raise(slack time.Duration) error {
 		return err
 	}
 	w.count.Store(next)
-	w.savedSalt.Store(self.salt)
+	w.saved.Store(self)
 	w.marks.publisher.Kick()
 	return nil
 }
