@@ -14,7 +14,7 @@ var plants = map[string][]edit{
 	"verdict-before-commit":    {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
 	"forgotten-verdicts":       {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
 	"doubt-as-refusal":         {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
-	"shown-before-synced":      {{"internal/replica/show.go", "return r.log.Sync()", "return nil"}},
+	"shown-before-synced":      {{"internal/replica/log.go", "\t\t}\n\t}\n\treturn l.Sync()", "\t\t}\n\t}\n\treturn nil"}},
 	"unsynced-outbox":          {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
 	"feed-to-removed":          {{"internal/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
 	"rollback-unwitnessed":     {{"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
