@@ -10,4 +10,4 @@ Found by a model, in the part `record`.
 
 **Cost.** None.
 
-**Tests.** `TestNoErrorDeniesACommitThatItCannotRuleOut`.
+**Tests.** `TestNoErrorDeniesACommitThatItCannotRuleOut`, `TestAKeyedAttemptThatReachesNobodySpeaksOnlyForItself`.

@@ -18,9 +18,9 @@ const (
 )
 
 // Begin starts a transaction, which the caller must Close.
-func (m *Manager) Begin(ctx context.Context, o Options) (*Tx, error) {
+func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 	t := &Tx{manager: m, options: o, effects: map[int]*effect{}}
-	var err error
+	defer func() { err = t.unasked(err) }()
 	switch {
 	case o.Level == Remote && o.ReadOnly:
 		t.goRemote(o.fresh)

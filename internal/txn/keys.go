@@ -20,10 +20,21 @@ import (
 // it saw what its own first attempt wrote.
 func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	receipt, err := t.finish(ctx, commit)
-	if err == nil && !t.sentKey {
-		err = t.CheckKey(ctx)
+	switch {
+	case t.sentKey:
+		return receipt, err
+	case err != nil:
+		return receipt, t.unasked(err)
 	}
-	return receipt, err
+	return receipt, t.CheckKey(ctx)
+}
+
+// unasked words an error that came before the key could be asked for its outcome.
+func (t *Tx) unasked(err error) error {
+	if !t.AsksKey() {
+		return err
+	}
+	return failure.OfOneAttempt(err)
 }
 
 // AsksKey reports whether the transaction asks for its key's outcome however it ends. Nobody repeats one under an automatic key.
