@@ -12,4 +12,4 @@ Rows are not. The last outcome of a session stays for good, and so would what a 
 
 **Cost.** About 9 more bytes in a batch for each direct write.
 
-**Tests.** `TestCountsSurviveALeaderThatHasNoLogOfThem`.
+**Tests.** `TestCountsSurviveALeaderThatHasNoLogOfThem`. `TestRowsDoNotYetSurviveALeaderThatHasNoLogOfThem` shows what is left.

@@ -133,27 +133,45 @@ func (c *cluster) send(from *device, voters int, m *wire.Submit) {
 	}
 }
 
+// resultsSurviveTheLog reports whether a write with no key gets its results again from a leader that has no log of it.
+func (c *cluster) resultsSurviveTheLog(sql string) bool {
+	voter, phone := c.devices[0], c.devices[1]
+	m := &wire.Submit{Incarnation: 7, Floor: 1, JoinedAt: 1 << 40, Transactions: []*wire.Transaction{{Sequence: 1, Program: phone.program(sql)}}}
+	ask := func() (verdict *wire.Verdict) {
+		for _, e := range c.overhear(nil, func() { c.send(phone, 1, m); time.Sleep(time.Second) }) {
+			for _, v := range e.GetVerdicts().GetVerdicts() {
+				verdict = v
+			}
+		}
+		return verdict
+	}
+	first := ask()
+	for range 4200 { // more than a new leader looks back
+		voter.mustExec("UPDATE t SET pad = random()")
+	}
+	voter.stop()
+	voter.start()
+	phone.wantCount(strand.Fresh, 1)
+	again := ask()
+	if len(first.GetResults()) == 0 || again.GetPosition() != first.GetPosition() {
+		c.Fatalf("its verdict was %v, and now is %v", first, again)
+	}
+	return string(again.GetResults()) == string(first.GetResults())
+}
+
 func TestCountsSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
-		voter, phone := c.devices[0], c.devices[1]
-		m := &wire.Submit{Incarnation: 7, Floor: 1, JoinedAt: 1 << 40, Transactions: []*wire.Transaction{{Sequence: 1, Program: phone.program(increment)}}}
-		ask := func() (results []byte) {
-			for _, e := range c.overhear(nil, func() { c.send(phone, 1, m); time.Sleep(time.Second) }) {
-				for _, v := range e.GetVerdicts().GetVerdicts() {
-					results = v.GetResults()
-				}
-			}
-			return results
+		if !c.resultsSurviveTheLog(increment) {
+			c.Fatal("they were lost")
 		}
-		first := ask()
-		for range 4200 { // more than a new leader looks back
-			voter.mustExec("UPDATE t SET pad = random()")
-		}
-		voter.stop()
-		voter.start()
-		phone.wantCount(strand.Fresh, 1)
-		if again := ask(); len(first) == 0 || string(again) != string(first) {
-			c.Fatalf("its results were %x, and now are %x", first, again)
+	})
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestRowsDoNotYetSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		if c.resultsSurviveTheLog(increment + " RETURNING n") {
+			c.Fatal("they survive now, so make this test expect that")
 		}
 	})
 }
