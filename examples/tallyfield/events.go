@@ -4,6 +4,7 @@ import (
 	"context"
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"io"
 	"math"
 	"strconv"
@@ -72,20 +73,31 @@ func (f feed) before(list string) int64 {
 }
 
 func (f feed) watchLedger(ctx context.Context, circle *strandline.Strand) error {
-	if err := circle.WaitReady(ctx, nil); err != nil {
-		return err
-	}
-	for result, err := range circle.Watch(ctx, strandline.SQL(ledgerQuery, f.before("payments"), f.before("messages"), pageSize+1)) {
-		var ledger []byte
-		if err == nil {
-			err = result.Scan(&ledger)
-		}
-		if err != nil {
+	query := strandline.SQL(ledgerQuery, f.before("payments"), f.before("messages"), pageSize+1)
+	for result, err := range circle.Watch(ctx, query) {
+		if errors.Is(err, strandline.ErrRemoved) {
+			// A removed member keeps its copy, which will never change again.
+			if err = f.sendLedger(circle.Query(ctx, query, strandline.Stale())); err == nil {
+				<-ctx.Done()
+			}
 			return err
 		}
-		f.send("ledger", object{"position": result.Position, "pageSize": pageSize, "ledger": json.RawMessage(ledger)})
+		if err := f.sendLedger(result, err); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (f feed) sendLedger(result *strandline.Result, err error) error {
+	var ledger []byte
+	if err == nil {
+		err = result.Scan(&ledger)
+	}
+	if err == nil {
+		f.send("ledger", object{"position": result.Position, "pageSize": pageSize, "ledger": json.RawMessage(ledger)})
+	}
+	return err
 }
 
 func (f feed) watchOutbox(ctx context.Context, circle *strandline.Strand) error {
@@ -110,7 +122,9 @@ func (f feed) watchFreshness(ctx context.Context, circle *strandline.Strand) err
 		if statusErr != nil {
 			return statusErr
 		}
-		f.send("fresh", object{"fresh": err == nil, "offline": f.offline.Load(), "voters": len(status.Storage)})
+		f.send("fresh", object{
+			"fresh": err == nil, "offline": f.offline.Load(), "voters": len(status.Storage), "removed": status.State == strandline.Removed,
+		})
 		select {
 		case <-tick:
 		case <-ctx.Done():

@@ -53,12 +53,17 @@ func (w *wallet) serveAction(rw http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		reply, err = w.act(ctx, r.PathValue("action"), f)
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, strandline.ErrUnknownOutcome) || err != nil && ctx.Err() != nil:
+		http.Error(rw, "That may or may not have been done: "+err.Error(), http.StatusServiceUnavailable)
+	case errors.Is(err, strandline.ErrNoQuorum):
+		http.Error(rw, "That wasn’t done, as too few of the hosts or wallets that keep the ledger are online. Try again when they are.", http.StatusBadRequest)
+	case err != nil:
 		http.Error(rw, err.Error(), http.StatusBadRequest)
-		return
+	default:
+		rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_, _ = rw.Write([]byte(reply))
 	}
-	rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	_, _ = rw.Write([]byte(reply))
 }
 
 func (w *wallet) act(ctx context.Context, action string, f form) (reply string, err error) {

@@ -1,5 +1,6 @@
-// The page keeps no state of its own: it draws what the node last sent, and posts what the member asks for.
-import { $ } from "./dom.js";
+// The page draws what the node last sent, and posts what the member asks for.
+import { $, setText } from "./dom.js";
+import { post, queue, unconfirmed } from "./post.js";
 import { draw } from "./view.js";
 
 const state = {
@@ -8,6 +9,7 @@ const state = {
   outbox: [],
   running: true,
   fresh: false,
+  removed: false,
   confirmedAt: null,
   voters: null,
   // For each list, the seq below which each of the pages that the member has turned to begins.
@@ -18,8 +20,9 @@ const handlers = {
   hello: greet,
   ledger: (view) => Object.assign(state, view),
   outbox: (writes) => (state.outbox = writes ?? []),
-  fresh({ fresh, offline, voters }) {
-    state.voters = voters;
+  fresh({ fresh, offline, voters, removed }) {
+    Object.assign(state, { voters, removed });
+    for (const { action, fields } of unconfirmed()) queue(action, fields).catch(complain);
     if (!switching) $("#signal input").checked = offline; // another tab may have changed it
     setFresh(fresh);
   },
@@ -51,9 +54,17 @@ function listen() {
   };
 }
 
+// The wallet vouches for the page every 2 s. One that has hung says nothing, and keeps its socket open.
+let expiry;
 function setFresh(fresh) {
+  clearTimeout(expiry);
   state.fresh = fresh && !$("#signal input").checked;
-  if (state.fresh) state.confirmedAt = new Date();
+  if (!state.fresh) return;
+  state.confirmedAt = new Date();
+  expiry = setTimeout(() => {
+    state.fresh = false;
+    update();
+  }, 6000);
 }
 
 function greet({ phones, phone, joined, offline }) {
@@ -92,24 +103,17 @@ function update() {
   const shown = (write) => write.state === "committed" && write.position <= state.position;
   for (const { id } of state.outbox.filter(shown)) post("dismiss", { id }).catch(() => {}); // another tab may be first
   state.outbox = state.outbox.filter((write) => !shown(write));
-  draw(state, actions);
+  draw({ ...state, unconfirmed: unconfirmed() }, actions);
   $("#copying").hidden = true;
   $("#wallet").hidden = false;
 }
 
-async function post(action, fields = {}) {
-  const response = await fetch(action, { method: "POST", body: JSON.stringify(fields) }).catch(() => {
-    throw new Error("The wallet isn’t running. Start it, and try again.");
-  });
-  const text = await response.text();
-  if (!response.ok) throw new Error(text);
-  return text;
-}
-
-// queue posts a write, and turns to the page on which it will appear.
-async function queue(action, list, fields) {
-  await post(action, fields);
+// write queues a payment or a message, and turns to the page on which it will appear.
+async function write(action, list, fields) {
+  if (!state.running) throw new Error("The wallet isn’t running, so nothing was sent. Start it, and try again.");
+  await queue(action, fields);
   if (state.turned[list].splice(0).length) listen();
+  update();
 }
 
 function fieldsOf(form) {
@@ -117,18 +121,22 @@ function fieldsOf(form) {
   return { ...fields, amount: Number(fields.amount ?? 0) };
 }
 
-// Each filling of a form has one id, which the node takes as the write's key. Sending it again after a failure is safe.
+// Each filling of a form has one id, which the node takes as the write's key.
 function onSubmit(form, send) {
   let id = crypto.randomUUID();
+  let sent;
   form.oninput = () => (id = crypto.randomUUID());
   form.onsubmit = async (event) => {
     event.preventDefault();
-    if (form.ariaBusy) return; // disabling the button would take the focus from it
+    // Disabling the button would take the focus from it.
+    if (form.ariaBusy) return id === sent || toast("That wasn’t sent, as the one before it is still on its way.");
     form.ariaBusy = "true";
     try {
-      await send({ id, ...fieldsOf(form) });
-      for (const input of form.querySelectorAll("input, textarea")) input.value = ""; // reset() would change the payee too
-      id = crypto.randomUUID();
+      await send({ id: (sent = id), ...fieldsOf(form) });
+      if (id === sent) { // or the member has begun another
+        for (const input of form.querySelectorAll("input, textarea")) input.value = ""; // reset() would change the payee too
+        id = crypto.randomUUID();
+      }
     } catch (error) {
       complain(error);
     }
@@ -145,6 +153,7 @@ function ask(dialog, action) {
 
 function editCredit(member) {
   const form = $("#credit form");
+  setText("#credit h2", `${member.name}’s credit limit`);
   form.member.value = member.id;
   form.amount.value = member.credit;
   ask($("#credit"), "credit");
@@ -159,8 +168,8 @@ function toast(text) {
 
 const complain = (error) => toast(error.message);
 
-onSubmit($("#pay"), (fields) => queue("pay", "payments", fields));
-onSubmit($("#say"), (fields) => queue("say", "messages", fields));
+onSubmit($("#pay"), (fields) => write("pay", "payments", fields));
+onSubmit($("#say"), (fields) => write("say", "messages", fields));
 onSubmit($("#join"), (fields) => post("join", fields).then(listen));
 onSubmit($("#found"), (fields) => post("found", fields).then(listen));
 

@@ -32,43 +32,61 @@ function queued(outbox, view) {
     .reverse();
 }
 
+// unanswered gives the same form to the writes that the wallet has not confirmed, and that its outbox doesn't show.
+function unanswered({ unconfirmed, outbox }, view) {
+  return unconfirmed
+    .filter(({ action, fields }) => action === view && !queued(outbox, view).some(({ args }) => args[0] === fields.id))
+    .map(({ fields: { id, member, amount, text } }) => ({ id, state: "unconfirmed", args: view === "pay" ? [id, member, amount, text] : [id, text] }));
+}
+
+// A name in other letters than the member's own, or with invisible ones, can pass for someone else's. It gets part of its id.
+function tellApart(members, me) {
+  const letters = (name) => [/\p{sc=Latin}/u, /\p{sc=Cyrillic}/u, /\p{sc=Greek}/u, /\p{DI}/u].map((kind) => kind.test(name)).join();
+  const own = letters(members.find(({ id }) => id === me)?.name ?? "");
+  return members.map((m) => (letters(m.name) === own ? m : { ...m, name: `${m.name} #${m.id.slice(0, 4)}` }));
+}
+
 export function draw(state, actions) {
   const { ledger, outbox } = state;
-  const byID = new Map(ledger.members.map((m) => [m.id, m]));
+  const members = tellApart(ledger.members, ledger.me).sort((a, b) => a.name.localeCompare(b.name));
+  const byID = new Map(members.map((m) => [m.id, m]));
   const member = (id) => byID.get(id) ?? { id, name: "Someone" };
   const me = member(ledger.me);
-  const active = ledger.members.filter((m) => !m.removed).sort((a, b) => a.name.localeCompare(b.name));
-  const can = (capability) => me.can.split(",").some((held) => held === capability || held === "admin");
+  const removed = state.removed || me.removed;
+  const can = (capability) => !removed && me.can.split(",").some((held) => held === capability || held === "admin");
   const unsettled = (view, settled) =>
-    queued(outbox, view).filter((write) => write.state === "rejected" || !settled.some(({ id }) => id === write.args[0]));
+    [...unanswered(state, view), ...queued(outbox, view)].filter((write) => write.state === "rejected" || !settled.some(({ id }) => id === write.args[0]));
   const [payments, messages] = [unsettled("pay", ledger.payments), unsettled("say", ledger.messages)];
 
-  drawAccount(state, me, payments);
+  drawAccount({ ...state, removed }, me, payments);
   drawStorage(ledger.storage, state.voters ?? ledger.storage.length, member, can("admin"));
   drawDecline(payments, member, actions);
-  drawPayees(active.filter((m) => m !== me));
+  drawPayees(members.filter((m) => !m.removed && m !== me));
+  $("#pay").hidden = $("#say").hidden = Boolean(removed);
   $("#invite").hidden = !can("invite");
   setRows(
     $("#members"),
-    active.map((m) => {
+    // Balances sum to zero only with those that removed members have left.
+    members.filter((m) => !m.removed || m.balance !== 0).map((m) => {
       const limit = `Limit ${number(m.credit)}`;
       const amount = amountOf(signed(m.balance), m.balance > 0 ? "gain" : "");
-      const detail = [can("admin") ? link(limit, () => actions.editCredit(m)) : limit];
+      const detail = [m.removed ? "Removed" : can("admin") ? link(limit, () => actions.editCredit(m)) : limit];
       return row(`member-${m.id}`, m, m === me ? `${m.name} (you)` : m.name, detail, { amount });
     }),
   );
 
-  function waitingRow(write, who, title, amount) {
+  function waitingRow(write, who, title, amount, to = "") {
+    const waiting = write.state === "unconfirmed" ? "Unconfirmed. It will be sent once the wallet answers" : state.fresh ? "Sending…" : "Waiting for a connection";
     const [className, ...detail] =
       write.state === "rejected"
         ? ["declined", `Declined: ${explain(write.reason)} · `, link("Dismiss", () => actions.dismiss(write.id))]
-        : ["waiting", state.fresh ? "Sending…" : "Waiting for a connection"];
-    return row(`write-${write.id}`, who, title, detail, { className, amount });
+        : ["waiting", waiting];
+    return row(`write-${write.id}`, who, title, [to, ...detail], { className, amount });
   }
   drawHistory("payments", state, actions, {
     waiting: payments.map((write) => {
       const [, payee, amount, memo] = write.args;
-      return waitingRow(write, member(payee), memo || `To ${member(payee).name}`, amountOf(signed(-amount)));
+      return waitingRow(write, member(payee), memo || "Payment", amountOf(signed(-amount)), `To ${member(payee).name} · `);
     }),
     rowOf: (p) => paymentRow(p, member(p.payer), member(p.payee), me),
   });
@@ -78,13 +96,15 @@ export function draw(state, actions) {
   });
 }
 
-function drawAccount({ running, fresh, confirmedAt, position }, me, payments) {
+function drawAccount({ running, fresh, confirmedAt, position, removed }, me, payments) {
   const waiting = payments.filter((write) => write.state !== "rejected").reduce((sum, write) => sum + write.args[2], 0);
   const left = `${number(Math.max(0, me.balance + me.credit - waiting))} to spend`;
   const stale = `May be out of date${confirmedAt ? ` since ${clock(confirmedAt)}` : ""}`;
   setText("#owner", `${me.name}’s balance`);
   setText("#balance", signed(me.balance));
-  setText("#spendable", waiting ? `${left}, after ${number(waiting)} waiting to be sent` : `${left} · credit limit ${number(me.credit)}`);
+  $("#balance").style.setProperty("--length", signed(me.balance).length);
+  const spendable = waiting ? `${left}, after ${number(waiting)} waiting to be sent` : `${left} · credit limit ${number(me.credit)}`;
+  setText("#spendable", removed ? "You have been removed from this circle" : spendable);
   setText("#freshness", fresh ? `Up to date at position ${number(position)}` : running ? stale : `${stale}: the wallet isn’t running`);
   $("#account").classList.toggle("stale", !fresh);
 }
