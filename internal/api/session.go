@@ -28,13 +28,31 @@ func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, respon
 	for i := range requests {
 		session, tx := s.session, s.tx
 		if requests[i].Op == hrana.Close && prepared >= 0 && !s.ran && (tx != nil || session != engine.Session{}) {
-			responses[prepared] = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
+			s.refuseInVain(&requests[prepared], &responses[prepared])
 		}
 		if requests[i].Op == hrana.Close && tx != nil && tx == earlier && i >= 2 && requests[i-1].Op == hrana.GetAutocommit && responses[i-2].Op == hrana.Batch {
 			responses[i-2] = hrana.Response{Err: hrana.ErrorFrom(errCutOff)}
 		}
-		if responses[i] = s.handle(ctx, &requests[i]); requests[i].Op != hrana.Batch && (s.session != session || s.tx != tx) {
+		if responses[i] = s.handle(ctx, &requests[i]); s.session != session || s.tx != tx {
 			prepared = i
+		}
+	}
+}
+
+// refuseInVain fails a request that only prepared for others. In a batch it fails the last step that did, unless one has failed already.
+func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
+	if response.Op != hrana.Batch {
+		*response = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
+		return
+	}
+	for i, outcome := range slices.Backward(response.Steps) {
+		if outcome.Err != nil {
+			return
+		}
+		statement, _ := s.resolve(&q.Steps[i].Stmt) // if its text has been closed since, an earlier step takes the blame
+		if outcome.Result != nil && (i == 0 || engine.LeavesState(statement.SQL) || engine.Classify(statement.SQL).IsBegin()) {
+			response.Steps[i] = hrana.Outcome{Err: hrana.ErrorFrom(errInVain)}
+			return
 		}
 	}
 }
@@ -130,11 +148,12 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 		s.session = after
 		return true, nil
 	}
+	needsState := s.session != (engine.Session{}) || slices.ContainsFunc(texts, engine.LeavesState)
 	if errors.Is(err, failure.TooLarge) {
-		return slices.ContainsFunc(texts, engine.Recalls), err // that would fail halfway through
+		return needsState || slices.ContainsFunc(texts, engine.Recalls), err // in parts, those would fail halfway through
 	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
-	if failed := failure.From(err).Statement; refused && failed > 0 && s.session == (engine.Session{}) && !slices.ContainsFunc(texts, engine.LeavesState) {
+	if failed := failure.From(err).Statement; refused && failed > 0 && !needsState {
 		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)
 	}
 	return true, err

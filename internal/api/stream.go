@@ -41,7 +41,7 @@ type stream struct {
 type turn struct {
 	keyring
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
-	ran        bool       // a statement has reached the database
+	ran        bool       // a statement has reached the database, since the last setting was changed
 	scripted   bool       // the batch in progress is a script, whose results nobody sees
 	replyBytes int
 	last       strandline.Stamp
@@ -149,6 +149,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 		return nil, err
 	}
 	if s.autocommit() && s.session.Set(statement.SQL) {
+		s.ran = s.ran && !engine.LeavesState(statement.SQL)
 		return noResult, nil
 	}
 	if kind := engine.Classify(statement.SQL); kind != engine.Other && (s.autocommit() || !runsInside(kind)) {
@@ -193,7 +194,7 @@ var (
 
 // runAlone runs statements as a transaction of their own: one-shot if they write, and a read at the stream's level if not.
 func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement, writes bool) (reply strandline.Reply, err error) {
-	if s.ran = true; writes {
+	if s.ran = s.ran || len(statements) != 1 || !engine.OnlyTunes(statements[0].SQL); writes {
 		reply, err = s.commitAlone(ctx, statements)
 	} else {
 		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)

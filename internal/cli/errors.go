@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -79,13 +80,23 @@ func describe(err error, strand string) problem {
 	if f.Code == failure.UnknownOutcome && f.ID == "" { // the outbox knows nothing of it, and the message says what to do
 		p.Hint = ""
 	}
-	if hinted, ok := errors.AsType[hintedError](err); ok {
+	if strand != "" {
+		p.Hint = strings.ReplaceAll(p.Hint, "NAME", shellWord(strand))
+	}
+	if hinted, ok := errors.AsType[hintedError](err); ok { // which may hold a user's text, so nothing in it is replaced
 		p.Hint = hinted.hint
 	}
-	if strand != "" {
-		p.Hint = strings.ReplaceAll(p.Hint, "NAME", strand)
-	}
 	return p
+}
+
+var plainWord = regexp.MustCompile(`^[\w./:-]+$`)
+
+// shellWord quotes text so that a shell passes it on unchanged.
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // fail reports the error that ended a command, and returns the exit status.

@@ -75,22 +75,8 @@ func explainScript(err error, script string, statements []string) error {
 	if kind := engine.Classify(statements[number-1]); kind.IsBegin() || kind == engine.Commit || kind == engine.Rollback {
 		err = withHint(err, "The whole text is one transaction. Each BEGIN in it needs its COMMIT or ROLLBACK.")
 	}
-	if line, ok := lineOf(script, statements[:number]); ok && len(statements) > 1 {
-		return fmt.Errorf("line %d: %w", line, err)
+	if _, starts := engine.Cut(script); len(statements) > 1 {
+		return fmt.Errorf("line %d: %w", 1+strings.Count(script[:starts[number-1]], "\n"), err)
 	}
 	return err
-}
-
-// lineOf returns the line on which the last of a script's first statements begins.
-func lineOf(script string, first []string) (line int, ok bool) {
-	start, end := 0, 0
-	for _, statement := range first {
-		statement = strings.TrimSpace(statement)
-		offset := strings.Index(script[end:], statement)
-		if offset < 0 {
-			return 0, false
-		}
-		start, end = end+offset, end+offset+len(statement)
-	}
-	return 1 + strings.Count(script[:start], "\n"), true
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
@@ -48,6 +49,17 @@ func (a *app) settle(ctx context.Context, name string, err error, hint string, a
 		}
 	}
 	return withHint(uncertain(err), "It may have taken effect. "+hint)
+}
+
+// committedAt waits for the outbox to settle the doubt that err names, if it names one. It returns 0 unless that write committed.
+func committedAt(ctx context.Context, s *client.Strand, err error) strandline.Position {
+	if !errors.Is(err, failure.UnknownOutcome) || failure.From(err).ID == "" {
+		return 0
+	}
+	if write, err := s.Await(ctx, failure.From(err).ID); err == nil && write.State == strandline.Committed {
+		return write.Position
+	}
+	return 0
 }
 
 func isLostAnswer(err error) bool {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+	"unicode"
 
 	"github.com/peterh/liner"
 
@@ -33,6 +35,8 @@ type shell struct {
 	// tx is set from BEGIN until COMMIT or ROLLBACK, even if the node has ended the transaction before then.
 	// Otherwise the rest of a failed transaction would commit statement by statement.
 	tx *client.Tx
+	// lines are those of the statement that is being typed.
+	lines []string
 }
 
 func (a *app) runShell(ctx context.Context, node *client.Client, name string, o sqlOptions) error {
@@ -53,7 +57,9 @@ func (a *app) runShell(ctx context.Context, node *client.Client, name string, o 
 	editor.SetCtrlCAborts(true)
 	editor.SetMultiLineMode(true)
 	editor.SetTabCompletionStyle(liner.TabPrints)
-	editor.SetWordCompleter(func(line string, at int) (string, []string, string) { return s.complete(ctx, line, at) })
+	editor.SetWordCompleter(func(line string, at int) (string, []string, string) {
+		return s.tab(ctx, line, at, func() bool { return moreFollows(editor) })
+	})
 	defer s.keepHistory(editor, filepath.Join(dir, historyFile))()
 	defer s.abandon(ctx)
 
@@ -89,11 +95,11 @@ func (s *shell) keepHistory(editor *liner.State, path string) (save func()) {
 
 // read gathers lines until they make a dot command or whole statements. Ctrl-C starts afresh.
 func (s *shell) read(editor *liner.State) (string, error) {
-	var lines []string
+	s.lines = nil
 	for {
-		line, err := editor.Prompt(s.prompt(len(lines) > 0))
+		line, err := editor.Prompt(s.prompt(len(s.lines) > 0))
 		if errors.Is(err, liner.ErrPromptAborted) {
-			lines = nil
+			s.lines = nil
 			continue
 		} else if err != nil {
 			fmt.Fprintln(s.stdout)
@@ -102,25 +108,27 @@ func (s *shell) read(editor *liner.State) (string, error) {
 			}
 			return "", errQuit
 		}
-		lines = append(lines, line)
-		text := strings.Join(lines, "\n")
+		s.lines = append(s.lines, line)
+		text := strings.Join(s.lines, "\n")
 		switch {
 		case isDotCommand(text) || s.whole(text):
-			remember(editor, lines)
+			remember(editor, s.lines)
 			return text, nil
 		case engine.Classify(text) == engine.Empty && !strings.Contains(text, "/*"):
-			lines = nil
+			s.lines = nil
 		}
 	}
 }
 
 // whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
+// So does one whose BEGIN is in a text that will be refused, or the rest of it would commit statement by statement.
 func (s *shell) whole(text string) bool {
-	statements, err := engine.Split(text) // running it reports what is wrong
-	if err == nil && len(statements) == 0 || !engine.Complete(text) {
+	_, fault := engine.Split(text) // running it reports what is wrong
+	statements, _ := engine.Cut(strings.Map(plainSpace, text))
+	if !engine.Complete(text) {
 		return false
 	}
-	for s.options.queue && len(statements) > 0 {
+	for (s.options.queue || fault != nil) && len(statements) > 0 {
 		n, ended := firstTransaction(statements)
 		if !ended {
 			return false
@@ -128,6 +136,14 @@ func (s *shell) whole(text string) bool {
 		statements = statements[n:]
 	}
 	return true
+}
+
+// plainSpace reads a no-break or invisible space as its writer meant it.
+func plainSpace(r rune) rune {
+	if unicode.In(r, unicode.Zs, unicode.Cf) {
+		return ' '
+	}
+	return r
 }
 
 // firstTransaction counts the statements from a BEGIN to its COMMIT or ROLLBACK. Any other statement stands alone.
@@ -233,7 +249,9 @@ func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string)
 		key := keyOr("")
 		tx.SetKey(key)
 		reply, err := tx.Commit(ctx)
-		err = s.settle(ctx, s.name, err, "Check before you repeat it.", func(ctx context.Context, strand *client.Strand) (err error) {
+		hint := fmt.Sprintf(`Before you repeat it, POST {"key": %q} to the node's /v1/strands/%s/withdraw. `+
+			"That gives its position if it committed, and otherwise makes sure that it never does.", key, url.PathEscape(s.name))
+		err = s.settle(ctx, s.name, err, hint, func(ctx context.Context, strand *client.Strand) (err error) {
 			reply.Position, err = strand.Withdraw(ctx, key)
 			return err
 		})

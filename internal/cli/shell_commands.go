@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -71,9 +72,14 @@ func (s *shell) dotCommand(ctx context.Context, text string) error {
 	}
 }
 
-// lookUp runs a query about the schema on the local copy, so that it answers at once.
+// lookUp runs a query about the schema on the local copy, so that it answers at once. With no copy, it asks a storage device.
 func (s *shell) lookUp(ctx context.Context, sql string, args ...any) (lines []string, err error) {
 	reply, err := s.node.DB(s.name, client.Stale).Exec(ctx, sql, args...)
+	if err != nil {
+		if status, _ := s.node.Strand(s.name).Status(ctx); status.NoCopy || errors.Is(err, failure.CatchingUp) {
+			reply, err = s.node.DB(s.name, client.Remote).Exec(ctx, sql, args...)
+		}
+	}
 	for _, row := range reply.Rows() {
 		lines = append(lines, fmt.Sprint(row[0]))
 	}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/engine"
@@ -96,7 +98,7 @@ func (a *app) script(ctx context.Context, args []string) (string, error) {
 // transact runs or queues a script as one transaction, and prints the outcome.
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
 	t := client.Transaction{SQL: script, Key: keyOr(o.key)}
-	hint := fmt.Sprintf("To find out, run the same SQL with `strandline sql NAME%s --key %q`: it can commit only once.", when(o.queue, " --queue"), t.Key)
+	hint := repeatHint(name, t.Key, o.queue)
 	if o.queue {
 		if o.expires != 0 {
 			t.Expires = time.Now().Add(time.Duration(o.expires))
@@ -121,8 +123,18 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 	err := run(ctx, s)
 	statements, _ := engine.Split(script) // the node has reported whatever is wrong with it
 	wrote := slices.ContainsFunc(statements, engine.Writes)
+	var withoutResults strandline.Position // where it committed, if its results are no longer kept
 	if wrote {
-		err = a.settle(ctx, name, err, hint, run)
+		err = a.settle(ctx, name, err, hint, func(ctx context.Context, s *client.Strand) error {
+			err := run(ctx, s)
+			if withoutResults = committedAt(ctx, s, err); withoutResults != 0 {
+				return nil
+			}
+			return err
+		})
+	}
+	if withoutResults != 0 {
+		return a.tell(object{"position": withoutResults, "results_lost": true}, "(committed at position %d; its results are no longer kept)", withoutResults)
 	}
 	if err != nil {
 		return explainScript(err, script, statements)
@@ -131,6 +143,15 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		a.note("There was no statement to run, only comments or nothing.")
 	}
 	return a.showResult(result, wrote)
+}
+
+// repeatHint says how to repeat a write whose answer was lost.
+func repeatHint(name, key string, queued bool) string {
+	if screen.Safe(key) != key || strings.Contains(key, "`") { // it would not be shown as it is
+		return "To find out, run the same command with the same --key: it can commit only once."
+	}
+	return fmt.Sprintf("To find out, run the same SQL with `strandline sql %s%s --key %s`: it can commit only once.",
+		shellWord(name), when(queued, " --queue"), shellWord(key))
 }
 
 func (a *app) watchCommand() *cobra.Command {

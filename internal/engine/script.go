@@ -112,17 +112,23 @@ func Split(script string) ([]string, error) {
 	if err := checkScript(script); err != nil {
 		return nil, err
 	}
-	var statements []string
-	for rest := script; ; {
-		s := cutStatement(rest)
-		if s.unclosed {
-			line := 1 + strings.Count(script[:len(script)-len(rest)+s.start], "\n")
-			return nil, failure.New(failure.SQL, "the statement that starts on line %d has a quote that never ends", line)
-		}
+	statements, starts := Cut(script)
+	if last := len(starts) - 1; last >= 0 && cutStatement(script[starts[last]:]).unclosed {
+		line := 1 + strings.Count(script[:starts[last]], "\n")
+		return nil, failure.New(failure.SQL, "the statement that starts on line %d has a quote that never ends", line)
+	}
+	return statements, nil
+}
+
+// Cut is [Split] for a script that may be faulty. It also gives the offset at which each statement starts.
+func Cut(script string) (statements []string, starts []int) {
+	for at := 0; ; {
+		s := cutStatement(script[at:])
 		if s.start == s.end {
-			return statements, nil
+			return statements, starts
 		}
-		statements, rest = append(statements, rest[s.start:s.end]), rest[s.next:]
+		statements, starts = append(statements, script[at+s.start:at+s.end]), append(starts, at+s.start)
+		at += s.next
 	}
 }
 
@@ -164,10 +170,21 @@ func Complete(text string) bool {
 	for complete := false; ; {
 		s := cutStatement(text)
 		if s.start == s.end {
-			return complete
+			return complete && !EndsInside(text+"\n")
 		}
 		complete, text = s.terminated, text[s.next:]
 	}
+}
+
+// EndsInside reports whether what is added to text would be part of a quote or a comment.
+func EndsInside(text string) bool {
+	l := lexer{text: text + " ;"}
+	var last token
+	end := 0
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		last, end = t, l.end
+	}
+	return !last.is(";") || end != len(l.text)
 }
 
 // span locates the first statement of a script.

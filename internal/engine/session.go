@@ -84,12 +84,18 @@ func (s *Session) Absorb(script []string) bool {
 	for _, sql := range script {
 		if after.Set(sql) {
 			sets = true
-		} else if name, _, _ := solePragma(sql); !isTuning(name) {
+		} else if !OnlyTunes(sql) {
 			return false
 		}
 	}
 	*s = after
 	return sets
+}
+
+// OnlyTunes reports whether a statement is a pragma that no setting bears on, and that changes nothing.
+func OnlyTunes(sql string) bool {
+	name, _, _ := solePragma(sql)
+	return isTuning(name)
 }
 
 // LeavesState reports whether a statement leaves something on a SQLite connection that the statements after it may
