@@ -40,7 +40,8 @@ func (s *stream) runRemotely(ctx context.Context, c chain, steps []hrana.Step, o
 		s.concludeChain(c, reply, err, steps, outcomes)
 		return c.commit
 	}
-	results, err := s.tx.RunAll(ctx, c.statements)
+	room := engine.Allowance{Bytes: int64(maxReplyBytes - s.replyBytes), Refusal: errReplyTooLarge}
+	results, err := s.tx.RunAll(engine.WithAllowance(ctx, room), c.statements)
 	for i, result := range results {
 		s.session.Observe(c.statements[i].SQL)
 		outcomes[c.steps[i]].Result = s.present(result, &steps[c.steps[i]].Stmt)

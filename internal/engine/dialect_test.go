@@ -87,7 +87,7 @@ func TestRefusedPragmaHasNoEffect(t *testing.T) {
 		if _, err := tx.Run(background, stmt(sql)); err == nil {
 			t.Errorf("%s was accepted", sql)
 		}
-		_, _ = tx.Describe(sql)
+		_, _ = tx.Describe(t.Context(), sql, Budget{})
 	}
 	equal(t, show(s.run(tx, `SELECT * FROM pragma_foreign_keys, pragma_defer_foreign_keys`).Rows), "1|0")
 }
@@ -200,11 +200,11 @@ func TestDescribe(t *testing.T) {
 		`DELETE FROM t`:                        {},
 		`BEGIN`:                                {ReadOnly: true},
 	} {
-		got, err := tx.Describe(sql)
+		got, err := tx.Describe(t.Context(), sql, Budget{})
 		must(t, err)
 		equal(t, got, want)
 	}
-	_, err := tx.Describe(`SELECT * FROM missing`)
+	_, err := tx.Describe(t.Context(), `SELECT * FROM missing`, Budget{})
 	wantFailure(t, err, failure.SQL, "no such table")
 	_, err = tx.Run(background, stmt(`DELETE FROM t`))
 	wantFailure(t, err, failure.Forbidden, "delete:t")

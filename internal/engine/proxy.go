@@ -49,6 +49,12 @@ func (p *Proxy) Add(s Statement) (*Result, error) {
 // Waiting reports whether any statement has yet to be answered.
 func (p *Proxy) Waiting() bool { return len(p.open) > 0 }
 
+// DropOpen forgets the statements that have yet to be answered, and returns how many they were. None of them has run.
+func (p *Proxy) DropOpen() (dropped int) {
+	dropped, p.open, p.openBytes = len(p.open), nil, 0
+	return dropped
+}
+
 // Request asks for the open statements to be run. If whole, it starts with the record so far, for a new Tx.
 func (p *Proxy) Request(whole bool) []byte {
 	if whole {
@@ -101,7 +107,7 @@ func (p *Proxy) Absorb(answer []byte, position uint64) error {
 			return p.End(errMalformedAnswer)
 		}
 		if err := p.absorbStep(&d); err != nil {
-			p.open, p.openBytes = nil, 0
+			p.DropOpen()
 			return err
 		}
 	}
@@ -193,6 +199,9 @@ func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed
 	err := r.open(request)
 	if err == nil {
 		err = c.guardWithin(ctx, budget, func() (err error) {
+			if c.budget.SchemaTime = budget.SchemaTime; c.schemaChanged { // by an earlier request
+				c.watchdog.extend(budget.SchemaTime)
+			}
 			answer, err = c.answer(&r, answer, replayed)
 			return err
 		})

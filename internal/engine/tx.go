@@ -127,9 +127,9 @@ func (t *Tx) remember(p *prepared) {
 	}
 }
 
-// Describe compiles a statement without running it.
-func (t *Tx) Describe(sql string) (d Description, err error) {
-	if err := t.usable(context.Background()); err != nil {
+// Describe compiles a statement without running it. That alone can take minutes.
+func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d Description, err error) {
+	if err := t.usable(ctx); err != nil {
 		return d, err
 	}
 	if kind := Classify(sql); kind != Other {
@@ -139,7 +139,7 @@ func (t *Tx) Describe(sql string) (d Description, err error) {
 		return d, nil // compiling it would set it
 	}
 	c := t.conn
-	err = c.guard(context.Background(), func() error {
+	err = c.guardWithin(ctx, budget, func() error {
 		c.world.refusal = nil
 		p, err := c.prepare([]byte(sql), func(c *conn, _ *shape) error { return c.permit(&shape{}) })
 		if err != nil {

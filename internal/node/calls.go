@@ -5,10 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -17,6 +20,8 @@ const (
 	// Calls being served are bounded for each device and in all.
 	maxCallsPerDevice, maxCalls = 256, 4096
 	serveTimeout                = time.Minute
+	// stepTimeout lets a step of a transaction change the schema.
+	stepTimeout = serveTimeout + sequencer.MaxSchemaTime
 )
 
 type callID struct {
@@ -54,6 +59,13 @@ func (c *calls) answer(from ids.Device, reply *wire.Reply) {
 	}
 }
 
+func (c *calls) awaits(key callID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, waiting := c.waiting[key]
+	return waiting
+}
+
 // call sends a request once, and waits for the reply until ctx ends.
 func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call, promised local.Promise) (*wire.Reply, error) {
 	if slot := n.slotOf(id); to == n.device.Self && slot != nil {
@@ -69,6 +81,9 @@ func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.S
 	n.calls.waiting[key] = w
 	n.calls.mu.Unlock()
 	n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Call{Call: call}})
+	if promised != nil && lane == link.Steady {
+		follow(n.device.Network, to, lane, proto.Size(call)).vouch(firstLook, func() bool { return n.calls.awaits(key) }, promised)
+	}
 	select {
 	case reply := <-w.reply:
 		return reply, reply.GetFailure().Err()
@@ -100,7 +115,17 @@ func (n *Node) limited(peer ids.Device, work func()) bool {
 	return true
 }
 
+// heedsPromises reports whether a call's sender would take silence for a failure, and ask another voter.
+func heedsPromises(call *wire.Call) bool {
+	return call.GetRemoteRead() != nil || call.GetStep() != nil || call.GetOutline() != nil
+}
+
 func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
+	id := call.GetId()
+	promise := func(within time.Duration) {
+		reply := &wire.Reply{Id: id, WithinMs: uint32(within.Milliseconds())}
+		n.send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+	}
 	respond := func(reply *wire.Reply, err error) {
 		if err != nil && n.ctx.Err() != nil {
 			err = failure.New(failure.NoQuorum, "the device that was asked is stopping")
@@ -108,20 +133,25 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		if err != nil {
 			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}
 		}
-		reply.Id = call.GetId()
+		reply.Id = id
 		// A large reply yields to payments, however small its request was.
-		n.send(from, max(lane, wire.LaneFor(len(reply.GetBody()))), ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
-	}
-	promise := func(within time.Duration) {
-		reply := &wire.Reply{Id: call.GetId(), WithinMs: uint32(within.Milliseconds())}
-		n.send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+		size := len(reply.GetBody())
+		back := max(lane, wire.LaneFor(size))
+		n.send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+		if err == nil && back == link.Steady && heedsPromises(call) {
+			follow(n.device.Network, from, back, size).vouch(firstLook, func() bool { return n.ctx.Err() == nil }, promise)
+		}
 	}
 	if call.GetEnlist() == nil && s == nil {
 		respond(nil, failure.New(failure.CatchingUp, "this device doesn't hold the strand"))
 		return
 	}
 	started := n.limited(from, func() {
-		ctx, cancel := context.WithTimeout(n.ctx, serveTimeout)
+		timeout := serveTimeout
+		if call.GetStep() != nil {
+			timeout = stepTimeout
+		}
+		ctx, cancel := context.WithTimeout(n.ctx, timeout)
 		defer cancel()
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))

@@ -38,7 +38,7 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 		t.Error("the key took another program")
 	}
 	listed, _ := o.List()
-	prospects, _ := o.Prospects()
+	prospects, _ := o.Prospects(o.Now())
 	_, m, _ := o.oldest(&o.waiting, func() {})
 	for i, got := range [][]byte{listed[0].Program, prospects[0].GetTransaction().GetProgram(), m.GetTransactions()[0].GetProgram()} {
 		if !bytes.Equal(got, program) {

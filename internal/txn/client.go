@@ -19,7 +19,7 @@ import (
 const (
 	// remoteTimeout covers a remote read's wait for a quorum and its run.
 	remoteTimeout = timing.Search + sequencer.MaxTime
-	// hedgeAfter is when a remote read also asks the next storage member.
+	// hedgeAfter is the silence, beyond a round trip, after which a remote read also asks the next storage member.
 	hedgeAfter = time.Second
 )
 
@@ -104,15 +104,29 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 		}
 	})
 	defer watch.Stop()
-	// The leader is asked again last, in case only a message was lost.
-	leader := c.Courier.Leader()
-	others := slices.DeleteFunc(c.Sources(false), func(d ids.Device) bool { return d == leader })
-	reply, answered, err := c.ask(ctx, call, slices.Concat([]ids.Device{leader}, others, []ids.Device{leader}), remoteTimeout)
+	asked := c.targets()
+	reply, answered, err := c.ask(ctx, call, asked, remoteTimeout)
+	if passing(err) && ctx.Err() == nil { // they may all have handed over to others, whom a read index finds
+		if _, err := c.Courier.ReadIndex(ctx); err != nil {
+			return nil, answered, err
+		}
+		if now := c.targets(); slices.ContainsFunc(now, func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
+			reply, answered, err = c.ask(ctx, call, now, remoteTimeout)
+		}
+	}
 	c.HeedRemoval(membership, err) // the voter speaks of a fresh state
 	return reply, answered, err
 }
 
-// ask calls each target when the one before has failed or fallen silent. It gives up at the first silence after patience.
+// targets lists the voters to ask. The leader is first, and is asked again last, in case only a message was lost.
+func (c *RemoteClient) targets() []ids.Device {
+	leader := c.Courier.Leader()
+	others := slices.DeleteFunc(c.Sources(false), func(d ids.Device) bool { return d == leader })
+	return slices.Concat([]ids.Device{leader}, others, []ids.Device{leader})
+}
+
+// ask calls each target when the one before has failed or fallen silent. It gives up at the first silence once
+// patience has passed with no promise. Promises cover all that is slow: the call's way there, its run, and the way back.
 func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.Device, patience time.Duration) (*wire.Reply, attempt, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -121,30 +135,45 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 		to    attempt
 		err   error
 	}
-	results, giveUp := make(chan result, len(targets)), time.Now().Add(patience)
+	type promise struct {
+		from   ids.Device
+		within time.Duration
+	}
+	results, promises, giveUp := make(chan result, len(targets)), make(chan promise, len(targets)), time.Now().Add(patience)
 	silence := time.NewTimer(hedgeAfter)
 	defer silence.Stop()
-	promised := func(within time.Duration) { silence.Reset(max(within, hedgeAfter)) }
+	expect := func(from ids.Device, within time.Duration) time.Duration {
+		return max(within, hedgeAfter) + c.Device.Network.Delay(from)
+	}
 	var last result
-	for waiting := 0; waiting > 0 || len(targets) > 0; {
-		if len(targets) > 0 {
-			silence.Reset(hedgeAfter)
+	for waiting, next := 0, true; waiting > 0 || len(targets) > 0; {
+		if next && len(targets) > 0 {
+			silence.Reset(expect(targets[0], 0))
 			go func(to ids.Device) {
 				call := callFor(to)
 				// In the feed's lane, the reply would wait behind the very entries that the caller couldn't wait for.
-				reply, err := c.Device.Call(ctx, to, wire.LaneFor(proto.Size(call)), c.ID, call, promised)
+				reply, err := c.Device.Call(ctx, to, wire.LaneFor(proto.Size(call)), c.ID, call, func(within time.Duration) {
+					select {
+					case promises <- promise{to, within}:
+					default: // the network must not wait
+					}
+				})
 				results <- result{reply, attempt{to, call}, err}
 			}(targets[0])
 			targets, waiting = targets[1:], waiting+1
 		}
+		next = true
 		select {
+		case p := <-promises:
+			silence.Reset(expect(p.from, p.within))
+			next, giveUp = false, time.Now().Add(patience)
 		case last = <-results:
 			waiting--
 			if !passing(last.err) || ctx.Err() != nil {
 				return last.reply, last.to, last.err
 			}
 		case <-silence.C:
-			if time.Now().After(giveUp) {
+			if !time.Now().Before(giveUp) {
 				return nil, last.to, failure.New(failure.NoQuorum, "no storage member answered the read")
 			}
 			silence.Reset(hedgeAfter)

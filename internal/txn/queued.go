@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -37,7 +38,7 @@ type forecasts struct {
 // readQueued is a stale read, with the queued writes that the snapshot lacks run on top of it.
 func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 	// The outbox comes first. A write that has left it by then is one of the commits that the stale read waits for.
-	writes, err := m.submitter.Outbox.Prospects()
+	writes, err := m.submitter.Outbox.Prospects(m.strandTime())
 	if err != nil {
 		return nil, err
 	}
@@ -61,14 +62,21 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 	return r, nil
 }
 
+// strandTime is the time that a read would be given now.
+func (m *Manager) strandTime() time.Time {
+	var env engine.Env
+	m.reader.freshen(&env)
+	return env.Now
+}
+
 // Outdated returns nil unless time alone can change what the transaction was shown. Otherwise it returns a test of
 // whether time may have done so by now, which outlasts the transaction. That must be Stale or Queued.
 func (t *Tx) Outdated() func() bool {
-	clock, expiresMs, device := t.local.UsedClock(), t.reading.expiresMs, t.manager.strand.Device
+	clock, expiresMs, m := t.local.UsedClock(), t.reading.expiresMs, t.manager
 	if !clock && expiresMs == 0 {
 		return nil
 	}
-	return func() bool { return clock || device.Now().UnixMilli() > expiresMs }
+	return func() bool { return clock || m.strandTime().UnixMilli() > expiresMs }
 }
 
 func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.QueuedWrite) (_ *forecast, err error) {

@@ -61,6 +61,9 @@ func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefe
 		}
 		return results, err
 	}
+	if unrun := r.DropOpen(); unrun > 0 {
+		return results[:len(results)-unrun], engine.AllowanceOf(ctx).Refusal
+	}
 	return results, unfit
 }
 
@@ -77,12 +80,14 @@ func (r *remote) add(statements []engine.Statement) (results []*engine.Result, _
 }
 
 // flush has the open statements answered.
+// It leaves the rest open once the answers have passed the allowance of ctx.
 func (r *remote) flush(ctx context.Context) error {
-	for r.Waiting() {
+	for left := engine.AllowanceOf(ctx).Bytes; r.Waiting() && (left >= 0 || r.Statements() < r.deferred); {
 		reply, err := r.ask(ctx, "")
 		if err != nil {
 			return r.End(err)
 		}
+		left -= int64(len(reply.GetBody()))
 		if err := r.Absorb(reply.GetBody(), r.position); err != nil {
 			if r.Statements() <= r.deferred {
 				return r.End(r.misjudge(err))

@@ -16,10 +16,9 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-const (
-	// slowLinkBytesPerS gives a large result time to arrive.
-	slowLinkBytesPerS = 128 << 10
-)
+// stepWait is how long a step of an open session waits for its turn. No other voter has its snapshot,
+// so it outwaits the reads that are running.
+const stepWait = sequencer.MaxTime + timing.Answer
 
 // Serving is what a node's servers share.
 type Serving struct {
@@ -83,7 +82,12 @@ func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, pro
 	if err != nil {
 		return nil, err
 	}
-	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) { return s.shared.sessions.Serve(ctx, s.Device.Pool, owner, step, r) })
+	serve := func() (*wire.Reply, error) { return s.shared.sessions.Serve(ctx, s.Device.Pool, owner, step, r) }
+	if step.GetOpen() {
+		return s.inTurn(ctx, from, promise, serve)
+	}
+	defer keepPromising(ctx, promise)()
+	return s.awaitTurn(ctx, from, stepWait, serve)
 }
 
 // readFor returns a fresh snapshot for another device, which may have supplied the read index.
@@ -102,24 +106,28 @@ func (s *Server) readFor(ctx context.Context, reader ids.Device, index uint64) (
 	return r, err
 }
 
-// inTurn runs SQL for another device when the node has room, and keeps that device patient.
-func (s *Server) inTurn(ctx context.Context, from ids.Device, promise local.Promise, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
+// inTurn runs SQL that any voter could, and keeps its device patient once it has begun.
+func (s *Server) inTurn(ctx context.Context, from ids.Device, promise local.Promise, run func() (*wire.Reply, error)) (*wire.Reply, error) {
 	// The sender must hear why it was not served before it gives up.
-	waiting, cancel := context.WithTimeoutCause(ctx, timing.Answer, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+	return s.awaitTurn(ctx, from, timing.Answer, func() (*wire.Reply, error) {
+		defer keepPromising(ctx, promise)()
+		return run()
+	})
+}
+
+// awaitTurn runs SQL for another device, if the node has room in time.
+func (s *Server) awaitTurn(ctx context.Context, from ids.Device, wait time.Duration, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
+	waiting, cancel := context.WithTimeoutCause(ctx, wait, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
 	defer cancel()
 	err = s.shared.turns.Do(waiting, from, func() (err error) {
-		defer keepPromising(promise)()
 		reply, err = run()
 		return err
 	})
-	if transfer := time.Duration(len(reply.GetBody())) * time.Second / slowLinkBytesPerS; transfer > hedgeAfter/2 {
-		promise(hedgeAfter + transfer)
-	}
 	return reply, err
 }
 
 // keepPromising spares the other voters from being asked to run the same slow read. No promise follows stop.
-func keepPromising(promise local.Promise) (stop func()) {
+func keepPromising(ctx context.Context, promise local.Promise) (stop func()) {
 	stopped := make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -127,6 +135,8 @@ func keepPromising(promise local.Promise) (stop func()) {
 			select {
 			case <-tick:
 				promise(hedgeAfter)
+			case <-ctx.Done(): // though the run may be stuck at the disk
+				return
 			case <-stopped:
 				return
 			}

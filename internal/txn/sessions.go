@@ -13,12 +13,17 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Losing a session costs its device only a replay, so the limits can be tight.
+// Losing a session costs its device a replay, and its snapshot. Memory is limited for sessions together, since the size
+// of one depends on what its connection did before.
 const (
 	maxSessions          = min(128, engine.MaxOpen/4)
 	maxSessionsPerDevice = 16
-	maxSessionBytes      = 8 << 20
+	maxBytes             = maxSessions * (8 << 20)
+	maxBytesPerDevice    = min(256<<20, maxBytes)
 	sessionIdle          = 10 * time.Second
+	// A large reply is given time to cross a slow link before its session counts as idle.
+	slowLinkBytesPerS = 32 << 10
+	longestReply      = time.Minute
 )
 
 // sessions holds, between their steps, the transactions that a node runs for other devices.
@@ -40,6 +45,7 @@ type session struct {
 	reading *Reading
 	tx      *engine.Tx
 	expiry  *time.Timer
+	size    int64 // after its last step
 }
 
 func (s *session) close() {
@@ -65,14 +71,15 @@ func (t *sessions) Serve(ctx context.Context, pool *engine.Pool, from caller, st
 	if s == nil {
 		return nil, errNoSession
 	}
-	defer t.keep(s)
 	body, err := s.tx.Answer(ctx, step.GetProgram(), sequencer.Budget)
 	if err == nil && step.GetDescribe() != "" {
 		var d engine.Description
-		d, err = s.tx.Describe(step.GetDescribe())
+		d, err = s.tx.Describe(ctx, step.GetDescribe(), sequencer.Budget)
 		body = engine.AppendDescription(nil, d)
 	}
-	return &wire.Reply{Body: body, Position: s.reading.Env.Position, Index: s.reading.Snapshot.Index}, err
+	reply := &wire.Reply{Body: body, Position: s.reading.Env.Position, Index: s.reading.Snapshot.Index}
+	t.keep(s, len(body))
+	return reply, err
 }
 
 // End closes a session, if it is still there.
@@ -100,30 +107,49 @@ func (t *sessions) takeLocked(matches func(*session) bool) *session {
 	return s
 }
 
-// keep holds a session for its next step. Room is made at its own device's cost first.
-func (t *sessions) keep(s *session) {
-	if s.tx.Err() != nil || s.tx.Size() > maxSessionBytes {
+// keep holds a session for its next step, which can't come before the reply to this one has arrived.
+func (t *sessions) keep(s *session, replyBytes int) {
+	if s.tx.Err() != nil {
 		s.close()
 		return
 	}
+	s.size = s.tx.Size()
+	idle := sessionIdle + min(time.Duration(replyBytes)*time.Second/slowLinkBytesPerS, longestReply)
 	t.mu.Lock()
-	own := 0
-	for _, other := range t.idle {
-		if other.Device == s.Device {
-			own++
-		}
-	}
-	evicted := t.takeLocked(func(other *session) bool {
-		if own >= maxSessionsPerDevice {
-			return other.Device == s.Device
-		}
-		return len(t.idle) >= maxSessions
-	})
-	s.expiry = time.AfterFunc(sessionIdle, func() { t.drop(func(other *session) bool { return other == s }) })
+	s.expiry = time.AfterFunc(idle, func() { t.drop(func(other *session) bool { return other == s }) })
 	t.idle = append(t.idle, s)
+	var evicted []*session
+	// Room is made at its own device's cost first.
+	evicted = t.evict(evicted, maxSessionsPerDevice, maxBytesPerDevice, func(other *session) bool { return other.Device == s.Device })
+	evicted = t.evict(evicted, maxSessions, maxBytes, func(*session) bool { return true })
 	t.mu.Unlock()
-	if evicted != nil {
-		evicted.close()
+	for _, other := range evicted {
+		other.close()
+	}
+}
+
+// evict removes sessions until those that match are within the limits: the largest for bytes, and the oldest for number.
+func (t *sessions) evict(evicted []*session, most int, mostBytes int64, matches func(*session) bool) []*session {
+	for {
+		var count int
+		var bytes int64
+		var largest *session
+		for _, s := range t.idle {
+			if !matches(s) {
+				continue
+			}
+			if count, bytes = count+1, bytes+s.size; largest == nil || s.size > largest.size {
+				largest = s
+			}
+		}
+		switch {
+		case bytes > mostBytes:
+			evicted = append(evicted, t.takeLocked(func(s *session) bool { return s == largest }))
+		case count > most:
+			evicted = append(evicted, t.takeLocked(matches))
+		default:
+			return evicted
+		}
 	}
 }
 

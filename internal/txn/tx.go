@@ -115,7 +115,7 @@ func (t *Tx) Describe(ctx context.Context, sql string) (engine.Description, erro
 	if t.remote != nil {
 		return t.remote.describe(ctx, sql)
 	}
-	return t.local.Describe(sql)
+	return t.local.Describe(ctx, sql, engine.Budget{})
 }
 
 // RolledBack is Err, worded for a later statement.
