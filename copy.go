@@ -2,13 +2,16 @@ package strandline
 
 import (
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // DropCopy deletes this device's replica, and keeps its membership and its outbox. From then on its transactions and
 // fresh reads run on a storage device, and stale reads, [Strand.Watch] and [Strand.Export] fail.
-// It needs a majority, and a device that doesn't store the strand. Calls that are under way end with [ErrClosed].
+// It needs a majority, and a device that doesn't store the strand. An open transaction ends with [ErrSnapshotExpired],
+// and other calls that are under way with [ErrClosed].
 func (s *Strand) DropCopy(ctx context.Context) error {
 	p := s.strand()
 	if p.KeepsNoCopy() {
@@ -18,6 +21,16 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 		return err
 	}
 	return p.node.Reopen(p.Strand)
+}
+
+// acrossDrop calls run, and calls it again on the reopened strand if dropping the copy has cut it short.
+func acrossDrop[T any](s *Strand, run func(*txn.Manager) (T, error)) (T, error) {
+	p := s.strand()
+	value, err := run(p.Transactions())
+	if errors.Is(err, ErrSnapshotExpired) && p.Transactions().Retired() && p.node.Reopen(p.Strand) == nil {
+		return run(s.strand().Transactions())
+	}
+	return value, err
 }
 
 // FetchCopy undoes [Strand.DropCopy] or [JoinOptions.NoCopy]. The copy goes on in the background: see [Strand.WaitReady].

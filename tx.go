@@ -28,7 +28,7 @@ var (
 )
 
 func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
-	inner, err := s.strand().Transactions().Begin(ctx, o.Options)
+	inner, err := acrossDrop(s, func(m *txn.Manager) (*txn.Tx, error) { return m.Begin(ctx, o.Options) })
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (t *Tx) configure(ctx context.Context, o options) (err error) {
 // If fn fails, its work is not committed, and its error stands once what it saw is known to be current.
 func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *Tx, _ Position, _ error) {
 	var refusal error
-	receipt, err := s.strand().Transactions().Retry(ctx, o.Options, func(inner *txn.Tx) (txn.Receipt, error) {
+	attempt := func(inner *txn.Tx) (txn.Receipt, error) {
 		t = &Tx{inner: inner, ctx: ctx, managed: true}
 		defer t.end()
 		if refusal = t.configure(ctx, o); refusal == nil {
@@ -64,7 +64,8 @@ func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *
 			return txn.Receipt{}, inner.CheckKey(ctx)
 		}
 		return inner.Finish(ctx, refusal == nil)
-	})
+	}
+	receipt, err := acrossDrop(s, func(m *txn.Manager) (txn.Receipt, error) { return m.Retry(ctx, o.Options, attempt) })
 	if err = cmp.Or(err, refusal); err != nil {
 		return t, 0, err
 	}

@@ -20,8 +20,10 @@ const (
 // Begin starts a transaction, which the caller must Close.
 func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 	t := &Tx{manager: m, options: o, effects: map[int]*effect{}}
-	defer func() { err = t.unasked(err) }()
+	defer func() { err = t.unasked(m.explainClosing(err)) }()
 	switch {
+	case m.Retired():
+		err = errCopyDropped
 	case o.Level == Remote && o.ReadOnly:
 		t.goRemote(o.fresh)
 	case o.Level == Remote:

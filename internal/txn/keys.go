@@ -20,7 +20,7 @@ import (
 // it saw what its own first attempt wrote.
 func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	receipt, err := t.finish(ctx, commit)
-	switch {
+	switch err = t.manager.explainClosing(err); {
 	case t.sentKey:
 		return receipt, err
 	case err != nil:

@@ -66,7 +66,7 @@ func (t *Tx) Stamp() Stamp {
 func (t *Tx) SetKey(key string) { t.options.Key = key }
 
 // Err is the failure that ended the transaction early, if one did.
-func (t *Tx) Err() error { return t.record().Err() }
+func (t *Tx) Err() error { return t.manager.explainClosing(t.record().Err()) }
 
 // Ahead reports whether the transaction has been given a row id in advance. Then [Tx.Finish] validates even its rollback.
 func (t *Tx) Ahead() bool { return t.ahead }
@@ -91,12 +91,13 @@ func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results
 	defer func() { t.track(statements, results) }()
 	if t.remote != nil {
 		t.ran = true
-		return t.remote.run(ctx, statements, t.mayDefer())
+		results, err := t.remote.run(ctx, statements, t.mayDefer())
+		return results, t.manager.explainClosing(err)
 	}
 	for _, s := range statements {
 		result, err := t.runLocally(ctx, s)
 		if err != nil {
-			return results, err
+			return results, t.manager.explainClosing(err)
 		}
 		results = append(results, result)
 	}
@@ -115,7 +116,8 @@ func (t *Tx) Describe(ctx context.Context, sql string) (engine.Description, erro
 	if t.remote != nil {
 		return t.remote.describe(ctx, sql)
 	}
-	return t.local.Describe(ctx, sql, engine.Budget{})
+	d, err := t.local.Describe(ctx, sql, engine.Budget{})
+	return d, t.manager.explainClosing(err)
 }
 
 // RolledBack is Err, worded for a later statement.
