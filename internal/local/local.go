@@ -8,6 +8,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/replica"
@@ -111,11 +112,20 @@ func (s *Strand) Chore(running *atomic.Bool, fn func(context.Context) error) {
 		defer s.Changed()
 		defer running.Store(false)
 		for failures := 1; !s.Removed(); failures++ {
+			history := council.History(s.Membership().GetCouncil())
 			err := s.Device.Awake(s.Context())
 			if err == nil {
 				err = fn(s.Context())
 			}
-			if err == nil || !task.Sleep(s.Context(), task.Backoff(failures, timing.FirstRetry, timing.BackgroundRetry)) {
+			if err == nil {
+				return
+			}
+			// Failures from before a recovery say nothing of the strand after it.
+			pause, cancel := context.WithTimeout(s.Context(), task.Backoff(failures, timing.FirstRetry, timing.BackgroundRetry))
+			if s.Replica.Advanced().Until(pause, func() bool { return council.History(s.Membership().GetCouncil()) != history }) == nil {
+				failures = 0
+			}
+			if cancel(); s.Context().Err() != nil {
 				return
 			}
 			s.Log.Debug("trying again", "after", err)

@@ -31,6 +31,9 @@ import (
 const (
 	// surveyTime lets the relays find out that a voter which crashed just now is gone.
 	surveyTime = timing.ConnIdle + timing.Pursuit
+	// absenceTime is how long the relays must have said that a voter is gone. One that has been cut off from them
+	// rests between its tries, so it may be running, and about to return.
+	absenceTime = timing.Keepalive*5/4 + 2*timing.Answer
 	// entriesTime and entriesBytes bound one request for stored entries. A single entry may be far larger.
 	entriesTime, entriesBytes = 10 * time.Minute, 16 << 20
 )
@@ -83,14 +86,16 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 // survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
 // commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
 func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
-	devices, deadline := s.holders(voters), time.Now().Add(surveyTime)
+	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
 	var asking sync.WaitGroup
 	for i, d := range devices {
 		asking.Go(func() {
-			for again := true; again; again = answers[i].silent && time.Now().Before(deadline) && task.Sleep(ctx, timing.FirstRetry) {
+			if slices.Contains(voters, d) && !slices.Contains(s.Lost, d) {
+				answers[i] = s.awaitProgress(ctx, d)
+			} else {
 				answers[i] = s.askProgress(ctx, d)
-				answers[i].silent = answers[i].silent && slices.Contains(voters, d) && !slices.Contains(s.Lost, d) && !s.Network.Path(d).Offline
+				answers[i].silent = false
 			}
 		})
 	}
@@ -106,6 +111,22 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
 	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
+}
+
+// awaitProgress asks a voter until it answers, its relays have said for long enough that it is gone, or the time is up.
+func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
+	began := time.Now()
+	for mayHaveBeenThere := began; ; {
+		answer, absent := s.askProgress(ctx, d), s.Network.Path(d).Offline
+		if !absent {
+			mayHaveBeenThere = time.Now()
+		} else if time.Since(mayHaveBeenThere) >= absenceTime {
+			answer.silent = false
+		}
+		if !answer.silent || !absent && time.Since(began) >= surveyTime || !task.Sleep(ctx, timing.FirstRetry) {
+			return answer
+		}
+	}
 }
 
 // name describes some devices, and gives the flags that say that they are lost.
