@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,11 @@ import (
 // otherPath lacks. A row counts by its values, so one that has been updated is among them.
 func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert string) error) error {
 	return withFile(ctx, path, "ro", func(f *plainFile) error {
-		if err := f.exec(`ATTACH ` + sqlite3.Quote(otherPath) + ` AS other`); err != nil {
+		err := f.db.CreateFunction("strand_digest", 1, sqlite3.DIRECTONLY, func(call sqlite3.Context, args ...sqlite3.Value) {
+			digest := digestRow(args[0].RawText())
+			call.ResultBlob(digest[:])
+		})
+		if err := errors.Join(err, f.exec(`ATTACH `+sqlite3.Quote(otherPath)+` AS other`)); err != nil {
 			return err
 		}
 		tables, err := f.query(`SELECT name FROM pragma_table_list
@@ -39,20 +44,45 @@ func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error)
 		return err
 	}
 	name, values := sqlite3.QuoteIdentifier(table), "concat_ws(', ', quote("+strings.Join(columns, "), quote(")+"))"
-	// Counting, unlike EXCEPT, also finds the second of two equal rows.
-	rows := fmt.Sprintf(`SELECT %s AS row, 1 AS n FROM main.%s`, values, name)
+	// Counting, unlike EXCEPT, also finds the second of two equal rows. Large rows would not fit the sorter, and their digests do.
+	rows := fmt.Sprintf(`SELECT strand_digest(%s) AS digest, 1 AS n FROM main.%s`, values, name)
 	if !slices.ContainsFunc(columns, func(c string) bool { return !slices.Contains(others, c) }) {
-		rows += fmt.Sprintf(` UNION ALL SELECT %s, -1 FROM other.%s`, values, name)
+		rows += fmt.Sprintf(` UNION ALL SELECT strand_digest(%s), -1 FROM other.%s`, values, name)
 	}
-	stmt, _, err := f.db.Prepare(`SELECT row, sum(n) FROM (` + rows + `) GROUP BY row HAVING sum(n) > 0`)
+	lacking := map[rowDigest]int64{}
+	err = f.eachRow(`SELECT digest, sum(n) FROM (`+rows+`) GROUP BY digest HAVING sum(n) > 0`, func(row *sqlite3.Stmt) error {
+		lacking[rowDigest(row.ColumnRawBlob(0))] = row.ColumnInt64(1)
+		return nil
+	})
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	start := fmt.Sprintf("INSERT INTO %s(%s) VALUES (", name, strings.Join(columns, ", "))
+	return f.eachRow(fmt.Sprintf(`SELECT %s FROM main.%s`, values, name), func(row *sqlite3.Stmt) error {
+		digest := digestRow(row.ColumnRawText(0))
+		if lacking[digest] == 0 {
+			return nil
+		}
+		lacking[digest]--
+		return each(start + row.ColumnText(0) + ");")
+	})
+}
+
+type rowDigest [16]byte
+
+func digestRow(values []byte) rowDigest {
+	sum := sha256.Sum256(values)
+	return rowDigest(sum[:])
+}
+
+// eachRow is query for a result that may not fit in memory.
+func (f *plainFile) eachRow(query string, do func(*sqlite3.Stmt) error) error {
+	stmt, _, err := f.db.Prepare(query)
 	if err != nil {
 		return f.world.explain(err)
 	}
-	start := fmt.Sprintf("INSERT INTO %s(%s) VALUES (", name, strings.Join(columns, ", "))
 	for err == nil && stmt.Step() {
-		for n := stmt.ColumnInt64(1); n > 0 && err == nil; n-- {
-			err = each(start + stmt.ColumnText(0) + ");")
-		}
+		err = do(stmt)
 	}
 	return errors.Join(err, f.world.explain(errors.Join(stmt.Err(), stmt.Close())))
 }

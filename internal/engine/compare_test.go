@@ -22,7 +22,7 @@ func TestRowsOnlyInCountsRowsByTheirExactValues(t *testing.T) {
 	var got []string
 	err := RowsOnlyIn(t.Context(), held, other, func(insert string) error { got = append(got, insert); return nil })
 	want := []string{
-		`INSERT INTO "a ""b"("v") VALUES ('Case');`, `INSERT INTO "a ""b"("v") VALUES ('both');`, `INSERT INTO "a ""b"("v") VALUES (X'00');`,
+		`INSERT INTO "a ""b"("v") VALUES ('both');`, `INSERT INTO "a ""b"("v") VALUES ('Case');`, `INSERT INTO "a ""b"("v") VALUES (X'00');`,
 		`INSERT INTO "f"("body") VALUES ('it''s lost');`, `INSERT INTO "gone"("x", "y") VALUES (1, 2.5);`,
 	}
 	if err != nil || !slices.Equal(got, want) {

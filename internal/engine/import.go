@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func importInto(ctx context.Context, path, target string) (exported bool, err er
 		}
 	} else if path, err = seekable(input, script, target+"-piped"); err == nil {
 		err = withFile(ctx, path, "ro", func(f *plainFile) error {
-			if err := f.checkUsable(); err != nil {
+			if err := cmp.Or(f.checkUsable(), f.checkWhole(path)); err != nil {
 				return err
 			}
 			return f.vacuumInto(target)
@@ -90,6 +91,20 @@ func importInto(ctx context.Context, path, target string) (exported bool, err er
 		})
 	}
 	return exported, err
+}
+
+// checkWhole refuses a file that ends within its last page, which SQLite would fill up with zeros.
+func (f *plainFile) checkWhole(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	// A file that lacks whole pages may have them in its WAL, and SQLite notices if it doesn't.
+	cut, err := f.query(fmt.Sprintf(`SELECT 1 FROM pragma_page_size, pragma_page_count WHERE %d %% page_size AND %[1]d < page_size * page_count`, info.Size()))
+	if len(cut) > 0 {
+		return failure.New(failure.Invalid, "the database ends in the middle of a page: it has been cut short")
+	}
+	return err
 }
 
 // seekable returns a path at which SQLite can open input. What comes through a pipe is first copied to spare.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -168,8 +169,8 @@ func (r *restore) objectsOf(schema string) (objects []object, err error) {
 
 // rebuild drops all that the strand holds.
 func (r *restore) rebuild() ([]byte, error) {
-	// A table that was created meanwhile would otherwise outlast the restore.
-	const fingerprint = `(SELECT count(*) || ' ' || total(length(sql)) FROM %s.sqlite_schema
+	// A table that was created or renamed meanwhile would otherwise outlast the restore.
+	const fingerprint = `(SELECT ifnull(group_concat(type || quote(name) ORDER BY type, name), '') FROM %s.sqlite_schema
 		WHERE name NOT LIKE 'strand\_%%' ESCAPE '\' AND name NOT LIKE 'sqlite\_%%' ESCAPE '\' AND tbl_name NOT LIKE 'strand\_%%' ESCAPE '\')`
 	rows, err := r.file.query("SELECT " + fmt.Sprintf(fingerprint, "held"))
 	if err != nil {
@@ -229,6 +230,10 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 		r.add(fmt.Sprintf("INSERT INTO sqlite_schema VALUES('table', %s, %[1]s, 0, %s)", sqlite3.Quote(o.name), sqlite3.Quote(o.sql)))
 	})
 	r.add("PRAGMA writable_schema = RESET")
+	// A connection remembers a virtual table's settings until the schema changes, which it may not have yet.
+	passing := "restore_" + rand.Text()
+	r.add("CREATE VIEW " + passing + " AS SELECT 1")
+	r.add("DROP VIEW " + passing)
 	for _, kind := range []string{"index", "view", "trigger"} {
 		each(r.wanted, kind, create)
 	}
