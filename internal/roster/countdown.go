@@ -47,7 +47,7 @@ func (c *Countdown) Lapsed(r *Roster, now, latest time.Time) (lapsed []string) {
 // Nobody can tell whether it was they that ran ahead earlier, or that are slow now.
 func (v Invitation) left(now, latest time.Time) time.Duration {
 	if standingStill := now.Unix() <= v.issuedAt && latest.Before(now); standingStill {
-		return min(v.Expires.Sub(now), v.byClocks.Sub(latest))
+		return min(v.Expires.Sub(now), v.byClocks.Sub(latest), v.byWall.Sub(latest))
 	}
 	return v.Expires.Sub(now)
 }

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
+	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(v.Kind), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
 		return nil, err
 	}
 	replaces := func(old Invitation) bool {
@@ -39,7 +40,8 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
 		return nil, err
 	}
-	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, v.Secret[:], c.Position, v.byClocks.Unix()); err != nil {
+	secret := binary.BigEndian.AppendUint64(v.Secret[:], uint64(v.byWall.Unix()))
+	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, secret, c.Position, v.byClocks.Unix()); err != nil {
 		return nil, err
 	}
 	return proto.Marshal(&rosterpb.Issued{
@@ -64,6 +66,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	v = Invitation{
 		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
 		Expires: after(c.Now), byClocks: after(task.Later(c.Latest, c.Sole.Steady)),
+		byWall: after(task.Later(c.Latest, median(c.Latest, c.Sole.Relays...))),
 	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
@@ -77,7 +80,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	case NewHost:
 		v.Caps = caps.Of(caps.Read, caps.Storage)
 	case Recovery:
-		v.Member, v.Name, v.Caps, v.Expires, v.byClocks = c.member, "", caps.Set{}, never, never
+		v.Member, v.Name, v.Caps, v.Expires, v.byClocks, v.byWall = c.member, "", caps.Set{}, never, never, never
 	case NewDevice:
 		if !v.Caps.Without(caps.Storage).IsZero() || v.Name != "" {
 			return v, failure.New(failure.Invalid, "a device has its member's name and capabilities: only storage can be added")
@@ -116,7 +119,10 @@ func (r *Roster) mayIssue(v Invitation) error {
 	return err
 }
 
-func (c *change) roomForInvitation() error {
+func (c *change) roomForInvitation(kind Kind) error {
+	if kind == Recovery { // a device has at most one, and must be able to replace it
+		return nil
+	}
 	own := 0
 	for _, v := range c.Invitations {
 		if v.Issuer == c.member {
@@ -188,6 +194,9 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 		}
 		member = newcomer.ID
 	}
+	if err := c.roomForDevice(v, member); err != nil {
+		return "", err
+	}
 	// A voter's replacement votes too, or the strand would be left one short.
 	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices[v.IssuerDevice].Storage
 	if v.Kind == Recovery && v.IssuerDevice == c.defaultStorage {
@@ -214,7 +223,7 @@ func (c *change) mayRedeem(v Invitation) error {
 	switch {
 	case c.expired(v):
 		return errExpired
-	case c.mayHaveMissedTime(v) && !c.outsideTime().Before(v.Expires):
+	case c.mayHaveMissedTime(v) && (!c.outsideTime(c.Now).Before(v.Expires) || !c.outsideTime(c.Latest).Before(v.byWall)):
 		return errExpiredOutside
 	case !c.Latest.Before(v.Expires):
 		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")

@@ -40,6 +40,10 @@ func (c *change) nameIsFree(name string) error {
 	if name == "" {
 		return nil
 	}
+	// Find takes a whole id for its owner, so whoever meant the member of this name would hit another.
+	if _, notDevice := ids.ParseDevice(name); notDevice == nil || c.Members[name].ID != "" {
+		return failure.New(failure.Invalid, "%q is the id of a member or a device: choose another name", name)
+	}
 	for _, v := range c.Invitations {
 		if !c.expired(v) && strings.EqualFold(v.Name, name) {
 			return failure.New(failure.Invalid, "the name %q is taken by the open invitation %s: revoke that, or choose another", name, v.ID)
@@ -80,14 +84,34 @@ func (c *change) admitMember(m Member, invitedBy string) error {
 	if err := c.nameIsFree(name); err != nil {
 		return err
 	}
+	for _, other := range c.Members {
+		if !other.Removed && other.Name == m.ID { // whoever held the link could tell the id in advance
+			return failure.New(failure.InviteInvalid, "a member has taken for its name the id that the invitation gives: ask for a new one")
+		}
+	}
 	return c.write(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), invitedBy, c.Now.Unix())
+}
+
+// roomForDevice checks the limits on devices. A recovery key only replaces one, and may be the last way to an admin.
+// Removed devices that other members brought in don't count against an admin, or one member could close the strand for ever.
+func (c *change) roomForDevice(v Invitation, member string) error {
+	isAdmin := func(id string) bool { return c.Members[id].Caps.Has(caps.Admin) && !c.Members[id].Removed }
+	count := len(c.Devices)
+	if count >= maxDevices && isAdmin(v.Issuer) {
+		for _, d := range c.Devices {
+			if d.Removed && !isAdmin(d.AddedBy) {
+				count--
+			}
+		}
+	}
+	if v.Kind != Recovery && (count >= maxDevices || len(c.DevicesOf(member)) >= maxDevicesPerMember) {
+		return failure.New(failure.TooLarge, "a strand may have %d devices, and a member %d", maxDevices, maxDevicesPerMember)
+	}
+	return nil
 }
 
 // admitDevice adds a device, or brings back one that was removed.
 func (c *change) admitDevice(d Device) error {
-	if len(c.Devices) >= maxDevices || len(c.DevicesOf(d.Member)) >= maxDevicesPerMember {
-		return failure.New(failure.TooLarge, "a strand may have %d devices, and a member %d", maxDevices, maxDevicesPerMember)
-	}
 	if err := c.write(`INSERT INTO strand_devices VALUES (?1, ?2, ?3, ?4, nullif(?5, ''), ?6, NULL)
 		ON CONFLICT DO UPDATE SET member = ?2, storage = ?3, host = ?4, added_by = ?5, joined_at = ?6, removed_at = NULL`,
 		d.ID.String(), d.Member, d.Storage, d.Host, d.AddedBy, c.Now.Unix()); err != nil {

@@ -78,6 +78,12 @@ func IsRedeem(op []byte) bool {
 	return err == nil && signed(m.GetRedeem())
 }
 
+// IsInvite reports whether an Op makes an invitation.
+func IsInvite(op []byte) bool {
+	m, err := decode(op)
+	return err == nil && m.GetInvite() != nil
+}
+
 func signed(m *rosterpb.Redeem) bool {
 	return len(m.GetKey()) == ed25519.PublicKeySize && len(m.Strand) == len(ids.Strand{}) && len(m.Device) == len(ids.Device{}) &&
 		ed25519.Verify(m.Key, redeemMessage(m), m.Signature)

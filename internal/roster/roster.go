@@ -103,6 +103,7 @@ type Invitation struct {
 	position uint64    // at which it was issued
 	issuedAt int64     // in Unix seconds of the strand's time
 	byClocks time.Time // Expires, as the voters' clocks had it, or Unix time 0 once that has been seen to pass
+	byWall   time.Time // Expires, by the wall clocks as they stood, whatever they had shown before
 }
 
 // Authority returns the member that d acts for and what d may do, storage included.

@@ -136,7 +136,8 @@ func TestNames(t *testing.T) {
 	w.ok(w.redeem("root", l)) // a member is only told that it is one
 	w.ok(w.redeem("someone", reserved))
 	ada := w.roster().Devices[device("someone")].Member
-	w.ok(w.do("bob", Redeem(l, key("bob"), ada))) // none of those used the link up
+	w.is(w.do("bob", Redeem(l, key("bob"), ada)), failure.Invalid)
+	w.ok(w.redeem("bob", l)) // none of those used the link up
 	for _, who := range []string{"ada", ada, ada[:6], device("someone").String(), device("someone").Short()} {
 		if got, err := w.roster().Find(who); err != nil || got.Member != ada {
 			t.Errorf("Find(%q) = %v, %v", who, got, err)

@@ -28,13 +28,18 @@ func (c *change) mayHaveMissedTime(v Invitation) bool {
 	return v.position <= c.Sole.LeadsSince || c.Sole.Steady.After(c.Latest.Add(slack))
 }
 
-// outsideTime is the median of the voter's clock and its relays', and the later of two.
+// outsideTime is the median of the voter's own time and its relays'.
 // The joiner has an interest in the answer, so its clock counts only where there is no relay's.
-func (c *change) outsideTime() time.Time {
-	clocks := append([]time.Time{c.Now}, c.Sole.Relays...)
-	if len(clocks) == 1 {
-		clocks = append(clocks, c.ActorsClock)
+func (c *change) outsideTime(own time.Time) time.Time {
+	if len(c.Sole.Relays) == 0 {
+		return median(own, c.ActorsClock)
 	}
+	return median(own, c.Sole.Relays...)
+}
+
+// median takes the later of two.
+func median(own time.Time, others ...time.Time) time.Time {
+	clocks := append([]time.Time{own}, others...)
 	slices.SortFunc(clocks, time.Time.Compare)
 	return clocks[len(clocks)/2]
 }

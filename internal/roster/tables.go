@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -151,12 +152,18 @@ func (r *Roster) addDevice(w *row) {
 }
 
 func (r *Roster) addInvitation(w *row) {
-	r.Invitations = append(r.Invitations, Invitation{
+	v := Invitation{
 		ID: next[string](w), Kind: Kind(next[string](w)), Caps: w.caps(), Name: next[string](w), Member: next[string](w),
 		Issuer: next[string](w), IssuerDevice: w.device(), Expires: time.Unix(next[int64](w), 0).UTC(),
-		Secret: w.key(next[[]byte](w)), position: uint64(next[int64](w)), issuedAt: next[int64](w),
-		byClocks: time.Unix(next[int64](w), 0).UTC(),
-	})
+	}
+	secret := next[[]byte](w)
+	v.Secret, v.position, v.issuedAt = w.key(secret), uint64(next[int64](w)), next[int64](w)
+	v.byClocks, v.byWall = time.Unix(next[int64](w), 0).UTC(), never
+	// It follows the secret, where earlier releases neither write nor read it.
+	if n := len(v.Secret); len(secret) >= n+8 {
+		v.byWall = time.Unix(int64(binary.BigEndian.Uint64(secret[n:])), 0).UTC()
+	}
+	r.Invitations = append(r.Invitations, v)
 }
 
 func (r *Roster) saveSettings(s engine.System) error {

@@ -203,7 +203,8 @@ func (h *head) findVerdict(j *job) error {
 		return err
 	}
 	member, allowed, denial := h.roster.Authority(j.from)
-	if denial == nil && j.submit.GetJoinedAt() < h.roster.Devices[j.from].Since {
+	// Storage that is restored from such a copy must still get its seat, since the strand counts on it. No Op is ever queued.
+	if device := h.roster.Devices[j.from]; denial == nil && j.submit.GetJoinedAt() < device.Since && (!device.Storage || j.tx.GetOp() == nil) {
 		denial = failure.New(failure.Removed, "this device was removed, and has joined again since this copy of its data was made")
 	}
 	if session.share, err = h.memory.shareOf(member, allowed); err != nil {
@@ -390,6 +391,9 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 }
 
 func (h *head) runOp(j *job) (*wire.Verdict, error) {
+	if h.lacksRoomToInvite(j) {
+		return h.refuseForRoom(j)
+	}
 	_, latest := h.Now()
 	if err := h.lapseInvitations(latest); err != nil {
 		return nil, err

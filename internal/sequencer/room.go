@@ -38,6 +38,17 @@ func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 	return nil, errNoVerdict
 }
 
+// invitationPages is enough for the largest invitation, and for the member that it admits.
+const invitationPages = 16
+
+// lacksRoomToInvite holds invitations to the limits on a member's writes, since their rows are never deleted.
+// An admin's are exempt: it takes one to add a larger host.
+func (h *head) lacksRoomToInvite(j *job) bool {
+	_, allowed, _ := h.roster.Authority(j.from)
+	return !allowed.Has(caps.Admin) && roster.IsInvite(j.tx.GetOp()) && h.writer.FreePages() < invitationPages &&
+		h.writer.Size()+invitationPages > min(j.maxPages, h.roomFor(allowed))
+}
+
 // checkJoinersRoom undoes a redemption by a device that the strand doesn't fit. Only the holder of a good invitation
 // gets so far as to learn the size, and the repeat of a redemption that has committed changes nothing and still succeeds.
 func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {

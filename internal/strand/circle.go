@@ -43,13 +43,19 @@ func (c *circle) lookUp() { c.Once(&c.lookingUp, c.presence.LookUp) }
 func (c *circle) update() {
 	c.lock.Lock()
 	defer c.lock.Unlock()
+	verified := c.Verified()
 	state, voters := c.Replica.State(), c.Courier.Voters()
 	r := state.Roster
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
 		me := r.Devices[c.Device.Self]
 		_ = c.Remember(func(m *wire.Membership) { // if this fails, the replica says it again after a restart
-			// A device that has joined again may be replaying its earlier removal.
-			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || me.Removed && me.Since > m.GetJoinedAt()
+			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may
+			// not even know that it has, so only the voters can tell it.
+			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()
+			// A host has no writes of its own that could commit as another member's, so it can simply go on as what it now is.
+			if me.Host && !me.Removed && !m.GetRemoved() && m.GetJoinedAt() != 0 && me.Since > m.GetJoinedAt() {
+				m.JoinedAt, m.Member = me.Since, me.Member
+			}
 		})
 	}
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
