@@ -9,13 +9,19 @@ import (
 
 const keyFile = "device.key"
 
-// loadKey reads the device's key, or makes one. A damaged key is never replaced: that would change who the device is.
+// loadKey reads the device's key, or makes one. A damaged or lost key is never replaced: that would change who the device is.
 func loadKey(f folder) (ed25519.PrivateKey, error) {
 	text, err := f.read(keyFile)
 	if err != nil {
 		return nil, err
 	}
 	if text == nil {
+		if used, err := f.has(pebbleFolder); err != nil {
+			return nil, err
+		} else if used {
+			return nil, fmt.Errorf("%w: %s is missing from a folder that has been used; put it back, or use an empty folder and join again",
+				ErrDamaged, keyFile)
+		}
 		return createKey(f)
 	}
 	if block, _ := pem.Decode(text); block != nil {

@@ -20,7 +20,7 @@ func identify(fs vfs.FS, path string) (fileIdentity, error) {
 		born, err = birthTime(int(file.Fd())), unix.Fstat(int(file.Fd()), &stat)
 	}
 	// The device number is left out: it can change at a reboot.
-	return fileIdentity{stat.Ino, born, stat.Ctim.Nano(), stat.Ctim != stat.Mtim}, errors.Join(err, file.Close())
+	return fileIdentity{stat.Ino, born, stat.Ctim.Nano(), stat.Mtim.Nano(), stat.Ctim != stat.Mtim}, errors.Join(err, file.Close())
 }
 
 func makePrivate(file vfs.File) error {

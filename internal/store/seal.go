@@ -41,6 +41,8 @@ type fileIdentity struct {
 	// Born tells a copy from its original where a new file system has given it the same inode. It is 0 if unknown.
 	Born    int64
 	Changed int64
+	// Modified is the modification time.
+	Modified int64
 	// Backdated says that the modification time is not the change time.
 	Backdated bool
 }
@@ -79,7 +81,7 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	count, err2 := get(db, pulseKey)
 	history, err3 := get(db, pastKey)
 	last, err4 := readPulse(s.folder)
-	fingerprint, files, err5 := s.fingerprint()
+	found, err5 := s.inspect()
 	rotten, err6 := last.manifest.isDamaged(s.folder.sub(pebbleFolder))
 	if err := errors.Join(err1, err2, err3, err4, err5, err6); err != nil {
 		return 0, "", err
@@ -91,11 +93,11 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	} else if rotten {
 		missing = fmt.Errorf("%w: %s is not as it was written", ErrDamaged, last.manifest.name)
 	}
-	switch changed := len(record) >= 8 && !bytes.Equal(record[8:], fingerprint); {
+	switch changed := len(record) >= 8 && !bytes.Equal(record[8:], found.fingerprint); {
 	case changed && missing != nil:
 		broken = "it was restored in part, or copied while in use"
 	case changed:
-		if broken = s.explain(binary.LittleEndian.Uint64(record), decodePast(history), files, commits); broken == "" {
+		if broken = s.explain(record, decodePast(history), found, commits); broken == "" {
 			return commits, "", nil
 		}
 	case missing != nil:
@@ -111,9 +113,10 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 }
 
 // explain says why a folder with all its synced writes, but a changed seal, loses its former id. It returns "" if it keeps it.
-func (s *seal) explain(former uint64, history past, files, commits uint64) (broken string) {
-	change := Copied
-	if files != 0 && files == history.files {
+func (s *seal) explain(record []byte, history past, found sealFiles, commits uint64) (broken string) {
+	former, change := binary.LittleEndian.Uint64(record), Copied
+	// The first release didn't record which files they were, except as part of the fingerprint.
+	if found.files != 0 && found.files == history.files || history.files == 0 && bytes.Equal(record[8:], found.untouched) {
 		change = s.lastStop.judge(former, commits)
 	}
 	switch s.past = history; change {
@@ -131,20 +134,34 @@ func (s *seal) explain(former uint64, history past, files, commits uint64) (brok
 	return broken
 }
 
-// fingerprint sums up everything about the two files that must not change, and apart from that, which files they are.
-func (s *seal) fingerprint() (all []byte, files uint64, err error) {
+// sealFiles describes the seal and the pulse.
+type sealFiles struct {
+	// fingerprint sums up everything about them that must not change, and files only which files they are.
+	fingerprint []byte
+	files       uint64
+	// untouched is the fingerprint that these files had when the seal was written, or nil if it is a later copy.
+	untouched []byte
+}
+
+func (s *seal) inspect() (found sealFiles, err error) {
 	for _, name := range []string{sealFile, pulseFile} {
 		if there, err := s.folder.has(name); !there {
-			return []byte("missing"), 0, err
+			return sealFiles{fingerprint: []byte("missing")}, err
 		}
 	}
 	text, err1 := s.folder.read(sealFile)
 	sealed, err2 := identify(s.folder.fs, s.folder.path(sealFile))
 	pulse, err3 := identify(s.folder.fs, s.folder.path(pulseFile))
-	sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t",
-		s.device[:], text, sealed.Inode, sealed.Changed, pulse.Inode, pulse.Backdated))
-	files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d %d", s.device[:], text, sealed.Inode, sealed.Born, pulse.Inode))
-	return sum[:], files, errors.Join(err1, err2, err3)
+	fingerprint := func(changed int64, backdated bool) []byte {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%x %x %d %d %d %t", s.device[:], text, sealed.Inode, changed, pulse.Inode, backdated))
+		return sum[:]
+	}
+	found.fingerprint = fingerprint(sealed.Changed, pulse.Backdated)
+	found.files = xxh3.Hash(fmt.Appendf(nil, "%x %x %d %d %d", s.device[:], text, sealed.Inode, sealed.Born, pulse.Inode))
+	if sealed.Born <= sealed.Modified {
+		found.untouched = fingerprint(sealed.Modified, false)
+	}
+	return found, errors.Join(err1, err2, err3)
 }
 
 // arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
@@ -170,18 +187,18 @@ func (s *seal) renew(db *pebble.DB) error {
 			return err
 		}
 	}
-	fingerprint, files, err := s.fingerprint()
+	found, err := s.inspect()
 	if err != nil {
 		return err
 	}
 	batch := db.NewBatch()
 	defer batch.Close()
 	err = errors.Join(
-		batch.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), fingerprint...), nil),
-		batch.Set(pastKey, past{files, s.past.former}.encode(), nil),
+		batch.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), found.fingerprint...), nil),
+		batch.Set(pastKey, past{found.files, s.past.former}.encode(), nil),
 		batch.Commit(pebble.Sync))
 	if err == nil {
-		s.intact, s.past.files = true, files
+		s.intact, s.past.files = true, found.files
 	}
 	return err
 }

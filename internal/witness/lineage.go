@@ -32,6 +32,7 @@ func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
 		return
 	}
 	w.mu.Lock()
+	w.metStranger = w.metStranger || !own
 	w.amend(func(l *wire.Lineage) {
 		switch original := l.GetOrigin(); {
 		case original == nil:
@@ -42,6 +43,9 @@ func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
 			l.Id, l.Rival, l.Moved = w.disk.DiskID(), original.GetDisk(), 0
 		case mark.GetCounter() == original.GetCounter() && l.GetRival() != original.GetDisk():
 			l.Moved = original.GetDisk()
+		case mark.GetCounter() == original.GetCounter() && !w.metStranger && !w.disowned:
+			// Another relay has answered first, which had missed the original's last mark.
+			l.Id, l.Rival, l.Moved = lineage, 0, original.GetDisk()
 		}
 	})
 	w.mu.Unlock()

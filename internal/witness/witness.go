@@ -73,7 +73,9 @@ type Witness struct {
 
 	mu       sync.Mutex
 	disowned bool // in this run
-	peers    map[ids.Device]*peer
+	// metStranger says that a relay has shown this run a mark that its disk doesn't descend from.
+	metStranger bool
+	peers       map[ids.Device]*peer
 	// unsaved are the stamps that the next raise of the counter takes to the disk.
 	unsaved map[ids.Device]*wire.Stamp
 }
