@@ -23,10 +23,14 @@ func Ban(dir string, device ids.Device) error {
 		return err
 	}
 	// A relay often runs as its own user, and must be able to list a folder that root has made.
-	if err := os.MkdirAll(filepath.Join(dir, bansFolder), 0o755); err != nil {
+	folder := filepath.Join(dir, bansFolder)
+	if err := os.MkdirAll(folder, 0o755); err != nil {
 		return err
 	}
-	return secretfile.Write(filepath.Join(dir, bansFolder, device.String()), time.Now().UTC().Format(time.RFC3339))
+	if err := os.Chmod(folder, 0o755); err != nil { // whatever the umask
+		return err
+	}
+	return secretfile.Write(filepath.Join(folder, device.String()), time.Now().UTC().Format(time.RFC3339))
 }
 
 // Unban reverses [Ban].

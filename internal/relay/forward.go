@@ -150,7 +150,7 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 	}
 	if to == nil || to.superseded.Load() {
 		f.Type, f.Body = hop.TypeAbsent, append(t.scratch[:0], 0)
-		if t.registry.hasTurnedAway(t.now) || t.leaving.Load() {
+		if t.registry.hasTurnedAway(t.now) || t.leaving.Load() || t.bans.has(f.Device) {
 			f.Body[0] = 1
 		}
 		t.send(from, f)

@@ -8,8 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -57,6 +60,9 @@ type Config struct {
 	Sockets datagram.Listener
 }
 
+// lockFile keeps a second relay from writing over the counts and records in the folder.
+const lockFile = "lock"
+
 // Server is a running relay.
 type Server struct {
 	address   Address
@@ -76,6 +82,7 @@ type Server struct {
 	shaper   *shaper
 	meter    *meter
 	bans     bans
+	lock     io.Closer
 	// held counts the frames that wait for an address to be proved.
 	held       atomic.Int32
 	leaving    atomic.Bool
@@ -127,7 +134,9 @@ func (s *Server) start(c Config) (err error) {
 	if err := s.bans.load(); err != nil {
 		return err
 	}
-	// This comes after the port is had, so that a second start by mistake leaves the counts alone.
+	if s.lock, err = vfs.Default.Lock(filepath.Join(c.Dir, lockFile)); err != nil {
+		return fmt.Errorf("%s can't be locked, so another relay may be using it: %w", c.Dir, err)
+	}
 	if s.meter, err = openMeter(c.Dir, c.MonthlyTraffic, time.Now()); err != nil {
 		return err
 	}
@@ -283,6 +292,9 @@ func (s *Server) Close() error {
 			if err := s.meter.save(time.Now(), true); err != nil {
 				s.log.Warn("can't save the counts of traffic", "error", err)
 			}
+		}
+		if s.lock != nil {
+			_ = s.lock.Close()
 		}
 	})
 	return nil
