@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
@@ -76,11 +77,32 @@ func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) {
 		return invite.Link{}, failure.New(ErrInvalid, "nobody could find the strand, as it has no relay: add one with `strandline relays %s add ADDRESS`", s.Name())
 	}
 	voters := s.strand().Status().Storage
-	l := invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: relay.Hints(r.Relays, voters, linkRelays), View: s.strand().View()}
+	l := invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: s.relaysForLink(r.Relays, voters), View: s.strand().View()}
 	if self := s.strand().node.Device(); r.MayRecover(self) {
 		l.Admin = self
 	}
 	return l, nil
+}
+
+// relaysForLink picks the voters' likeliest relays. If not all fit, those that have failed this device are left out first.
+func (s *Strand) relaysForLink(listed []string, voters []ids.Device) []string {
+	hints := relay.Hints(listed, voters, len(listed))
+	if len(hints) <= linkRelays {
+		return hints
+	}
+	failing := map[string]bool{}
+	for _, state := range s.strand().node.Network().Relays(s.strand().ID()) {
+		failing[state.Address] = state.Problem != ""
+	}
+	var working, failed []string
+	for _, hint := range hints {
+		if address, err := relay.ParseAddress(hint); err == nil && failing[address.Public()] {
+			failed = append(failed, hint)
+		} else {
+			working = append(working, hint)
+		}
+	}
+	return append(working, failed...)[:linkRelays]
 }
 
 func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/roster"
 )
@@ -57,22 +58,37 @@ func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string)
 	return s.recover(ctx, private, lost)
 }
 
-// removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm.
+// removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm,
+// even if that device has turned up and been invited back.
 func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
 	var lost string
-	var usedHere bool
-	result, err := s.Query(ctx, SQL("SELECT issuer_device, device IS strand_device() FROM strand_invitations WHERE id = ?", invite.IDOf(key)), Remote())
+	var usedHere, returned bool
+	result, err := s.Query(ctx, SQL(`SELECT issuer_device, device IS strand_device(), joined_at > issued_at
+		FROM strand_invitations v JOIN strand_devices d ON d.id = issuer_device WHERE v.id = ?`, invite.IDOf(key)), Remote())
 	if err == nil {
-		err = result.Scan(&lost, &usedHere)
+		err = result.Scan(&lost, &usedHere, &returned)
 	}
 	if err == nil && !usedHere {
 		return failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused")
 	}
-	if err == nil {
+	if err == nil && !returned { // the strand's time may have stood still
+		returned, err = s.joinedLater(ctx, lost)
+	}
+	if err == nil && !returned {
 		_, err = s.Remove(ctx, lost)
 	}
 	if err != nil {
 		return failure.New(failure.From(err).Code, "this device has joined, but the lost one may not be removed yet: %v; join again with the same key", err)
 	}
 	return nil
+}
+
+// joinedLater reports whether another device is a member, and has joined since this one did.
+func (s *Strand) joinedLater(ctx context.Context, device string) (bool, error) {
+	r, err := s.strand().WholeRoster(ctx)
+	if err != nil {
+		return false, err
+	}
+	id, err := ids.ParseDevice(device)
+	return !r.Devices[id].Removed && r.Devices[id].Since > r.Devices[s.strand().node.Device()].Since, err
 }

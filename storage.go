@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
 )
@@ -69,7 +70,7 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.strand().node.Enlist(ctx, address, l, s.strand().Status().Bytes); err != nil {
+	if err := s.enlist(ctx, address, l); err != nil {
 		_, _ = s.Revoke(ctx, l.ID()) // or else it expires
 		return err
 	}
@@ -95,7 +96,22 @@ func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Dev
 	if err != nil {
 		return err
 	}
-	return s.strand().node.Enlist(ctx, address, l, s.strand().Status().Bytes)
+	return s.enlist(ctx, address, l)
+}
+
+// enlist tells a host how large the strand is, which a device with no copy must ask a voter.
+func (s *Strand) enlist(ctx context.Context, address string, l invite.Link) error {
+	size := s.strand().Status().Bytes
+	if s.strand().KeepsNoCopy() {
+		result, err := s.Query(ctx, SQL("SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size"))
+		if err != nil {
+			return err
+		}
+		if err := result.Scan(&size); err != nil {
+			return err
+		}
+	}
+	return s.strand().node.Enlist(ctx, address, l, size)
 }
 
 // RemoveHost removes a host, given its address or device id. Repeating it does no harm.
@@ -129,7 +145,7 @@ type Recovery struct {
 // Commits that only the lost devices held are lost. Other members follow once their users [Node.Join] the recovered strand.
 //
 // It waits up to 75 s for a storage device that is silent, but that its relays don't know to be gone, and then fails
-// with [ErrNoQuorum] and names it. lost lists the devices or members that it needn't wait for.
+// with [ErrNoQuorum] and names it. One that they say is gone gets 25 s to return. lost lists the devices or members that it needn't wait for.
 func (s *Strand) Recover(ctx context.Context, lost ...string) (Recovery, error) {
 	return s.recover(ctx, nil, lost)
 }

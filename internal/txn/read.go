@@ -72,7 +72,8 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	if r.KeepsNoCopy() {
 		return nil, r.errNoCopy()
 	}
-	if !r.Verified() && !r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk()).Intact && r.Replica.State().Roster != nil {
+	// A device that has been removed can never catch up, so what it holds is all that it will ever have to show.
+	if !r.Verified() && !r.Removed() && !r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk()).Intact && r.Replica.State().Roster != nil {
 		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
 	}
 	r.feed.Need(0)
