@@ -13,6 +13,10 @@ import (
 // assign stores one of SQLite's values in *dest. database/sql exposes its conversions only through sql.Null.
 func assign(dest, value any) error {
 	switch dest := dest.(type) {
+	case *sql.NullTime:
+		return assignNullable(&dest.Time, &dest.Valid, value)
+	case *sql.Null[time.Time]:
+		return assignNullable(&dest.V, &dest.Valid, value)
 	case sql.Scanner:
 		return dest.Scan(value)
 	case *any:
@@ -42,6 +46,16 @@ func assign(dest, value any) error {
 	default:
 		return assigners[kind](to, value)
 	}
+}
+
+// assignNullable stands in for the Scan of a type that takes only a time.Time, which SQLite lacks.
+func assignNullable(t *time.Time, valid *bool, value any) error {
+	if *t, *valid = (time.Time{}), false; value == nil {
+		return nil
+	}
+	err := assign(t, value)
+	*valid = err == nil
+	return err
 }
 
 var assigners = map[reflect.Kind]func(to reflect.Value, value any) error{

@@ -116,9 +116,20 @@ func (s *Strand) read(ctx context.Context, statements []Statement, o options) (R
 		}
 	}
 	var results []*Result
-	stamp, err := s.View(ctx, func(tx *Tx) (err error) {
-		results, err = tx.RunAll(ctx, statements)
-		return err
+	stamp, err := s.View(ctx, func(tx *Tx) error {
+		var tally engine.Tally
+		results = nil
+		for _, statement := range statements {
+			result, err := tx.Run(ctx, statement)
+			if err == nil && len(statements) > 1 { // the engine has limited each
+				err = tally.Add(result.Rows)
+			}
+			if err != nil {
+				return err
+			}
+			results = append(results, result)
+		}
+		return nil
 	}, func(read *options) { read.stale, read.queued = o.stale, o.queued })
 	if err != nil {
 		return Reply{Stamp: stamp}, err
@@ -169,6 +180,7 @@ func (s *Strand) View(ctx context.Context, fn func(*Tx) error, opts ...Option) (
 func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option) (Position, error) {
 	writable := func(o *options) {
 		o.optimism, o.stale, o.ReadOnly, o.mayOnlyRead = txn.Chained, false, false, false
+		o.queued = false
 	}
 	_, position, err := s.manage(ctx, gather(append(slices.Clip(opts), writable)), fn)
 	return position, err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/jsonapi"
 )
 
 // The states of a [Write].
@@ -27,8 +28,15 @@ type Write struct {
 	statements []strandline.Statement
 }
 
-// StatementsJSON lists what was queued: each statement's "sql" and "args".
-func (w *Write) StatementsJSON() (string, error) { return toJSON(w.statements, nil) }
+// StatementsJSON lists what was queued: each statement's "sql" and "args". Values are as in the JSON API: a float
+// always has a point or an exponent, and a blob is {"base64": …}.
+func (w *Write) StatementsJSON() (string, error) {
+	listed := make([]jsonapi.Statement, len(w.statements))
+	for i, s := range w.statements {
+		listed[i] = jsonapi.Statement{SQL: s.SQL, Args: s.Args, Named: s.Named}
+	}
+	return toJSON(listed, nil)
+}
 
 // Outbox lists the writes that have not been dismissed, oldest first.
 type Outbox struct{ writes []strandline.Write }

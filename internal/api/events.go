@@ -36,8 +36,10 @@ func (s *Server) serveEvents(w http.ResponseWriter, r *http.Request, produce fun
 	defer cancel()
 	e := &events{w: w}
 	err := produce(ctx, e)
-	if ctx.Err() != nil {
+	if s.stopping.Err() != nil {
 		err = errStopping
+	} else if ctx.Err() != nil { // or else its client has gone, and hears nothing
+		err = errTimeout
 	}
 	e.end(err)
 }

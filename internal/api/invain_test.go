@@ -51,3 +51,34 @@ func TestAScriptThatNeedsStateIsNotRunInParts(t *testing.T) {
 		d.wantBalances(t, 100, 100)
 	}
 }
+
+func TestTheCommitThatClosesAStreamWithASettingSucceeds(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	db := d.DB("bank", client.Fresh)
+	baton := ""
+	send := func(closes bool, sql string) {
+		p := asNative(baton, sql)
+		if !closes {
+			p.Requests = p.Requests[:2]
+		}
+		reply, _, err := db.Pipeline(t.Context(), p, "")
+		check(err)
+		equal(t, reply.Responses[0].Err, nil)
+		equal(t, reply.Responses[0].Steps[0].Err, nil)
+		baton = reply.Baton
+	}
+	send(false, "PRAGMA foreign_keys = OFF")
+	send(false, "BEGIN")
+	send(false, credit)
+	send(true, "COMMIT")
+	d.wantBalances(t, 100, 110)
+}
+
+func TestTheNativeClientIsRefusedASettingThatItWouldLose(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	const body = `{"batch": {"steps": [{"stmt": {"sql": "PRAGMA foreign_keys = OFF"}}]}}`
+	d.raw(t, "POST", "/strands/bank/v3/cursor", body, "X-Libsql-Client-Version", "libsql-remote-0.9.30").want(t, 200, "silently lose", `"blank-`)
+	d.raw(t, "POST", "/strands/bank/v3/cursor", body).want(t, 200, "step_end")
+}

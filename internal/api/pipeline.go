@@ -52,6 +52,16 @@ func (p hranaPath) check() error {
 	}
 }
 
+const (
+	clientHeader = "X-Libsql-Client-Version"
+	goClient     = "libsql-remote-go"
+)
+
+// isNative recognizes the libsql package and the Rust crate beneath it.
+func isNative(client string) bool {
+	return strings.HasPrefix(client, "libsql-remote-") && !strings.HasPrefix(client, goClient)
+}
+
 func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath) error {
 	if err := p.check(); err != nil {
 		return err
@@ -76,7 +86,9 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		}
 	}
 	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
-	if err != nil {
+	if isExpiry(err) {
+		return answerExpired(w, pipeline, r.Header.Get(hrana.KeyHeader) != "", err)
+	} else if err != nil {
 		return err
 	}
 	if err := checkAwaited(r); err != nil {
@@ -84,8 +96,8 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		s.streams.put(stream)
 		return err
 	}
-	reply := s.runPipeline(r.Context(), stream, r.Header.Get(hrana.KeyHeader), pipeline.Requests, w.Header())
-	if strings.HasPrefix(r.Header.Get("X-Libsql-Client-Version"), "libsql-remote-go") {
+	reply := s.runPipeline(r.Context(), stream, r.Header, pipeline.Requests, w.Header())
+	if strings.HasPrefix(r.Header.Get(clientHeader), goClient) {
 		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
 	}
 
@@ -119,8 +131,8 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 	return pipeline, nil
 }
 
-func (s *Server) runPipeline(ctx context.Context, stream *stream, key string, requests []hrana.Request, header http.Header) hrana.Reply {
-	stream.turn = turn{keyring: stream.newKeyring(key, requests)}
+func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, requests []hrana.Request, header http.Header) hrana.Reply {
+	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isNative(asked.Get(clientHeader))}
 	stream.keyTransaction(true)
 	responses := make([]hrana.Response, len(requests))
 	stream.handleAll(ctx, requests, responses)
@@ -150,7 +162,7 @@ func writeHranaError(w http.ResponseWriter, status int, err error) {
 
 func hranaErrorBody(err error) any {
 	e := hrana.ErrorFrom(err)
-	if errors.Is(err, errStreamExpired) {
+	if isExpiry(err) {
 		e.Code = hrana.StreamExpired // as libSQL says it
 	}
 	return struct {

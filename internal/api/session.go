@@ -17,6 +17,9 @@ import (
 var errInVain = failure.New(failure.SQL, "this BEGIN or PRAGMA would have no effect, because the client closes its stream straight after it: "+
 	"send it with the statements that need it, as transaction(), migrate() and executeMultiple() do; for drizzle-kit, use the dialect turso")
 
+var errFleeting = failure.New(failure.SQL, "this client would silently lose the setting at its next write or COMMIT, when it closes its stream: "+
+	"put the PRAGMA inside the transaction that needs it, or in one exec() with its statements")
+
 var errCutOff = failure.New(failure.SQL, "the client closed its stream straight after this statement, which rolled the transaction back, "+
 	"and it would send the rest outside any transaction: with the libsql package, prepare a transaction's statements inside it")
 
@@ -25,24 +28,34 @@ var errCutOff = failure.New(failure.SQL, "the client closed its stream straight 
 // So is one that such a client takes to be outside any transaction, when it is in one from an earlier request.
 func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, responses []hrana.Response) {
 	prepared, earlier := -1, s.tx // the request that did, and the transaction
+	inherited := s.session
 	for i := range requests {
 		session, tx := s.session, s.tx
 		if requests[i].Op == hrana.Close && prepared >= 0 && !s.ran && (tx != nil || session != engine.Session{}) {
-			s.refuseInVain(&requests[prepared], &responses[prepared])
+			s.refuseInVain(&requests[prepared], &responses[prepared], errInVain)
 		}
 		if requests[i].Op == hrana.Close && tx != nil && tx == earlier && i >= 2 && requests[i-1].Op == hrana.GetAutocommit && responses[i-2].Op == hrana.Batch {
 			responses[i-2] = hrana.Response{Err: hrana.ErrorFrom(errCutOff)}
 		}
-		if responses[i] = s.handle(ctx, &requests[i]); s.session != session || s.tx != tx {
+		if responses[i] = s.handle(ctx, &requests[i]); len(s.session.Prelude()) > len(session.Prelude()) || s.tx != nil && s.tx != tx {
 			prepared = i
 		}
 	}
+	if s.forgetful && prepared >= 0 && !s.closed && s.autocommit() && len(s.session.Prelude()) > len(inherited.Prelude()) {
+		s.refuseInVain(&requests[prepared], &responses[prepared], errFleeting)
+		s.session = inherited
+	}
+}
+
+// closesUnasked recognizes how the libsql package sends statements after which it expects no transaction to be open.
+func closesUnasked(requests []hrana.Request) bool {
+	return len(requests) == 3 && requests[0].Op == hrana.Batch && requests[1].Op == hrana.GetAutocommit && requests[2].Op == hrana.Close
 }
 
 // refuseInVain fails a request that only prepared for others. In a batch it fails the last step that did, unless one has failed already.
-func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
+func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response, why error) {
 	if response.Op != hrana.Batch {
-		*response = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
+		*response = hrana.Response{Err: hrana.ErrorFrom(why)}
 		return
 	}
 	for i, outcome := range slices.Backward(response.Steps) {
@@ -51,7 +64,7 @@ func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
 		}
 		statement, _ := s.resolve(&q.Steps[i].Stmt) // if its text has been closed since, an earlier step takes the blame
 		if outcome.Result != nil && (i == 0 || engine.LeavesState(statement.SQL) || engine.Classify(statement.SQL).IsBegin()) {
-			response.Steps[i] = hrana.Outcome{Err: hrana.ErrorFrom(errInVain)}
+			response.Steps[i] = hrana.Outcome{Err: hrana.ErrorFrom(why)}
 			return
 		}
 	}

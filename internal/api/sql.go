@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"net/url"
+	"strings"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -54,7 +56,11 @@ func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandlin
 	if err != nil {
 		return nil, nil, err
 	}
-	if key := cmp.Or(t.Key, c.Header.Get(hrana.KeyHeader)); key != "" {
+	inHeader := c.Header.Get(hrana.KeyHeader)
+	if t.Key != "" && inHeader != "" && t.Key != inHeader {
+		return nil, nil, failure.New(failure.Invalid, `"key" and the header %s differ, and a write has only one key`, hrana.KeyHeader)
+	}
+	if key := cmp.Or(t.Key, inHeader); key != "" {
 		opts = append(opts, strandline.Key(key))
 	}
 	hasArgs := len(t.Args) > 0 || len(t.Named) > 0
@@ -74,11 +80,28 @@ func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandlin
 }
 
 func watchQuery(ctx context.Context, c call) (any, error) {
-	return watch(ctx, c, jsonapi.Statement{SQL: c.URL.Query().Get("sql")})
+	parameters, _ := parseQuery(c.URL) // watch reports its error
+	return watch(ctx, c, jsonapi.Statement{SQL: parameters.Get("sql")})
+}
+
+// parseQuery takes a semicolon as text, since browsers and curl don't escape it. [url.URL.Query] would silently drop its pair.
+func parseQuery(u *url.URL) (url.Values, error) {
+	parameters, err := url.ParseQuery(strings.ReplaceAll(u.RawQuery, ";", "%3B"))
+	if err != nil {
+		return nil, malformed(err)
+	}
+	return parameters, nil
 }
 
 func watch(_ context.Context, c call, query jsonapi.Statement) (any, error) {
-	opts, err := readOptions(jsonapi.Level(c.URL.Query().Get("read")))
+	parameters, err := parseQuery(c.URL)
+	if err != nil {
+		return nil, err
+	}
+	if engine.Classify(query.SQL) == engine.Empty {
+		return nil, failure.New(failure.Invalid, `give the query to watch as "sql"`)
+	}
+	opts, err := readOptions(jsonapi.Level(parameters.Get("read")))
 	if err != nil {
 		return nil, err
 	}
@@ -103,8 +126,13 @@ func (s *Server) await(ctx context.Context, c call) (any, error) {
 	ctx, cancel := s.untilStopping(ctx)
 	defer cancel()
 	write, err := c.strand.Await(ctx, c.PathValue("id"))
-	if err != nil && ctx.Err() != nil {
+	if err != nil && s.stopping.Err() != nil {
 		return nil, errStopping
+	}
+	if err != nil && ctx.Err() != nil {
+		unsettled := failure.New(failure.UnknownOutcome, "the write was not settled in the time that the request allowed, and may yet commit")
+		unsettled.ID = c.PathValue("id")
+		return nil, unsettled
 	}
 	return presentWrite(write), err
 }

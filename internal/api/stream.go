@@ -49,6 +49,8 @@ type turn struct {
 	// unbegun is why BEGIN failed, which it all but never does in SQLite. The client may have sent the rest of its
 	// transaction behind it, and that must not commit statement by statement.
 	unbegun error
+	// forgetful says that the client closes its stream after every write or COMMIT, unknown to the application.
+	forgetful bool
 }
 
 func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/rand"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,12 +23,18 @@ const (
 	// blankBaton starts the baton of a stream that has nothing to remember. Such a stream takes no place here and
 	// never expires, which suits a driver's pool of idle connections. Forging one gains only what no baton does.
 	blankBaton = "blank-"
+	// openBaton starts the baton of a stream that is in a transaction.
+	openBaton = "open-"
 	// expiredBaton names no stream.
 	expiredBaton = "expired"
 )
 
-var errStreamExpired = failure.New(failure.Invalid,
-	"the stream has expired or its baton was already used, so it has no open transaction; start again")
+var (
+	errStreamExpired = failure.New(failure.Invalid, "the stream has expired, so it has no open transaction; start again")
+	// errBatonUnknown is for a baton that has been used, or is from before a restart.
+	errBatonUnknown = failure.New(failure.Invalid, "the stream has expired or its baton was already used, so this request ran nothing. "+
+		"If it repeats one whose answer was lost, that may have committed. Otherwise start again")
+)
 
 // streams keeps Hrana streams between their requests. A baton works once, so only one request has a stream at a time.
 type streams struct {
@@ -37,6 +44,8 @@ type streams struct {
 
 	mu      sync.Mutex
 	waiting map[string]waitingStream // by baton; nil once closed
+	// lapsed holds the latest batons that expired unused, at most limit of them. Nothing was committed with those.
+	lapsed []string
 }
 
 type waitingStream struct {
@@ -56,13 +65,22 @@ func (t *streams) take(baton string, strand *strandline.Strand, level jsonapi.Le
 	}
 	s := t.remove(baton)
 	if s == nil {
-		return nil, errStreamExpired
+		return nil, t.explainAbsence(baton)
 	}
 	if s.strand.ID() != strand.ID() || s.level != level {
 		s.close()
 		return nil, failure.New(failure.Invalid, "the baton belongs to another URL")
 	}
 	return s, nil
+}
+
+func (t *streams) explainAbsence(baton string) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if baton == expiredBaton || slices.Contains(t.lapsed, baton) {
+		return errStreamExpired
+	}
+	return errBatonUnknown
 }
 
 // put keeps s until its next request and returns the baton for that, or "" if s is closed.
@@ -74,7 +92,9 @@ func (t *streams) put(s *stream) (baton string) {
 	if s.isBlank() {
 		return blankBaton + strconv.FormatUint(t.blanks.Add(1), 36)
 	}
-	baton = rand.Text()
+	if baton = rand.Text(); !s.autocommit() {
+		baton = openBaton + baton
+	}
 	if evicted := t.insert(baton, s); evicted != nil {
 		evicted.close()
 	}
@@ -88,14 +108,25 @@ func (t *streams) insert(baton string, s *stream) (evicted *stream) {
 		return s
 	}
 	if len(t.waiting) >= t.limit {
-		evicted = t.removeLocked(t.oldestLocked())
+		evicted = t.expireLocked(t.oldestLocked())
 	}
 	t.waiting[baton] = waitingStream{s, time.Now(), time.AfterFunc(t.timeout, func() {
-		if s := t.remove(baton); s != nil {
+		t.mu.Lock()
+		s := t.expireLocked(baton)
+		t.mu.Unlock()
+		if s != nil {
 			s.close()
 		}
 	})}
 	return evicted
+}
+
+func (t *streams) expireLocked(baton string) *stream {
+	s := t.removeLocked(baton)
+	if s != nil {
+		t.lapsed = append(t.lapsed[max(0, len(t.lapsed)+1-t.limit):], baton)
+	}
+	return s
 }
 
 func (t *streams) oldestLocked() (oldest string) {

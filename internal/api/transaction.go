@@ -85,7 +85,7 @@ func (s *stream) commit(ctx context.Context) error {
 func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (strandline.Reply, error) {
 	reply, err := s.tx.CommitWith(ctx, last)
 	stamp := s.tx.Stamp()
-	if err == nil && (s.optimistic || reply.Position != stamp.Position) { // the leader has validated what it read
+	if (err == nil || reply.Position != 0) && (s.optimistic || reply.Position != stamp.Position) { // the leader has judged what it read
 		stamp = reply.Stamp
 	}
 	s.note(stamp)

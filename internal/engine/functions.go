@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/ext/fts5"
@@ -81,11 +83,12 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	define("last_insert_rowid", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
 		w.recall(ctx, "last_insert_rowid()", db.LastInsertRowID(), db.TotalChanges() != w.changesWas)
 	})
-	for name, fn := range inexactUnary {
-		define(name, 1, fn)
+	// PRAGMA function_list shows the order of definition, which must be the same on every connection.
+	for _, name := range slices.Sorted(maps.Keys(inexactUnary)) {
+		define(name, 1, inexactUnary[name])
 	}
-	for name, fn := range inexactBinary {
-		define(name, 2, fn)
+	for _, name := range slices.Sorted(maps.Keys(inexactBinary)) {
+		define(name, 2, inexactBinary[name])
 	}
 	return errors.Join(errs...)
 }

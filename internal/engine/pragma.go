@@ -94,6 +94,8 @@ func (s *shape) standIn() string {
 		return ""
 	case s.kind.SetsForeignKeys(), pragmas[s.pragma] == pragmaAlwaysOff && s.hasValue && isOff(s.value):
 		return noStatement
+	case s.pragma == "database_list" && !s.hasValue: // SQLite also lists temp, on a connection that has ever opened it
+		return "SELECT 0 AS seq, 'main' AS name, 'strand' AS file"
 	case !isTuning(s.pragma), !s.hasValue && t.columns == "" && pragmas[s.pragma] == pragmaReadOnly:
 		return ""
 	case t.columns != "" && (!s.hasValue || s.pragma == "wal_checkpoint"):

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+var errMayHaveCommitted = failure.New(failure.UnknownOutcome, "the baton was already used, or is from before the node restarted. "+
+	"If this request was sent before, it may have committed: withdraw its key to find out, or run the whole transaction again under the same key")
+
+func isExpiry(err error) bool {
+	return errors.Is(err, errStreamExpired) || errors.Is(err, errBatonUnknown)
+}
+
+// answerExpired deals with a request whose baton names no stream. It returns the error to send, unless it has replied.
+func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err error) error {
+	if keyed && errors.Is(err, errBatonUnknown) && mayCommit(p) { // a key invites repeats, and clients take an expiry for a rollback
+		return errMayHaveCommitted
+	}
+	if !closesUnasked(p.Requests) {
+		return err
+	}
+	// The libsql package gives up a baton only on a reply with status 200, and would never work again.
+	expired := hrana.ErrorFrom(err)
+	expired.Code = hrana.StreamExpired
+	responses := []hrana.Response{{Err: expired}, {Op: hrana.GetAutocommit, Autocommit: true}, {Op: hrana.Close}}
+	writeBody(w, hrana.AppendReply(nil, hrana.Reply{Responses: responses}))
+	return nil
+}
+
+// mayCommit reports whether a pipeline could commit anything, on the stream that its baton named.
+func mayCommit(p hrana.Pipeline) bool {
+	open := strings.HasPrefix(p.Baton, openBaton)
+	for _, q := range p.Requests {
+		steps := q.Steps
+		if q.Op == hrana.Execute || q.Op == hrana.Sequence {
+			steps = []hrana.Step{{Stmt: q.Stmt}}
+		}
+		for _, step := range steps {
+			if step.Stmt.HasID { // its text went with the stream
+				return true
+			}
+			texts, _ := engine.Cut(step.Stmt.SQL)
+			for _, text := range texts {
+				kind := engine.Classify(text)
+				if kind == engine.Commit || !open && kind == engine.Other && engine.Writes(text) {
+					return true
+				}
+				open = open && kind != engine.Rollback
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,38 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func TestARepeatedKeyedCommitIsNotSaidToBeRolledBack(t *testing.T) {
+	t.Parallel()
+	db := startBank(t).DB("bank", client.Fresh)
+	send := func(baton, sql string) (string, error) {
+		reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: baton, Requests: []hrana.Request{{Op: hrana.Execute, Stmt: client.SQL(sql)}}}, "order-1")
+		return reply.Baton, err
+	}
+	begun := must(send("", "BEGIN"))
+	written := must(send(begun, debit))
+	wantCode(t, errOf(send(begun, debit)), failure.SnapshotExpired) // it can't have committed
+	must(send(written, "COMMIT"))
+	wantCode(t, errOf(send(written, "COMMIT")), failure.UnknownOutcome)
+
+	set := must(send("", "PRAGMA foreign_keys = OFF"))
+	must(send(set, credit))
+	wantCode(t, errOf(send(set, credit)), failure.UnknownOutcome)
+	wantCode(t, errOf(send("expired", "COMMIT")), failure.SnapshotExpired)
+}
+
+func TestTheNativeClientIsRidOfAnExpiredBaton(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	reply, _, err := d.DB("bank", client.Fresh).Pipeline(t.Context(), asNative("forgotten", debit), "")
+	check(err)
+	equal(t, reply.Baton, "")
+	equal(t, reply.Responses[0].Err.Code, hrana.StreamExpired)
+	d.wantBalances(t, 100, 100)
+}
