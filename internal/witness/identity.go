@@ -77,10 +77,15 @@ func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 		}
 	}
 	// Runs that filed nothing must not push out the last that did, or the next, which says where that one ended.
-	if i := slices.IndexFunc(lineage.GetRuns(), func(r *wire.Stamp) bool { return r.GetRun() == lineage.GetMarker() }); i >= 0 {
-		lineage.Runs = lineage.Runs[:min(i+2, len(lineage.Runs))]
+	// A run with no generation may be an earlier version's, which doesn't say whether it filed.
+	for i, run := range slices.Backward(lineage.GetRuns()) {
+		if run.GetRun() == lineage.GetMarker() || run.GetGeneration() == 0 {
+			lineage.Runs = lineage.Runs[:min(i+2, len(lineage.Runs))]
+			break
+		}
 	}
-	lineage.Runs = append(lineage.Runs[max(len(lineage.Runs)-maxRuns, 0):], &wire.Stamp{Run: w.run, StartedFrom: own.GetCounter()})
+	run := &wire.Stamp{Run: w.run, StartedFrom: own.GetCounter(), Generation: w.generation}
+	lineage.Runs = append(lineage.Runs[max(len(lineage.Runs)-maxRuns, 0):], run)
 	w.count.Store(own.GetCounter())
 	w.self.Store(&identity{own.GetDisk(), lineage})
 	w.saved.Store(w.self.Load())

@@ -134,3 +134,21 @@ func TestNoNumberOfRestartsMakesALostFuturesMarkOnesOwn(t *testing.T) {
 		t.Fatalf("its own mark: %v; the lost one: %v", w.isOwn(own), w.isOwn(lost))
 	}
 }
+
+func TestTheMarksOfAnEarlierVersionThatRanInBetweenAreOnesOwn(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	w := open(t, fs)
+	w.amend(func(l *wire.Lineage) { l.Marker = w.run })
+	var mark *wire.Mark
+	for range 3 { // such a version adds its run, and leaves the rest of the lineage as it is
+		must(t, w.raise(0))
+		mark = &wire.Mark{Run: ids.Nonce(), Counter: w.count.Load() + 1}
+		w.amend(func(l *wire.Lineage) {
+			l.Runs = append(l.Runs, &wire.Stamp{Run: mark.GetRun(), StartedFrom: w.count.Load()})
+		})
+	}
+	must(t, w.raise(0))
+	if !open(t, fs.CrashClone(vfs.CrashCloneCfg{})).isOwn(mark) {
+		t.Fatal("the disk takes itself for an old one")
+	}
+}
