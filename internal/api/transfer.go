@@ -41,7 +41,7 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 		path, name := pathOf(&body), *pathOf(&body)
 		var err error
 		if *path, err = s.receiveFile(c); *path != "" {
-			defer os.Remove(*path)
+			defer os.RemoveAll(filepath.Dir(*path)) // with any files that SQLite has put beside it
 		}
 		if err != nil {
 			return nil, err
@@ -56,16 +56,19 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 	}
 }
 
-// receiveFile returns the path of any file that it has made, even with an error.
+// receiveFile gives the file a folder of its own. Once it has made that, it returns the path even with an error.
 func (s *Server) receiveFile(c call) (path string, err error) {
 	dir, err := filepath.Abs(filepath.Join(s.dir, uploadDir))
 	if err != nil {
 		return "", err
 	}
 	_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
-	file, err := os.CreateTemp(dir, "upload-")
+	var file *os.File
+	if dir, err = os.MkdirTemp(dir, "upload-"); err == nil {
+		path = filepath.Join(dir, "file")
+		file, err = os.Create(path)
+	}
 	if err == nil {
-		path = file.Name()
 		_, err = io.Copy(file, http.MaxBytesReader(c.w, c.Body, maxUpload))
 		err = errors.Join(err, file.Close())
 	}
@@ -98,13 +101,18 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	public, err := held.PublicPages(ctx, reading)
+	if err != nil {
+		reading.Release()
+		return nil, err
+	}
 	return download(func(w http.ResponseWriter) {
 		defer reading.Release()
 		stamp, _ := json.Marshal(strandline.Stamp(reading.Stamp())) // it has only numbers and flags
 		w.Header().Set(jsonapi.StampHeader, string(stamp))
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set("Content-Length", strconv.FormatInt(int64(reading.Base.Pages.Count())*pages.Size, 10))
-		if err := engine.WritePages(ctx, reading.Base.Pages, w); err != nil && ctx.Err() == nil {
+		w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
+		if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
 			s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
 		}
 	}), nil

@@ -68,3 +68,42 @@ func TestAnExportToALinkReplacesItsTarget(t *testing.T) {
 	equal(t, must(os.Readlink(link)), target)
 	equal(t, must(os.Stat(target)).Size() > 0, true)
 }
+
+func TestAnExportToALinkThatLeadsNowhereIsRefused(t *testing.T) {
+	t.Parallel()
+	d, dir := startBank(t), t.TempDir()
+	link, target := filepath.Join(dir, "latest.db"), filepath.Join(dir, "unmounted", "bank.db")
+	check(os.Symlink(target, link))
+	_, err := d.Strand("bank").Export(t.Context(), link, client.Fresh)
+	equal(t, err != nil && strings.Contains(err.Error(), target), true)
+	equal(t, must(os.Readlink(link)), target)
+}
+
+func TestPagesHoldNothingOfThePrivateTables(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	get := func(method, path, body string) []byte {
+		r := must(http.NewRequestWithContext(t.Context(), method, d.URL()+"/v1/strands/bank"+path, strings.NewReader(body)))
+		r.Header.Set("Authorization", "Bearer "+d.Token())
+		response := must(http.DefaultClient.Do(r))
+		defer response.Body.Close()
+		equal(t, response.StatusCode, http.StatusOK)
+		return must(io.ReadAll(response.Body))
+	}
+	get(http.MethodPost, "/sql", `{"sql": "CREATE TABLE kept(x)"}`)
+	get(http.MethodPost, "/sql", `{"sql": "INSERT INTO kept VALUES('in a row') RETURNING 'only in a result'", "key": "k"}`)
+	sent := get(http.MethodGet, "/pages", "")
+	equal(t, bytes.Contains(sent, []byte("in a row")), true)
+	equal(t, bytes.Contains(sent, []byte("only in a result")), false)
+}
+
+func TestAnUploadLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	d, path := startBank(t), filepath.Join(t.TempDir(), "bank.db")
+	must(d.Strand("bank").Export(t.Context(), path, client.Fresh))
+	file := must(os.ReadFile(path))
+	file[18], file[19] = 2, 2 // SQLite opens a file in WAL mode with two more beside it
+	check(os.WriteFile(path, file, 0o600))
+	must(d.Create(t.Context(), "copy", strandline.CreateOptions{From: path}))
+	equal(t, len(must(os.ReadDir(filepath.Join(d.dir, "imports.tmp")))), 0)
+}

@@ -22,7 +22,7 @@ import (
 //
 // Any other page is left alone. It starts with zeros or with a page number, whose first byte is 0 within a strand's size.
 func clearUnused(n uint32, page *pages.Page) {
-	const fileHeader, interiorIndex, interiorTable, leafIndex, leafTable = 100, 2, 5, 10, 13
+	const fileHeader = 100
 	field := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
 	header, size := 0, 8
 	if n == 0 {
@@ -52,7 +52,7 @@ func clearUnused(n uint32, page *pages.Page) {
 // clearFreePages zeroes the free pages that a transaction has written. SQLite doesn't journal a page that it takes from
 // the free list, so undoing a statement or savepoint frees it again with its rows still in it.
 func (c *conn) clearFreePages() error {
-	const firstTrunk, maxLeaves = 32, pages.Size/4 - 2
+	const maxLeaves = pages.Size/4 - 2
 	f := c.file
 	if len(f.written) == 0 {
 		return nil

@@ -24,6 +24,8 @@ func Export(ctx context.Context, src pages.Source, path string) error {
 func export(ctx context.Context, path string, fill func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target // or the link would go, and its target stay as it was
+	} else if target, notLink := os.Readlink(path); notLink == nil { // as when the disk for backups isn't mounted
+		return failure.New(failure.Invalid, "export: %s is a link to %s, which can't be found: export to that path itself", path, target)
 	}
 	if err := checkReplaceable(path); err != nil {
 		return err
