@@ -85,7 +85,8 @@ func TestPagesHoldNothingOfThePrivateTables(t *testing.T) {
 	get := func(method, path, body string) []byte {
 		r := must(http.NewRequestWithContext(t.Context(), method, d.URL()+"/v1/strands/bank"+path, strings.NewReader(body)))
 		r.Header.Set("Authorization", "Bearer "+d.Token())
-		response := must(http.DefaultClient.Do(r))
+		response, err := http.DefaultClient.Do(r)
+		check(err)
 		defer response.Body.Close()
 		equal(t, response.StatusCode, http.StatusOK)
 		return must(io.ReadAll(response.Body))
