@@ -2,15 +2,16 @@ package engine
 
 import "github.com/zeebo/xxh3"
 
-// HashOfWork is the XXH3 of a program without the time, seed and position that its device happened to have, or its
-// requests for effects. So it is the same whenever the application runs the same statements and is shown the same.
-// A one-shot program has none of these.
+// HashOfWork is the XXH3 of a program without the time, seed and position that its device happened to have, its hidden
+// row ids, or its requests for effects. So it is the same whenever the application runs the same statements and is shown
+// the same. A one-shot program has none of these.
 func HashOfWork(program []byte) uint64 {
 	var r programReader
 	if r.open(program) != nil {
 		return xxh3.Hash(program)
 	}
 	r.flags &^= flagClock | flagSeed | flagPosition
+	r.taken = shownTakings(r.taken)
 	h := xxh3.New()
 	_, _ = h.Write(r.append(nil)) // never fails
 	unhashed := r.rest
@@ -24,4 +25,17 @@ func HashOfWork(program []byte) uint64 {
 	}
 	_, _ = h.Write(unhashed)
 	return h.Sum64()
+}
+
+// shownTakings leaves out those of the lack of a row id. Each holds the hidden one, for a leader of the second release to
+// compare, and that differs in a repeat.
+func shownTakings(encoded []byte) (shown []byte) {
+	d := decoder{rest: encoded}
+	for len(d.rest) > 0 {
+		before := d.rest
+		if _, kind, _ := d.uvarint(), d.byte(), d.varint(); kind != tookNoRowID || d.bad {
+			shown = append(shown, before[:len(before)-len(d.rest)]...)
+		}
+	}
+	return shown
 }

@@ -26,3 +26,19 @@ func TestTheHashOfWorkIsThatOfTheBareProgram(t *testing.T) {
 		t.Error("other answers have the same hash")
 	}
 }
+
+// The second release noted nothing of an insert that gave no row id.
+func TestTheHashOfWorkHasOnlyTheEffectsThatWereShown(t *testing.T) {
+	hash := func(takings ...taking) uint64 {
+		h := header{mode: modeCommit, taken: encodeTakings(takings)}
+		return HashOfWork(h.append(nil))
+	}
+	count, id := taking{1, tookCount, 1}, taking{2, tookRowID, 7}
+	want := xxh3.Hash((&header{mode: modeCommit, taken: encodeTakings([]taking{count, id})}).append(nil))
+	if hash(count, id) != want || hash(count, taking{1, tookNoRowID, 5}, id) != want {
+		t.Error("the same work has another hash")
+	}
+	if hash(count, taking{2, tookRowID, 8}) == want || hash(count, taking{2, tookNoRowID, 7}) == want {
+		t.Error("another row id has the same hash")
+	}
+}
