@@ -85,7 +85,6 @@ func TestARemotePaymentNeverWaitsForACatchUp(t *testing.T) {
 
 func TestAGuardedUpdateNeedsNoVoterWhileItsGuardHolds(t *testing.T) {
 	farBehind(t, func(w *world) {
-		w.sees(w.begin(onAVoter), balance, "[[70]]") // which finds the leader
 		guarded := func(least int) (int, error) {
 			return w.update(optimistic, func(tx *txn.Tx) error {
 				if must(w.run(tx, "SELECT balance >= ? FROM account WHERE id = 1", least)).Rows[0][0] == int64(0) {
@@ -94,6 +93,9 @@ func TestAGuardedUpdateNeedsNoVoterWhileItsGuardHolds(t *testing.T) {
 				return errOf(w.run(tx, debit))
 			})
 		}
+		outdated := w.begin(optimistic)
+		w.sees(outdated, balance, "[[100]]")
+		w.wantCode(errOf(outdated.Finish(w.Context(), false)), failure.Conflict) // which shows the phone that it is behind
 		w.within(commitTrip+trip/2, func() { must(guarded(10)) })
 		time.AfterFunc(time.Second, func() { w.starved.Store(false) })
 		w.wantCode(errOf(guarded(90)), failure.Rejected) // though its replica said 100
