@@ -25,12 +25,10 @@ var (
 	errEffectsLost  = failure.New(failure.Invalid, "the transaction committed, but its row counts and row ids are no longer known: read them before the commit")
 )
 
-// track notes the results of the first statements that were given.
-func (t *Tx) track(statements []engine.Statement, results []*engine.Result) {
-	for i, r := range results {
-		if count, rowID := engine.HasEffect(statements[i].SQL); count {
-			t.effects[r.Statement] = &effect{Result: r, countLeft: true, idLeft: rowID}
-		}
+// track notes a statement's result, if it can have an effect.
+func (t *Tx) track(s engine.Statement, r *engine.Result) {
+	if count, rowID := engine.HasEffect(s.SQL); count {
+		t.effects[r.Statement] = &effect{Result: r, countLeft: true, idLeft: rowID}
 	}
 }
 

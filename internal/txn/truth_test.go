@@ -146,6 +146,19 @@ func TestAnEffectFromBeforeALocalMoveIsThatOfTheNewSnapshot(t *testing.T) {
 	}
 }
 
+func TestAnEffectFromBeforeAMoveInTheSameCallIsThatOfTheNewSnapshot(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.contend(txn.Options{}, claim) // so that it lines up at its second statement
+		tx := w.begin(txn.Options{})
+		w.exec(claim, "INSERT INTO orders VALUES (NULL, 'theirs')")
+		w.begin(txn.Options{ReadOnly: true})
+		results := must(tx.RunAll(w.Context(), statements(claim, "SELECT note FROM orders")))
+		if count, orders := must(tx.RowsAffected(w.Context(), results[0])), results[1].Rows; count != 0 || len(orders) != 1 {
+			w.Errorf("beside the orders %v, it was told of %d rows", orders, count)
+		}
+	})
+}
+
 func TestACommitWhoseEffectsAreLostIsStillAcknowledged(t *testing.T) {
 	simulate(t, func(w *world) {
 		commit := func() (position uint64, countErr error) {

@@ -88,10 +88,12 @@ func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error
 
 // RunAll runs statements until one fails, and returns the results before that. On a voter they share a round trip.
 func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results []*engine.Result, _ error) {
-	defer func() { t.track(statements, results) }()
 	if t.remote != nil {
 		t.ran = true
 		results, err := t.remote.run(ctx, statements, t.mayDefer())
+		for i, result := range results {
+			t.track(statements[i], result)
+		}
 		return results, t.manager.explainClosing(err)
 	}
 	for _, s := range statements {
@@ -99,6 +101,7 @@ func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results
 		if err != nil {
 			return results, t.manager.explainClosing(err)
 		}
+		t.track(s, result) // before the next can move the transaction
 		results = append(results, result)
 	}
 	return results, nil
