@@ -14,6 +14,10 @@ import (
 // batch runs steps one by one, but for each chain among them, which it sends to the leader whole.
 func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome {
 	outcomes := make([]hrana.Outcome, len(steps))
+	var (
+		ending  chain
+		scanned int
+	)
 	for i := 0; i < len(steps); i++ {
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
 			i = s.checkSkipped(ctx, steps, i, outcomes)
@@ -23,7 +27,12 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		if s.upcoming = (hrana.Stmt{}); i+1 < len(steps) {
 			s.upcoming = steps[i+1].Stmt
 		}
-		if c, ok := s.chainAt(steps, i); ok {
+		if i >= scanned {
+			ending, scanned = s.endingAt(steps, i)
+		}
+		if i > 0 && i == ending.commit {
+			s.commitEnding(ctx, ending, steps, outcomes)
+		} else if c, ok := s.chainAt(steps, i); ok {
 			s.runChain(ctx, c, steps, outcomes)
 			i = c.commit
 		} else if c, ok := s.remoteRunAt(steps, i); ok {

@@ -79,6 +79,11 @@ func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results [
 		return nil, Receipt{}, err
 	}
 	receipt, err := t.Finish(ctx, true)
+	if errors.Is(err, failure.Invalid) && t.sentKey && t.AsksKey() {
+		if results, receipt, ok := t.recallOtherForm(ctx, last, results); ok {
+			return results, receipt, nil
+		}
+	}
 	return results, receipt, err
 }
 

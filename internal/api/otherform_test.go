@@ -1,0 +1,28 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func TestAKeyedTransactionCanBeRepeatedInAnotherPlace(t *testing.T) {
+	t.Parallel()
+	for _, levels := range [][2]client.Level{{client.Remote, client.Fresh}, {client.Fresh, client.Remote}} {
+		d := startBank(t)
+		pay := func(level client.Level, last string) (client.Reply, error) {
+			tx := d.DB("bank", level).BeginImmediate()
+			must(tx.Exec(t.Context(), "UPDATE accounts SET balance = balance WHERE id = 2"))
+			must(tx.Exec(t.Context(), "SELECT balance >= 10 FROM accounts"))
+			tx.SetKey("order-1")
+			return tx.Commit(t.Context(), client.SQL(debit), client.SQL("UPDATE accounts SET balance = balance RETURNING id"), client.SQL(last))
+		}
+		first := must(pay(levels[0], credit))
+		again := must(pay(levels[1], credit))
+		equal(t, again.Position, first.Position)
+		equal(t, again.Results, first.Results)
+		wantCode(t, errOf(pay(levels[1], debit)), failure.Invalid)
+		d.wantBalances(t, 90, 110)
+	}
+}

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/strandline/strandline/internal/wire"
+)
+
+func TestAWriteWhoseResultsAreGoneIsSaidToHaveCommitted(t *testing.T) {
+	const insert = "INSERT INTO t VALUES (1) RETURNING n"
+	var breaks atomic.Int32
+	s, strand, out := openBehindProxy(t, &breaks)
+	s.options.key = keyOr("")
+	if err := s.statement(t.Context(), insert); err != nil {
+		t.Fatal(err)
+	}
+	for range 120 { // these push its results out of what the leader keeps
+		if _, err := strand.Exec(t.Context(), "INSERT INTO t VALUES (2) RETURNING zeroblob(200000)"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	breaks.Store(beforeTheNodeHears)
+	err := s.statement(t.Context(), insert)
+	if doubts, _ := strand.Outbox(); err != nil || !strings.Contains(out.String(), "no longer kept") || len(doubts) > 1 {
+		t.Errorf("it gave %v, showed %q and left %d doubts", err, out, len(doubts))
+	}
+}
+
+func TestACommitThatCannotBeSettledNamesItsKey(t *testing.T) {
+	s, _, _ := openBehindProxy(t, new(atomic.Int32))
+	if err := s.execute(t.Context(), "BEGIN; INSERT INTO t VALUES (1);"); err != nil {
+		t.Fatal(err)
+	}
+	interrupted, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	if hint := describe(s.statement(interrupted, "COMMIT"), s.name).Hint; !strings.Contains(hint, wire.AutomaticKey) || !strings.Contains(hint, "withdraw") {
+		t.Errorf("the hint is %q", hint)
+	}
+}
