@@ -1,0 +1,13 @@
+# The libsql package never recovered from an expired stream
+
+A model found it, testing the clients and connectors (`clients`).
+
+**How it showed.** After a restart inside a transaction, its `ROLLBACK` and every later call failed.
+
+**Cause.** It gives up a baton only on a reply with status 200, and got 400.
+
+**Fix.** Its request that ends in `close` gets 200, with `STREAM_EXPIRED` inside and no baton. The `ROLLBACK` still fails, since under `/optimistic/` success would vouch for what the transaction saw.
+
+**Cost.** None.
+
+**Test.** `TestTheNativeClientIsRidOfAnExpiredBaton`.
