@@ -74,6 +74,8 @@ type Message struct {
 	Lane      link.Lane
 	Deadline  time.Time
 	Unhurried bool
+	// After, for a message with entries, is the leader's term and the index that they follow.
+	After Position
 }
 
 // Trouble is why a group halts.
@@ -409,6 +411,9 @@ func (g *Group) send(m *raftpb.Message) {
 		}
 		// The news of a commit has no answer on which the network's acknowledgement could ride.
 		out.Lane, out.Unhurried = link.Steady, len(m.GetEntries()) == 0 && g.commit == g.last && g.leading
+		if len(m.GetEntries()) > 0 {
+			out.After = Position{m.GetTerm(), m.GetIndex()}
+		}
 	case raftpb.MsgHeartbeat:
 		out.Lane = link.Early
 	case raftpb.MsgAppResp:

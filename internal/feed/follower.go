@@ -77,6 +77,7 @@ type Follower struct {
 	told        time.Duration // the pace that the source has
 	hurry       bool          // the source is yet to be told of an index that can't wait for that
 	favour      favour
+	sourceLag   sourceLag
 	anticipated anticipation
 	failures    int
 	paused      bool
@@ -270,10 +271,14 @@ func (f *Follower) work() {
 	step := f.plan(r, lag)
 	source := f.source
 	disappointed := f.disappointed(time.Now(), f.Replica.State().Index)
+	question, lags := f.judgeSource(r, time.Now(), lag)
 	f.mu.Unlock()
-	if disappointed {
+	if disappointed || lags {
 		f.leave()
 		return
+	}
+	if question {
+		step = max(step, ask)
 	}
 	if step == lookAround || step == moveOn {
 		source = f.choose(step == moveOn)
@@ -433,7 +438,7 @@ func (f *Follower) choose(failed bool) ids.Device {
 		return ids.Device{} // it has been asked already
 	}
 	previous := f.source
-	f.source = ids.Device{}
+	f.source, f.sourceLag = ids.Device{}, sourceLag{}
 	for i := range sources {
 		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {
 			f.source = candidate

@@ -267,7 +267,7 @@ func (s *Source) take(r request, t turn) {
 	sub.sentAt = time.Time{} // it has just been heard
 	// The answer proper waits in line behind the entries. Without this one, a slow link would pass for a dead source.
 	if r.GetAsk() && r.GetApplied() < sub.sent && t.Admits(r.from) && s.Paths.Unsent(r.from, link.Steady) > 0 {
-		s.notify(r.from, &wire.Feed{Sending: true})
+		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index})
 	}
 }
 

@@ -82,7 +82,7 @@ func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.S
 	n.calls.mu.Unlock()
 	n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Call{Call: call}})
 	if promised != nil && lane == link.Steady {
-		follow(n.device.Network, to, lane, proto.Size(call)).vouch(firstLook, func() bool { return n.calls.awaits(key) }, promised)
+		vouch(link.Follow(n.device.Network, to, lane, proto.Size(call)), firstLook, func() bool { return n.calls.awaits(key) }, promised)
 	}
 	select {
 	case reply := <-w.reply:
@@ -139,7 +139,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		back := max(lane, wire.LaneFor(size))
 		n.send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
 		if err == nil && back == link.Steady && heedsPromises(call) {
-			follow(n.device.Network, from, back, size).vouch(firstLook, func() bool { return n.ctx.Err() == nil }, promise)
+			vouch(link.Follow(n.device.Network, from, back, size), firstLook, func() bool { return n.ctx.Err() == nil }, promise)
 		}
 	}
 	if call.GetEnlist() == nil && s == nil {

@@ -156,6 +156,9 @@ func (s *Sequencer) Busy() bool {
 	return onTrial || dirty > maxFlightPages/8 || !s.working.IsZero() && time.Since(s.working) > firstBudget
 }
 
+// Flying reports whether any batch is waiting to commit.
+func (s *Sequencer) Flying() bool { return s.flights.count() > 0 }
+
 // Warm opens the head while a transaction is still on its way.
 func (s *Sequencer) Warm() {
 	s.mu.Lock()

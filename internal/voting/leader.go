@@ -1,11 +1,13 @@
 package voting
 
 import (
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
+	"slices"
 )
 
 // ReceiveSubmit passes transactions to the sequencer, or refuses them.
@@ -32,7 +34,9 @@ func (s *Seat) ReceiveCheck(from ids.Device, m *wire.Check) {
 		sequencer.NotLeading(s.Send, from)
 		return
 	}
-	if q.Busy() || s.Device.Network.Unsent(from, link.Steady) > wire.MaxUrgentBytes {
+	sending := func(to ids.Device) bool { return s.Device.Network.Unsent(to, link.Steady) > wire.MaxUrgentBytes }
+	// Entries that are crossing a slow link to the other voters hold every verdict up, as long work does.
+	if q.Busy() || sending(from) || q.Flying() && slices.ContainsFunc(council.Devices(s.Courier.Voters()), sending) {
 		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: &wire.Verdicts{Busy: true}}})
 	}
 	if missing := q.Missing(from, m); len(missing) > 0 {

@@ -32,6 +32,7 @@ type voter struct {
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
 	rooms     quota.Rooms
+	appends   appends
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
@@ -86,7 +87,7 @@ func (v *voter) Post(out consensus.Message) {
 	}
 	if m.Stamp = v.Device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
 		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
-		v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how)
+		v.appends.unlessCrossing(v.Device.Network, out, func() { v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how) })
 	}
 }
 
