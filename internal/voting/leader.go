@@ -1,13 +1,14 @@
 package voting
 
 import (
+	"slices"
+
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
-	"slices"
 )
 
 // ReceiveSubmit passes transactions to the sequencer, or refuses them.
