@@ -24,7 +24,11 @@ func (f *fault) recoverStrand() error {
 		f.note("from position %d, or %v", recovery.Adopted, err)
 		return err
 	})
-	recovered = recovered && f.follow(f.session, admin, f.lasting(devnet.Storage, devnet.Device)...)
+	members := f.lasting(devnet.Storage, devnet.Device)
+	for _, p := range f.phones {
+		members = append(members, &machine{node: p.node}) // following needs only its API
+	}
+	recovered = recovered && f.follow(f.session, admin, members...)
 	for _, m := range f.lasting(devnet.Storage) {
 		recovered = recovered && f.grant(m, "storage")
 	}
