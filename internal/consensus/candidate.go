@@ -16,8 +16,11 @@ import (
 // candidacy is a member's search for a leader. Voters stand in turn and not after random waits, so that the first
 // needn't wait at all and no vote is split.
 type candidacy struct {
-	former   uint64    // the leader that was lost, if any
-	standAt  time.Time // zero until the search has begun
+	former  uint64    // the leader that was lost, if any
+	standAt time.Time // zero until the search has begun
+	// waitFrom is when standAt was set, and waitUnit the election time that it went by.
+	waitFrom time.Time
+	waitUnit time.Duration
 	attempts int
 	lonely   time.Time // when the host was last told, or the search began
 	// queued says that the group waits for its turn among the node's elections, and standing that it has it.
@@ -35,7 +38,13 @@ func (g *Group) seekLeader() {
 	}
 	now := time.Now()
 	if g.standAt.IsZero() {
-		g.standAt, g.lonely = now.Add(time.Duration(g.votersAhead())*g.electionTime()), now
+		g.standIn(time.Duration(g.votersAhead()) * g.electionTime())
+		g.lonely = now
+	}
+	// A round trip that was measured during a stall would otherwise put the election off for long after it.
+	if unit := g.electionTime(); unit < g.waitUnit/2 {
+		wait := float64(g.standAt.Sub(g.waitFrom)) * float64(unit) / float64(g.waitUnit)
+		g.standAt, g.waitUnit = g.waitFrom.Add(time.Duration(wait)), unit
 	}
 	if now.Sub(g.lonely) >= overdue+g.electionTime() {
 		g.lonely = now
@@ -53,6 +62,11 @@ func (g *Group) seekLeader() {
 	if g.queued = !g.Elections.enter(g.heatNow(), g.takeTurn); !g.queued {
 		g.stand()
 	}
+}
+
+func (g *Group) standIn(wait time.Duration) {
+	g.waitFrom, g.waitUnit = time.Now(), g.electionTime()
+	g.standAt = g.waitFrom.Add(wait)
 }
 
 // mayStand reports whether an election could be won now. If that may soon change, it sets the timer.
@@ -107,7 +121,7 @@ func (g *Group) stand() {
 	g.standing, g.yielded = true, false
 	g.attempts++
 	wait := task.Backoff(g.attempts, g.electionTime(), slowest*g.electionTime())
-	g.standAt = time.Now().Add(wait + rand.N(wait))
+	g.standIn(wait + rand.N(wait))
 	g.lookAt(g.standAt)
 	_ = g.node.Campaign() // it can't fail
 }
@@ -193,10 +207,10 @@ func (g *Group) answeredCandidate(answer *raftpb.Message) {
 	case !answer.GetReject():
 		g.yielded = true
 		g.leaveElections()
-		g.standAt = time.Now().Add(2 * g.electionTime())
+		g.standIn(2 * g.electionTime())
 		g.lookAt(g.standAt)
 	case g.attempts == 0:
-		g.standAt = time.Now() // the candidate's log is too short, so there is no point in waiting for it
+		g.standIn(0) // the candidate's log is too short, so there is no point in waiting for it
 		g.lookAt(g.standAt)
 	}
 }

@@ -44,6 +44,8 @@ type server struct {
 	// cost is how long it takes over a message.
 	cost atomic.Int64
 	dead atomic.Bool
+	// stall is what an earlier stall has left in its estimate of every round trip.
+	stall atomic.Int64
 
 	mu     sync.Mutex
 	heard  map[ids.Device]time.Time
@@ -63,7 +65,9 @@ func (s *server) Heard(d ids.Device) time.Time {
 }
 
 // Delay never learns of the queue, which is the worst that a real estimate can do.
-func (*server) Delay(ids.Device) time.Duration { return 2 * fleetOneWay }
+func (s *server) Delay(ids.Device) time.Duration {
+	return 2*fleetOneWay + time.Duration(s.stall.Load())
+}
 
 // accept queues a message that has been sent just now.
 func (s *server) accept(from ids.Device, hand func()) {
