@@ -80,7 +80,11 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 			return reply, err
 		}
 	}
-	return newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key}))
+	reply, err := newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key}))
+	if engine.IsReadersQuery(err) { // this device has yet to learn what its member may do
+		return s.readRemotely(ctx, statements)
+	}
+	return reply, err
 }
 
 // mayOnlyRead reports whether this device knows its member to be one that can change nothing.

@@ -66,7 +66,7 @@ func (c *conn) replaceColumn(table, column, replacement string) error {
 		return err
 	}
 	c.checkForeignKeys = true
-	return verifyChecks(c.query, table, checksIn(changed, func(k check) bool {
+	return c.verifyStoredChecks(table, checksIn(changed, func(k check) bool {
 		return k.isFact() || !k.asksWho && !strings.Contains(create, k.text)
 	}))
 }

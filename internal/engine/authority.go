@@ -75,7 +75,11 @@ type rowWatch struct {
 	// A conflict that is resolved by REPLACE erases a row without running its table's DELETE triggers.
 	mayErase  bool     // the statement is one that a member who can't drop those triggers runs, and no DELETE
 	replacing []string // the tables that its own OR REPLACE reaches, through triggers too
-	erased    []string // the tables that may have lost a row in that way
+	erased    []string // the tables that have lost a row in that way
+	reduced   []string // those of replacing that have lost a row in any way
+	// The latest of those rows: its table, and SQLite's total of changes at the time.
+	lastReduced string
+	totalThen   int64
 
 	nodes rowSet // see noteNode
 
@@ -148,10 +152,33 @@ func (c *conn) change(p *prepared, args []byte) error {
 	if failed != nil {
 		return failed
 	}
-	return verifyChecks(c.query, p.table, p.skippedChecks)
+	return c.verifyStoredChecks(p.table, p.skippedChecks)
+}
+
+// noteErasure tells a row that REPLACE erases from one that a trigger deletes. SQLite adds to its total as each step of a
+// trigger ends, so only after REPLACE does the table get its next row with the total unchanged.
+func (c *conn) noteErasure(row *sqlite3.PreUpdateData) {
+	w, table, deleted := &c.rows, caps.Fold(row.Table), row.Op == sqlite3.AUTH_DELETE
+	switch {
+	case deleted && table == w.table && row.Depth() == 0,
+		!deleted && table == w.lastReduced && c.db.TotalChanges() == w.totalThen:
+		w.erased = addName(w.erased, table)
+	case deleted && slices.Contains(w.replacing, table):
+		w.reduced, w.lastReduced, w.totalThen = addName(w.reduced, table), table, c.db.TotalChanges()
+	}
 }
 
 func (c *conn) checkErased() error {
+	// A foreign key's action is such a step too, and would come between the two rows.
+	for _, table := range c.rows.reduced {
+		actions, err := c.query(`SELECT 1 FROM main.sqlite_schema s, main.pragma_foreign_key_list(s.name) k
+			WHERE s.type = 'table' AND k."table" = ? COLLATE NOCASE AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')`, table)
+		if err != nil {
+			return err
+		} else if len(actions) > 0 {
+			c.rows.erased = addName(c.rows.erased, table)
+		}
+	}
 	for _, table := range c.rows.erased {
 		triggers, err := c.query(`SELECT name, sql FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE`, table)
 		if err != nil {
@@ -180,13 +207,14 @@ func (c *conn) mustBeAtomic(p *prepared) bool {
 // act with the schema's authority. So do virtual tables, whose own statements change tables other than the target.
 func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	w := &c.rows
-	if row.Op == sqlite3.AUTH_DELETE && w.mayErase && !c.trusted {
-		if table := caps.Fold(row.Table); slices.Contains(w.replacing, table) || table == w.table && row.Depth() == 0 {
-			w.erased = addName(w.erased, table)
-		}
+	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.reduced != nil) {
+		c.noteErasure(&row)
 	}
 	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {
 		w.noteNode(row.Table, row.NewRowID)
+	}
+	if row.Op == sqlite3.AUTH_DELETE {
+		c.noteDeletedDocument(row.Table)
 	}
 	if !c.restoring {
 		c.noteLeaf(row.Table, row.NewRowID) // of a deleted row it is the old id

@@ -73,6 +73,15 @@ func verifyChecks(query queryFunc, table string, checks []check) error {
 	return nil
 }
 
+// verifyStoredChecks is verifyChecks for checks that are in the schema, where a double-quoted word that names no column is a
+// string. Earlier releases let ADD COLUMN store those.
+func (c *conn) verifyStoredChecks(table string, checks []check) error {
+	if len(checks) == 0 {
+		return nil
+	}
+	return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DQS_DML: true}, func() error { return verifyChecks(c.query, table, checks) })
+}
+
 // addColumn runs an ALTER TABLE that adds a column. SQLite would put every row through all of the table's checks, as if
 // this member wrote it now. No row is written, so only the new column's checks apply.
 func (c *conn) addColumn(p *prepared, args []byte) error {

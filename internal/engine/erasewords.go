@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/ncruces/go-sqlite3"
 )
 
 // FTS5's secure-delete takes a word off its leaf. But the index finds each leaf by a key, which is the start of the word that was
@@ -37,44 +35,54 @@ func (s *rowSet) add(table string, id int64) {
 func (c *conn) noteLeaf(table string, id int64) {
 	if number := id & (1<<segmentShift - 1); id>>segmentShift > 0 && number > 1 && number < 1<<leafBits && strings.HasSuffix(table, leavesSuffix) {
 		c.leaves.add(table, id)
+		c.recentLeaves.add(table, id)
 	}
 }
 
-// renewLeafKeys follows SQLite's commit, since only then has FTS5 written all its leaves. Its pages join the transaction's.
-func (c *conn) renewLeafKeys() error {
-	if c.leaves == nil {
+// finishSearchIndexes follows SQLite's commit, since only then has FTS5 written all its leaves. Its pages join the transaction's.
+func (c *conn) finishSearchIndexes() error {
+	if err := c.eachSearchIndex(c.leaves, c.trimSkipLists); err != nil {
+		return err
+	}
+	return c.eachSearchIndex(c.leaves, c.renewLeafKeys)
+}
+
+// eachSearchIndex calls fn for each FTS5 table that has some of the leaves.
+func (c *conn) eachSearchIndex(leaves rowSet, fn func(index string, leaves map[int64]bool) error) error {
+	if leaves == nil {
 		return nil
 	}
-	for _, table := range slices.Sorted(maps.Keys(c.leaves)) {
+	for _, table := range slices.Sorted(maps.Keys(leaves)) {
 		index := strings.TrimSuffix(table, leavesSuffix)
 		module, err := c.moduleOf(index)
+		if err == nil && module == "fts5" {
+			err = fn(index, leaves[table])
+		}
 		if err != nil {
 			return err
 		}
-		if module != "fts5" {
-			continue
-		}
-		segments := map[int64]bool{}
-		for id := range c.leaves[table] {
-			segments[id>>segmentShift] = true
-		}
-		for _, segment := range slices.Sorted(maps.Keys(segments)) {
-			if err := c.renewSegmentKeys(index, segment); err != nil {
-				return err
-			}
+	}
+	return nil
+}
+
+func (c *conn) renewLeafKeys(index string, leaves map[int64]bool) error {
+	segments := map[int64]bool{}
+	for id := range leaves {
+		segments[id>>segmentShift] = true
+	}
+	for _, segment := range slices.Sorted(maps.Keys(segments)) {
+		if err := c.renewSegmentKeys(index, segment); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func (c *conn) renewSegmentKeys(index string, segment int64) error {
-	keysTable := "main." + sqlite3.QuoteIdentifier(index+keysSuffix)
+	keysTable := shadowTable(index, keysSuffix)
 	keys, err := c.query("SELECT term, pgno >> 1 FROM "+keysTable+" WHERE segid = ?", segment)
 	if err != nil {
 		return err
-	}
-	edit := func(sql string, args ...any) error {
-		return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DEFENSIVE: false}, func() error { return c.exec(sql, args...) })
 	}
 	for _, row := range keys {
 		key, _ := row[0].([]byte)
@@ -83,14 +91,14 @@ func (c *conn) renewSegmentKeys(index string, segment int64) error {
 		if !c.leaves[index+leavesSuffix][id] {
 			continue
 		}
-		leaves, err := c.query("SELECT block FROM main."+sqlite3.QuoteIdentifier(index+leavesSuffix)+" WHERE id = ?", id)
+		leaves, err := c.query("SELECT block FROM "+shadowTable(index, leavesSuffix)+" WHERE id = ?", id)
 		if err != nil {
 			return err
 		}
 		if len(leaves) == 0 { // a merge that is under way has taken it, and FTS5 passes over its key
-			err = edit("DELETE FROM "+keysTable+" WHERE segid = ? AND term = ?", segment, key)
+			err = c.editShadow("DELETE FROM "+keysTable+" WHERE segid = ? AND term = ?", segment, key)
 		} else if first := firstWord(leaves[0][0]); bytes.Compare(first, key) > 0 && !bytes.HasPrefix(first, key) {
-			err = edit("UPDATE OR IGNORE "+keysTable+" SET term = ? WHERE segid = ? AND term = ?", first, segment, key)
+			err = c.editShadow("UPDATE OR IGNORE "+keysTable+" SET term = ? WHERE segid = ? AND term = ?", first, segment, key)
 		}
 		if err != nil {
 			return err

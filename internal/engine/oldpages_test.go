@@ -10,15 +10,11 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 )
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// Earlier releases wrote pages as plain SQLite does, and nothing clears one until it is written again.
-func TestOldPagesAreClearedOfDeletedRows(t *testing.T) {
+// writtenByPlainSQLite returns a strand whose pages are as an earlier release left them.
+func writtenByPlainSQLite(t *testing.T, script string) *testStrand {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "old.db")
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
-		return f.exec(`CREATE TABLE t(id INTEGER PRIMARY KEY, body, note);
-			INSERT INTO t(body) SELECT printf('secret%d%.*c', value % 2, value * 37 % 100, '.') FROM generate_series(1, 3000);
-			UPDATE t SET note = 'ada, ben' WHERE id % 3 = 0; DELETE FROM t WHERE id % 2 = 1`)
-	}))
+	must(t, withFile(background, path, "rwc", func(f *plainFile) error { return f.exec(script) }))
 	file, err := os.ReadFile(path)
 	must(t, err)
 	head := newMemory()
@@ -26,7 +22,15 @@ func TestOldPagesAreClearedOfDeletedRows(t *testing.T) {
 		head.Changes.Pages[head.Changes.Count] = (*pages.Page)(page)
 		head.Changes.Count++
 	}
-	s := openStrand(t, head)
+	return openStrand(t, head)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// Earlier releases wrote pages as plain SQLite does, and nothing clears one until it is written again.
+func TestOldPagesAreClearedOfDeletedRows(t *testing.T) {
+	s := writtenByPlainSQLite(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, body, note);
+		INSERT INTO t(body) SELECT printf('secret%d%.*c', value % 2, value * 37 % 100, '.') FROM generate_series(1, 3000);
+		UPDATE t SET note = 'ada, ben' WHERE id % 3 = 0; DELETE FROM t WHERE id % 2 = 1`)
 	holdsDeleted := func() bool {
 		for _, page := range s.head.Changes.Pages {
 			if bytes.Contains(page[:], []byte("secret1")) {

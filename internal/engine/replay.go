@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -90,7 +91,7 @@ func (c *conn) finishProgram(r *programReader, now time.Time) (committed bool, e
 		return false, nil
 	case c.queried && !c.world.env.Caps.ChangesData():
 		// Its results would be stored on every replica, and all writes would wait for it.
-		return false, forbidden("a member that can only read can't commit or queue a query: run it as a read")
+		return false, forbidden(readersQuery)
 	}
 	err = c.commit()
 	return err == nil, err
@@ -206,4 +207,11 @@ func (c *conn) compareFailure(s step, f *failure.Error) error {
 func (c *conn) conflict(s step, change, advice string) error {
 	sql := strings.Join(strings.Fields(shorten(string(s.sql[:min(len(s.sql), 300)]), 200)), " ")
 	return failure.New(failure.Conflict, "statement %d (%s) %s. %s", c.world.statement, sql, change, advice)
+}
+
+const readersQuery = "a member that can only read can't commit or queue a query: run it as a read"
+
+// IsReadersQuery reports whether a program was refused only because it belongs in a read.
+func IsReadersQuery(err error) bool {
+	return errors.Is(err, failure.Forbidden) && strings.Contains(err.Error(), readersQuery)
 }

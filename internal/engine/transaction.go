@@ -18,7 +18,10 @@ type transaction struct {
 	budget   Budget
 	rows     rowWatch
 	written  []string // the tables that may have changed
-	leaves   rowSet   // see noteLeaf
+
+	leaves          rowSet // see noteLeaf
+	recentLeaves    rowSet // those since the last settleDeletes
+	deletedDocument bool
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
@@ -85,7 +88,7 @@ func (c *conn) commit() error {
 			return err
 		}
 	}
-	return c.renewLeafKeys()
+	return c.finishSearchIndexes()
 }
 
 // rollback ends the transaction, if it is still open. Pages that SQLite spilled to the file are about to be dropped,
@@ -194,6 +197,10 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 		p.release()
 		c.forgetSchemaAfter(p)
 		c.undid = c.undid || err != nil || p.kind == Savepoint
+		if err == nil {
+			err = c.settleDeletes()
+			c.ended = c.ended || err != nil
+		}
 	}
 	if err != nil && (!c.unbegun && c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
 		c.ended = true
