@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -20,11 +21,15 @@ type foreignKey struct {
 	id            int64
 }
 
-// brokenKeys lists the foreign keys that a row breaks, and gives the reason for refusing each.
+// brokenKeys lists the foreign keys that a row may break, and gives the reason for refusing each.
 func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
 	tables, err := c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND sql LIKE '%references%'`)
 	if err != nil {
 		return nil, nil, err
+	}
+	add := func(child, parent string, id int64) {
+		keys = append(keys, foreignKey{caps.Fold(child), caps.Fold(parent), id})
+		reasons = append(reasons, errForeignKey(fmt.Sprintf("a row of %s refers to a missing row of %s", child, parent)))
 	}
 	for _, row := range tables {
 		table := text(row[0])
@@ -33,6 +38,16 @@ func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
 		c.trusted = false
 		if err = c.world.explain(err); strings.HasPrefix(errorText(err), "foreign key mismatch") {
 			keys, reasons = append(keys, foreignKey{child: caps.Fold(table)}), append(reasons, err)
+			// SQLite then checks none of the table's keys.
+			all, err := c.query(pragmaOn("foreign_key_list", table))
+			if err != nil {
+				return nil, nil, err
+			}
+			for _, part := range all {
+				if id, _ := part[0].(int64); part[1] == int64(0) {
+					add(table, text(part[2]), id)
+				}
+			}
 			continue
 		} else if err != nil {
 			return nil, nil, err
@@ -40,8 +55,7 @@ func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
 		for seen := map[int64]bool{}; stmt.Step(); {
 			if id := stmt.ColumnInt64(3); !seen[id] {
 				seen[id] = true
-				keys = append(keys, foreignKey{caps.Fold(table), caps.Fold(stmt.ColumnText(2)), id})
-				reasons = append(reasons, errForeignKey(fmt.Sprintf("a row of %s refers to a missing row of %s", table, stmt.ColumnText(2))))
+				add(table, stmt.ColumnText(2), id)
 			}
 		}
 		err = stmt.Err()
@@ -80,6 +94,9 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 			if part[to] == nil && column[columnInKey] == int64(len(values)+1) {
 				theirs = text(column[columnName])
 			}
+		}
+		if !slices.ContainsFunc(parent, func(column []any) bool { return caps.Fold(text(column[columnName])) == caps.Fold(theirs) }) {
+			parent = nil // so that no row has one
 		}
 		values, given = append(values, "hex("+own+")"), append(given, own+" NOT NULL")
 		matches = append(matches, "p."+sqlite3.QuoteIdentifier(theirs)+" = +"+own) // by the parent's affinity and collation
