@@ -42,9 +42,11 @@ type keyring struct {
 		number  int
 		earlier bool // its BEGIN came in an earlier request
 	}
-	// numbered counts the transactions so far, and twins the one-shot ones by their statements.
-	numbered int
-	twins    map[uint64]uint32
+	// numbered counts the transactions so far. Of the one-shot ones, twins counts those with the same statements, and
+	// committed those that did.
+	numbered  int
+	twins     map[uint64]uint32
+	committed uint32
 }
 
 // newKeyring counts a request's places.
@@ -130,7 +132,7 @@ func (k *keyring) keyFor(places span, skipped uint32, number int, part *wire.Key
 	if places.first == 1 && toEnd && number == 1 && !part.GetDivisible() && !part.GetSkipped() || wire.CheckKey(k.key) != nil {
 		return k.key
 	}
-	if part.First, part.Places = cmp.Or(skipped, places.first), k.places; !toEnd {
+	if part.First, part.Places, part.Committed = cmp.Or(skipped, places.first), k.places, k.committed; !toEnd {
 		part.Last = max(places.last, places.first)
 	}
 	return wire.PartKey(k.key, number, part)

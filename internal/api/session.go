@@ -89,6 +89,9 @@ func (s *stream) commitAlone(ctx context.Context, statements []strandline.Statem
 		statements = append(each(prelude, bare), statements...)
 	}
 	reply, err := s.strand.Batch(ctx, statements, opts...)
+	if err == nil {
+		s.committed++
+	}
 	if f := failure.From(err); f != nil && f.Statement > 0 {
 		renumbered := *f
 		renumbered.Statement = max(f.Statement-len(prelude), 0)

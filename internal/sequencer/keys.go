@@ -32,6 +32,8 @@ const (
 	maxUses = 4096
 	// numberGap is how many numbers in a row may have been given to transactions that left no row.
 	numberGap = 64
+	// numberDrift is how far a transaction's number may differ between attempts, which skip different ones.
+	numberDrift = 16
 )
 
 // withdrawn is the digest of a withdrawal, which has no program.
@@ -112,14 +114,15 @@ func (m *memory) usesOfWhole(member string, tx *wire.Transaction) ([]use, error)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(uses, func(u use) bool { return len(u.name) > len(name) && u.digest != withdrawn }) {
-		return slices.DeleteFunc(uses, func(u use) bool { return len(u.name) == len(name) }), nil // it only echoes a part
-	}
 	var more []use
-	if key := wire.RequestKey(tx.GetKey()); key != tx.GetKey() { // its device names no parts
+	switch key := wire.RequestKey(tx.GetKey()); {
+	case key != tx.GetKey(): // its device names no parts
 		more, err = m.withdrawalsOf(nameOf(member, key))
-	} else if standsFor(tx) == withdrawn {
-		more, err = m.numberedUses(member, key, 2, 0)
+	case slices.ContainsFunc(uses, func(u use) bool { return len(u.name) > len(name) && u.digest != withdrawn }):
+		uses = slices.DeleteFunc(uses, func(u use) bool { return len(u.name) == len(name) }) // it may only echo a part
+		more, _, err = m.numberedUses(member, key, 1, numberGap, numberGap)
+	case standsFor(tx) == withdrawn:
+		more, _, err = m.numberedUses(member, key, 2, numberGap, numberGap)
 	}
 	return append(uses, more...), err
 }
@@ -139,7 +142,6 @@ func (m *memory) usesOfPart(member string, tx *wire.Transaction) ([]use, error) 
 	if err != nil {
 		return nil, err
 	}
-	hasParts := len(uses) > 0
 	uses = slices.DeleteFunc(uses, func(u use) bool {
 		from, to := u.places()
 		return from > last || part.GetSkipped() && to > last // which only spans them, having skipped them too
@@ -149,12 +151,8 @@ func (m *memory) usesOfPart(member string, tx *wire.Transaction) ([]use, error) 
 		uses[i].twin = to != last && !part.GetDivisible()
 	}
 	// Rows with no places may be those of the request's other writes, unless it is skipping them all.
-	if !hasParts && (!part.GetSkipped() || key == tx.GetKey() && last == lastPlace) {
-		earlier, err := m.usesBetween(name.part(0, 0), final, 1)
-		if err == nil && len(earlier) == 0 {
-			uses, err = m.unplacedUses(member, key, tx)
-		}
-		if err != nil {
+	if len(uses) == 0 && (!part.GetSkipped() || key == tx.GetKey() && last == lastPlace) {
+		if uses, err = m.unplacedUses(member, key, tx); err != nil {
 			return nil, err
 		}
 	}
@@ -162,33 +160,73 @@ func (m *memory) usesOfPart(member string, tx *wire.Transaction) ([]use, error) 
 	return append(uses, seal...), err
 }
 
-// unplacedUses returns the rows of a key that has no parts. They may be those of an attempt whose device or leader knew of
-// none, and which statements that ran is not known. So a write either finds its own among them, or doesn't run.
+// unplacedUses returns the rows that bear on a part whose places no other has used. They were left by a device or a leader
+// that knew of no parts, and which statements that ran is not known. So a write finds its own among them, or doesn't run,
+// unless they all belong to the writes before it. During an upgrade, one request can have rows of both kinds.
 func (m *memory) unplacedUses(member, key string, tx *wire.Transaction) ([]use, error) {
-	uses, err := m.numberedUses(member, key, 1, tx.GetPart().GetPlaces())
-	twins, own := tx.GetPart().GetTwins(), standsFor(tx)
-	for i := range uses {
-		if twins > 0 && uses[i].digest == own {
-			uses[i].twin, twins = true, twins-1
+	name, part := nameOf(member, key), tx.GetPart()
+	parts, err := m.usesBetween(name.part(0, 0), name.part(lastPlace-1, lastPlace), 1)
+	if err != nil {
+		return nil, err
+	}
+	if n := wire.KeyNumber(tx.GetKey()); len(parts) > 0 { // a long request can't read all its rows for each write
+		near, _, err := m.numberedUses(member, key, max(n-numberDrift, 1), min(n+numberDrift, int(min(part.GetPlaces(), maxUses))), 0)
+		if len(near) == 0 || err != nil {
+			return nil, err
 		}
 	}
-	return uses, err
+	unplaced, placed, err := m.numberedUses(member, key, 1, int(min(part.GetPlaces(), maxUses)), numberGap)
+	if err != nil {
+		return nil, err
+	}
+	isWhole := len(parts) == 0 && len(placed) > 0
+	if isWhole {
+		unplaced = append(placed, unplaced...)
+	}
+	first, _ := placesOf(part)
+	earlier, err := m.usesBetween(name.part(0, 0), name.part(lastPlace, first-1), maxUses)
+	if err != nil {
+		return nil, err
+	}
+	twins, own := part.GetTwins(), standsFor(tx)
+	for _, u := range earlier {
+		if twins > 0 && u.digest == own {
+			twins--
+		}
+	}
+	for i := range unplaced {
+		if twins > 0 && unplaced[i].digest == own {
+			unplaced[i].twin, twins = true, twins-1
+		}
+	}
+	mayBeOwn := slices.ContainsFunc(unplaced, func(u use) bool { return u.digest == withdrawn || u.digest == own && !u.twin })
+	if !isWhole && !mayBeOwn && len(earlier)+len(unplaced) <= int(part.GetCommitted()) {
+		return nil, nil
+	}
+	return unplaced, nil
 }
 
-// numberedUses returns the rows under a key's numbers, in order. places bounds those, unless it is 0.
-func (m *memory) numberedUses(member, key string, from int, places uint32) (uses []use, _ error) {
-	end := int(min(cmp.Or(places, numberGap), maxUses))
-	for n := from; n <= end; n++ {
+// numberedUses returns the rows under a key's numbers, in order. Beyond the last, it goes on for gap after any that it finds.
+func (m *memory) numberedUses(member, key string, from, last, gap int) (unplaced, placed []use, _ error) {
+	for n := from; n <= last && len(unplaced)+len(placed) < maxUses; n++ {
 		name := nameOf(member, wire.NumberedKey(key, n))
 		found, err := m.usesBetween(name, name, 1)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		} else if len(found) == 0 {
+			continue
 		}
-		if uses = append(uses, found...); len(found) > 0 && len(uses) < maxUses {
-			end = max(end, n+numberGap)
+		verdict, err := m.verdictOfUse(found[0])
+		if err != nil {
+			return nil, nil, err
+		}
+		if last = max(last, n+gap); verdict.GetPlaced() {
+			placed = append(placed, found[0])
+		} else {
+			unplaced = append(unplaced, found[0])
 		}
 	}
-	return uses, nil
+	return unplaced, placed, nil
 }
 
 func (m *memory) verdictOfUse(u use) (*wire.Verdict, error) {
@@ -230,6 +268,7 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 
 // outcomeOf sums up a request as its last commit, or else its first rejection.
 func (m *memory) outcomeOf(uses []use) (verdict *wire.Verdict, err error) {
+	slices.SortFunc(uses, func(a, b use) int { return cmp.Compare(a.id, b.id) })
 	for _, u := range slices.Backward(uses) {
 		if verdict, err = m.verdictOfUse(u); err != nil || verdict.GetFailure() == nil {
 			break
@@ -245,6 +284,8 @@ func (m *memory) recordKey(member string, tx *wire.Transaction, v *wire.Verdict)
 	if len(kept.GetResults()) > maxKeptResults || strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
 		kept = bare
 	}
+	placed := tx.GetPart() != nil || wire.KeyNumber(tx.GetKey()) == 1
+	kept.Placed, bare.Placed = placed, placed
 	name, own := nameOf(member, tx.GetKey()), standsFor(tx)
 	return m.writer.System(func(s engine.System) error {
 		if tx.GetPart() == nil {

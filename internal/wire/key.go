@@ -39,6 +39,12 @@ func RequestKey(numbered string) string {
 	return numbered
 }
 
+// KeyNumber returns the n of a [NumberedKey].
+func KeyNumber(numbered string) int {
+	n, _ := strconv.ParseInt(strings.TrimPrefix(numbered[len(RequestKey(numbered)):], "\n"), 10, 16) // which clamps it
+	return max(int(n), 1)
+}
+
 // CheckKey refuses a key that could be taken for another. U+FFFD is what JSON and the phones' bindings make of any bytes
 // that are not text, before the key gets here.
 func CheckKey(key string) error {

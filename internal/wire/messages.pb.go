@@ -1279,7 +1279,9 @@ type KeyPart struct {
 	// How many earlier transactions of this attempt had the same statements.
 	Twins uint32 `protobuf:"varint,5,opt,name=twins,proto3" json:"twins,omitempty"`
 	// With a question: this attempt is skipping the places, so only a transaction that ended among them counts.
-	Skipped       bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// How many earlier transactions of this attempt are known to have committed, now or in an earlier one.
+	Committed     uint32 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1356,13 @@ func (x *KeyPart) GetSkipped() bool {
 		return x.Skipped
 	}
 	return false
+}
+
+func (x *KeyPart) GetCommitted() uint32 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
 }
 
 type Verdicts struct {
@@ -1472,7 +1481,9 @@ type Verdict struct {
 	// The device is so far from the front that its chains would lose for this long.
 	RestMs uint32 `protobuf:"varint,20,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
 	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
-	Missing       bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
+	// In a row under a numbered key: its places are known. They are those of a part, or else all.
+	Placed        bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1591,13 @@ func (x *Verdict) GetRestMs() uint32 {
 func (x *Verdict) GetMissing() bool {
 	if x != nil {
 		return x.Missing
+	}
+	return false
+}
+
+func (x *Verdict) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
 	}
 	return false
 }
@@ -3335,14 +3353,15 @@ const file_messages_proto_rawDesc = "" +
 	"\x04part\x18< \x01(\v2\x18.strandline.wire.KeyPartR\x04part\x12\x16\n" +
 	"\x06digest\x18= \x01(\x06R\x06digest\x12,\n" +
 	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
-	"\x06member\x18? \x01(\tR\x06member\"\x99\x01\n" +
+	"\x06member\x18? \x01(\tR\x06member\"\xb7\x01\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +
 	"\x06places\x18\x03 \x01(\rR\x06places\x12\x1c\n" +
 	"\tdivisible\x18\x04 \x01(\bR\tdivisible\x12\x14\n" +
 	"\x05twins\x18\x05 \x01(\rR\x05twins\x12\x18\n" +
-	"\askipped\x18\x06 \x01(\bR\askipped\"\xd8\x01\n" +
+	"\askipped\x18\x06 \x01(\bR\askipped\x12\x1c\n" +
+	"\tcommitted\x18\a \x01(\rR\tcommitted\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -3351,7 +3370,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\"\xcd\x02\n" +
+	"notLeading\"\xe5\x02\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -3364,7 +3383,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x04turn\x18\t \x01(\bR\x04turn\x12\x17\n" +
 	"\arest_ms\x18\x14 \x01(\rR\x06restMs\x12\x18\n" +
 	"\amissing\x18\n" +
-	" \x01(\bR\amissing\"K\n" +
+	" \x01(\bR\amissing\x12\x16\n" +
+	"\x06placed\x18\v \x01(\bR\x06placed\"K\n" +
 	"\x05Check\x12B\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1e.strandline.wire.TransactionIdR\ftransactions\"e\n" +
 	"\rTransactionId\x12 \n" +
