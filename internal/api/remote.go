@@ -46,6 +46,7 @@ func (s *stream) runRemotely(ctx context.Context, c chain, steps []hrana.Step, o
 		return c.commit
 	}
 	room := engine.Allowance{Bytes: int64(maxReplyBytes - s.replyBytes), Refusal: errReplyTooLarge}
+	ctx = txn.WithoutRows(ctx, func(i int) bool { return steps[c.steps[i]].Stmt.NoRows })
 	results, err := s.tx.RunAll(engine.WithAllowance(ctx, room), c.statements)
 	for i, result := range results {
 		s.session.Observe(c.statements[i].SQL)

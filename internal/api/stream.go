@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 const (
@@ -170,7 +171,9 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	case s.replyBytes > maxReplyBytes:
 		err = errReplyTooLarge
 	case s.tx != nil:
-		s.ran = true
+		if s.ran = true; q.NoRows {
+			ctx = txn.WithoutRows(ctx, func(int) bool { return true })
+		}
 		if result, err = s.tx.Run(ctx, statement); err == nil {
 			s.session.Observe(statement.SQL)
 		}
@@ -216,6 +219,8 @@ func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
 	result.LastInsertID, result.HasLastInsertID = r.LastInsertID()
 	if !q.NoRows {
 		result.Rows = r.Rows
+	} else if s.tx != nil { // its commit validates neither
+		result.Columns = nil
 	}
 	s.replyBytes += result.Size()
 	return result

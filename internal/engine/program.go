@@ -95,6 +95,8 @@ type step struct {
 	open bool
 	// asked says that the device wants the statement's effect with the commit.
 	asked bool
+	// unshown says that the application was told that it succeeded, but was not given its rows.
+	unshown bool
 }
 
 // What became of a recorded program's step on the device.
@@ -103,6 +105,8 @@ const (
 	stepFailed
 	stepOpen
 	stepAsked
+	stepUnshown
+	stepUnshownAsked
 )
 
 // digestSize is far beyond what another member could collide with while a transaction is open.
@@ -241,7 +245,8 @@ func (r *programReader) next() (s step, ok bool) {
 	s.args, s.open = r.bytes(), true
 	if r.mode != modeOneShot {
 		state := r.byte()
-		s.failed, s.open, s.asked, s.seen = state == stepFailed, state == stepOpen, state == stepAsked, r.bytes()
+		s.failed, s.open, s.asked, s.seen = state == stepFailed, state == stepOpen, state == stepAsked || state == stepUnshownAsked, r.bytes()
+		s.unshown = state == stepUnshown || state == stepUnshownAsked
 	}
 	return s, !r.bad
 }

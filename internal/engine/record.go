@@ -12,6 +12,7 @@ type Record struct {
 	record     stepWriter
 	takings    []taking
 	asked      []int // see AskEffects
+	unshown    []int // see Unshown
 	statements int
 	wrote      bool
 	guards     uint64 // a bit for each of the first statements that answered yes or no
@@ -82,5 +83,6 @@ func (t *Record) Program(commit bool) []byte {
 	if commit {
 		markAsked(program, t.asked)
 	}
+	markUnshown(program, t.unshown)
 	return program
 }

@@ -162,7 +162,7 @@ func (c *conn) replay(r *programReader, s step) (effect, error) {
 	if s.failed {
 		return e, c.conflict(s, "failed on the device's snapshot, but now succeeds", "Run the transaction again.")
 	}
-	if c.scratch = appendDigest(c.scratch[:0], c.out.buf); !bytes.Equal(c.scratch, s.seen) {
+	if c.scratch = appendDigest(c.scratch[:0], c.out.buf); !s.unshown && !bytes.Equal(c.scratch, s.seen) {
 		advice := "Select only what you decide on (SELECT balance >= ?, not SELECT balance), or state the condition with require() in a batch."
 		if p.inexact {
 			advice += " Round the results of exp, ln, pow and trigonometry, whose last bit depends on the processor."

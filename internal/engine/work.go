@@ -16,7 +16,7 @@ func HashOfWork(program []byte) uint64 {
 	_, _ = h.Write(r.append(nil)) // never fails
 	unhashed := r.rest
 	for s, ok := r.next(); ok; s, ok = r.next() {
-		if s.asked { // the second release asked for no effects
+		if s.asked || s.unshown { // the second release had neither state
 			state := len(unhashed) - len(r.rest) - len(appendBytes(nil, s.seen)) - 1
 			_, _ = h.Write(unhashed[:state])
 			_, _ = h.Write([]byte{stepAnswered})

@@ -93,15 +93,17 @@ func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results
 		results, err := t.remote.run(ctx, statements, t.mayDefer())
 		for i, result := range results {
 			t.track(statements[i], result)
+			t.noteUnwanted(ctx, i, result)
 		}
 		return results, t.manager.explainClosing(err)
 	}
-	for _, s := range statements {
+	for i, s := range statements {
 		result, err := t.runLocally(ctx, s)
 		if err != nil {
 			return results, t.manager.explainClosing(err)
 		}
 		t.track(s, result) // before the next can move the transaction
+		t.noteUnwanted(ctx, i, result)
 		results = append(results, result)
 	}
 	return results, nil
