@@ -44,6 +44,8 @@ type Options struct {
 	Membership func() *wire.Membership
 	// Remember changes the membership, durably.
 	Remember func(change func(*wire.Membership)) error
+	// Rename gives the strand back the name that it had before the device lost its disk.
+	Rename func(former string) error
 	// Submit sends an operation on the roster to the leader, once.
 	Submit func(ctx context.Context, op []byte) (Verdict, error)
 	// Hopeless reports whether the voters are known to be out of reach, so that waiting for a turn is of no use.
@@ -96,7 +98,10 @@ func (j *Joiner) redeem(ctx context.Context, l invite.Link, memberName string) e
 	if err != nil {
 		return err
 	}
-	member, err := roster.Redeemed(verdict.Results)
+	member, formerName, err := roster.Redeemed(verdict.Results)
+	if m := j.Membership(); formerName != "" && formerName != m.GetName() && m.GetJoinedAt() == 0 {
+		err = j.Rename(formerName) // first, or the strand would be told of the name that the link gave
+	}
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 	})
 	n.changing.Lock()
 	defer n.changing.Unlock()
+	n.naming.Lock()
+	defer n.naming.Unlock()
 	if err == nil && n.isTaken(name) {
 		err = taken
 	}
@@ -148,6 +150,8 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 		if err := outbox.Disown(n.device.Disk, id, "", n.device.Logger); err != nil {
 			return nil, nil, err
 		}
+		n.naming.Lock()
+		defer n.naming.Unlock()
 		m.Name, m.SalvagedMs = n.freeName(j.link.Name), n.salvagedMs
 		s, err = n.add(n.device.Disk.NewBatch(), id, m, j.creator)
 		return s, undo, err
@@ -236,6 +240,8 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 		return n.open(slot)
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
+	n.naming.Lock()
+	defer n.naming.Unlock()
 	m.Name, m.SalvagedMs, m.RestoredMs = n.returningName(m.GetName(), id), n.salvagedMs, n.device.Now().UnixMilli()
 	return n.add(n.device.Disk.NewBatch(), id, m, n.recordedCreator(id))
 }

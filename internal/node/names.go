@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/ids"
 )
 
@@ -49,4 +51,21 @@ func (n *Node) returningName(former string, id ids.Strand) string {
 		return former
 	}
 	return n.freeName(suffixed(former, "-"+id.String()[:8]))
+}
+
+// rename is for a strand that a link has named, and that turns out to be one that the device had before.
+func (n *Node) rename(id ids.Strand, former string, save func(name string) error) error {
+	n.naming.Lock()
+	defer n.naming.Unlock()
+	name := n.returningName(former, id)
+	if err := save(name); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := n.slots[id]
+	delete(n.names, s.membership.GetName())
+	s.membership = proto.CloneOf(s.membership)
+	s.membership.Name, n.names[name] = name, s
+	return nil
 }

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/wire"
@@ -86,4 +88,43 @@ func TestAStrandWhoseNameIsGoneTakesNoneThatMayHaveBeenAnothers(t *testing.T) {
 			c.Fatal("the first came back as", name)
 		}
 	})
+}
+
+func TestStrandsThatComeBackByLinksTakeTheNamesThatTheyHad(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		t.Run(fmt.Sprint("a new strand has the first's name: ", taken), func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				d := c.newDevice()
+				first, second := c.newFounder(), c.newFounder()
+				join := func(founder *device, l invite.Link, want string) {
+					c.Helper()
+					s, err := d.node.Join(c.Context(), l, d.name)
+					if c.must(err); s.Name() != want {
+						c.Fatalf("it is called %s, and not %s", s.Name(), want)
+					}
+					if named, err := d.node.Strand(want); err != nil || named.ID() != founder.strand().ID() {
+						c.Fatal(want, "names another strand, or none:", err)
+					}
+				}
+				join(first, first.invite("write"), "s")
+				join(second, second.invite("write"), "s-2")
+				toFirst, toSecond, firstName := first.invite("write"), second.invite("write"), "s"
+				time.Sleep(time.Minute)
+				d.empty()
+				d.start()
+				if taken {
+					_, err := d.node.Create(c.Context(), "s", node.CreateOptions{})
+					c.must(err)
+					firstName = "s-" + first.strand().ID().String()[:8]
+					join(first, toFirst, firstName)
+				}
+				for range 2 {
+					join(second, toSecond, "s-2")
+					join(first, toFirst, firstName)
+					d.crash()
+					d.start()
+				}
+			})
+		})
+	}
 }

@@ -94,8 +94,9 @@ type Node struct {
 	counted sync.Once
 	// addressSalt is empty until the host address has been renewed.
 	addressSalt atomic.Pointer[[]byte]
-	// changing is held while a strand is added or dropped, which keeps names unique.
-	changing sync.Mutex
+	// changing is held while a strand is added or dropped. naming is taken after it, from the choice of a name until
+	// the strand has that, which keeps names unique. Nothing waits for a strand to close while it holds naming.
+	changing, naming sync.Mutex
 
 	mu       sync.RWMutex
 	slots    map[ids.Strand]*slot
@@ -137,6 +138,7 @@ func Open(c Config) (*Node, error) {
 		n.spawn(func() { n.device.Witness.KeepTime(n.ctx, n.device.Awake) })
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
+	n.device.Rename = n.rename
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()

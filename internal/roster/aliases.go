@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
@@ -43,4 +44,21 @@ func (c *change) setAlias(name string) error {
 		}
 	}
 	return c.write(`REPLACE INTO strand_private_aliases VALUES (?, ?)`, c.Actor.String(), name)
+}
+
+// dropAlias forgets what a device that is admitted again called the strand before. It may have another name by now.
+func (c *change) dropAlias() error {
+	if c.Devices[c.Actor].Alias == "" {
+		return nil
+	}
+	return c.setAlias("")
+}
+
+// formerName is for a member that redeems a link. It is empty if the device may only be finishing its first join.
+func (c *change) formerName(m *rosterpb.Redeem) (string, error) {
+	_, admitted, err := c.fate(invite.IDOf(m.GetKey()))
+	if !m.GetWantsName() || admitted == c.Actor.String() && c.Devices[c.Actor].Alias == "" {
+		return "", err
+	}
+	return c.NameOn(c.Actor), err
 }

@@ -86,8 +86,8 @@ func (c *change) write(sql, id string, args ...any) error {
 
 func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	if redeem := m.GetRedeem(); redeem != nil {
-		member, err := c.redeem(redeem)
-		return []byte(member), err
+		redeemed, err := c.redeem(redeem)
+		return []byte(redeemed), err
 	}
 	if c.member, c.holds, err = c.Authority(c.Actor); err != nil {
 		return nil, err

@@ -167,13 +167,14 @@ func (c *change) revoke(id string) error {
 	}
 }
 
-func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
+func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	if !signed(m) || ids.Strand(m.Strand) != c.Strand || ids.Device(m.Device) != c.Actor || !CheckConsent(c.Actor, c.Strand, m.Consent) {
 		return "", failure.New(failure.InviteInvalid, "the invitation is not signed for this device and strand")
 	}
 	// A joiner that never heard of its admission resumes here, with whatever link it has now, and leaves that unused.
 	if member, _, stranger := c.Authority(c.Actor); stranger == nil {
-		return member, nil
+		name, err := c.formerName(m)
+		return member + name, err
 	}
 	v, open := c.open(invite.IDOf(m.Key))
 	if !open || v.Secret != invite.SecretOf(m.Key) {
@@ -182,7 +183,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 	if err := c.mayRedeem(v); err != nil {
 		return "", err
 	}
-	member = v.Member
+	member := v.Member
 	if member == "" {
 		newcomer := Member{ID: memberID(m.Key), Name: cmp.Or(v.Name, m.Name), Caps: v.Caps.Without(caps.Storage)}
 		c.Invitations = slices.DeleteFunc(c.Invitations, func(other Invitation) bool { return other.ID == v.ID }) // frees its name
@@ -204,6 +205,9 @@ func (c *change) redeem(m *rosterpb.Redeem) (member string, err error) {
 		if err := c.saveSettings(c.db); err != nil {
 			return "", err
 		}
+	}
+	if err := c.dropAlias(); err != nil {
+		return "", err
 	}
 	if err := c.admitDevice(Device{
 		ID: c.Actor, Member: member, Storage: storage, Host: v.Kind == NewHost, AddedBy: v.Issuer, Consent: m.Consent,

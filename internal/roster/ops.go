@@ -53,22 +53,23 @@ func Revoke(id string) []byte {
 }
 
 // Redeem joins the device that holds key. The Op is useless to any other device,
-// and repeating it succeeds with the same result. Pass that to [Redeemed].
+// and repeating it succeeds with the same member. Pass that to [Redeemed].
 func Redeem(l invite.Link, key ed25519.PrivateKey, memberName string) []byte {
 	device := ids.DeviceOf(key)
 	m := &rosterpb.Redeem{
 		Strand: l.Strand[:], Key: l.PublicKey(), Device: device[:], Name: text(memberName), Consent: SignConsent(key, l.Strand),
+		WantsName: true,
 	}
 	m.Signature = ed25519.Sign(l.Key, redeemMessage(m))
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_Redeem{Redeem: m}})
 }
 
-// Redeemed decodes the result of a [Redeem].
-func Redeemed(result []byte) (member string, err error) {
-	if len(result) != memberIDLength {
-		return "", fmt.Errorf("decode redemption: %d bytes are no member id", len(result))
+// Redeemed decodes the result of a [Redeem]. For a device that has lost the strand, it also says what that called it.
+func Redeemed(result []byte) (member, formerName string, err error) {
+	if len(result) < memberIDLength {
+		return "", "", fmt.Errorf("decode redemption: %d bytes are no member id", len(result))
 	}
-	return string(result), nil
+	return string(result[:memberIDLength]), string(result[memberIDLength:]), nil
 }
 
 // IsRedeem reports whether op is a [Redeem] that is signed by the key that it names.

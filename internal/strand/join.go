@@ -29,12 +29,15 @@ type Admission struct {
 	joiner    *join.Joiner
 }
 
-func (a *Admission) newJoiner() *join.Joiner {
+func (a *Admission) newJoiner(d *Device) *join.Joiner {
 	return join.New(join.Options{
 		Key: a.Device.Key, Logger: a.Log, Membership: a.Membership, Recovered: func() bool { return a.histories.arbiter.Advice() != "" },
 		Remember: func(change func(*wire.Membership)) error {
 			defer a.submitter.Outbox.Kick() // writes that were queued meanwhile may go now
 			return a.Remember(change)
+		},
+		Rename: func(former string) error {
+			return d.Rename(a.ID, former, func(name string) error { return a.Remember(func(m *wire.Membership) { m.Name = name }) })
 		},
 		Submit: func(ctx context.Context, op []byte) (join.Verdict, error) {
 			if a.Removed() {

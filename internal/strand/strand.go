@@ -38,6 +38,8 @@ type Device struct {
 	Storing func()
 	// Rerouted is called when a strand's relays or members have changed, or the device has left it. It must not block.
 	Rerouted func()
+	// Rename gives an open strand its former name, or one like it if that is taken, provided that save succeeds.
+	Rename func(id ids.Strand, former string, save func(name string) error) error
 }
 
 // Strand owns its parts, and is what the node and the application see of them. It is safe for concurrent use.
@@ -119,7 +121,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	}
 	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
 	s.admission = &Admission{Strand: l, submitter: s.submitter, histories: s.histories, circle: s.circle}
-	s.admission.joiner = s.admission.newJoiner()
+	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
 		outbox: s.submitter.Outbox, arbiter: s.histories.arbiter, presence: s.circle.presence,

@@ -385,8 +385,9 @@ type Redeem struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Device        []byte                 `protobuf:"bytes,3,opt,name=device,proto3" json:"device,omitempty"`
 	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"` // by key, of the strand, the device and the name
-	Consent       []byte                 `protobuf:"bytes,6,opt,name=consent,proto3" json:"consent,omitempty"`     // by the device
+	Signature     []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`                   // by key, of the strand, the device and the name
+	Consent       []byte                 `protobuf:"bytes,6,opt,name=consent,proto3" json:"consent,omitempty"`                       // by the device
+	WantsName     bool                   `protobuf:"varint,7,opt,name=wants_name,json=wantsName,proto3" json:"wants_name,omitempty"` // the result may go on, after the member's id, with what the device has called the strand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +462,13 @@ func (x *Redeem) GetConsent() []byte {
 		return x.Consent
 	}
 	return nil
+}
+
+func (x *Redeem) GetWantsName() bool {
+	if x != nil {
+		return x.WantsName
+	}
+	return false
 }
 
 type Grant struct {
@@ -896,14 +904,16 @@ const file_roster_proto_rawDesc = "" +
 	"\vlifetime_ms\x18\x04 \x01(\x03R\n" +
 	"lifetimeMs\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x16\n" +
-	"\x06member\x18\x06 \x01(\tR\x06member\"\x96\x01\n" +
+	"\x06member\x18\x06 \x01(\tR\x06member\"\xb5\x01\n" +
 	"\x06Redeem\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06device\x18\x03 \x01(\fR\x06device\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
-	"\aconsent\x18\x06 \x01(\fR\aconsent\"+\n" +
+	"\aconsent\x18\x06 \x01(\fR\aconsent\x12\x1d\n" +
+	"\n" +
+	"wants_name\x18\a \x01(\bR\twantsName\"+\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x10\n" +
 	"\x03can\x18\x02 \x01(\tR\x03can\"2\n" +
