@@ -125,3 +125,16 @@ func TestAKeyedTransactionThatUsesTheClockCanBeRepeated(t *testing.T) {
 	first := pay()
 	equal(t, pay(), first)
 }
+
+func TestAWithdrawalFailsNoTransactionOfARepeatThatCommitsNothing(t *testing.T) {
+	d := startPayments(t)
+	send := func() {
+		for _, r := range d.pipeline(t, "k", executing("BEGIN"), executing(payment("undone")), executing("ROLLBACK"), executing(payment("a"))) {
+			check(errorOf(r.Err))
+		}
+	}
+	send()
+	must(d.Strand("bank").Withdraw(t.Context(), "k"))
+	send()
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "undone")}, []int64{1, 0})
+}

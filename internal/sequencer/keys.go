@@ -156,6 +156,9 @@ func (m *memory) usesOfPart(member string, tx *wire.Transaction) ([]use, error) 
 			return nil, err
 		}
 	}
+	if tx.GetCause() == wire.Cause_CAUSE_QUESTION { // it commits nothing, and a rejection would stop a repeat short of what did
+		return uses, nil
+	}
 	seal, err := m.usesBetween(name.seal(), name.seal(), 1)
 	return append(uses, seal...), err
 }
