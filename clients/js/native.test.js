@@ -26,3 +26,19 @@ test("a statement that was prepared outside its transaction commits nothing", ()
   assert.deepEqual(db.prepare("SELECT * FROM tallies").all(), []);
   db.close();
 });
+
+// The client drops its baton along with the stream, so nothing ties the later statements to the transaction.
+test("nor does one whose error is caught", { todo: "the later statements commit alone" }, () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  db.exec("CREATE TABLE skips(n)");
+  const insert = db.prepare("INSERT INTO skips VALUES (?)");
+  const insertUnlessItFails = (n) => {
+    try {
+      insert.run(n);
+    } catch {
+      // as for a duplicate
+    }
+  };
+  assert.throws(db.transaction(() => [1, 2, 3].forEach(insertUnlessItFails)));
+  assert.deepEqual(db.prepare("SELECT * FROM skips").all(), []);
+});
