@@ -166,7 +166,7 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 	}
 	needsState := s.session != (engine.Session{}) || slices.ContainsFunc(texts, engine.LeavesState)
 	if errors.Is(err, failure.TooLarge) {
-		return needsState || slices.ContainsFunc(texts, engine.Recalls), err // in parts, those would fail halfway through
+		return needsState || engine.RecallsAcross(texts), err // in parts, those would fail halfway through
 	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
 	if failed := failure.From(err).Statement; refused && failed > 0 && !needsState {

@@ -49,17 +49,6 @@ func ShowedAll(program []byte) bool {
 	return !r.bad
 }
 
-// Recalls reports whether a statement asks for the effect of an earlier one, which must then share its transaction.
-func Recalls(sql string) bool {
-	l := lexer{text: sql}
-	for t, last := l.next(), (token{}); t.kind != tokenEnd; t, last = l.next(), t {
-		if t.is("(") && (last.is("last_insert_rowid") || last.is("changes") || last.is("total_changes")) {
-			return true
-		}
-	}
-	return false
-}
-
 // appendLateEffect encodes an asked step's effect as a result with no columns.
 func appendLateEffect(b []byte, e effect) []byte {
 	return appendEffect(append(appendColumns(b, nil), 0), e.inTransaction())
