@@ -166,15 +166,24 @@ func query(ctx context.Context, tx runner, sql string, args ...any) ([][]any, er
 
 func (c client) payInteractively() { _ = c.attempt(c.world.newTransfer(), c.anyWay()) }
 
-// anyWay returns how either the optimistic URL or the default one begins a transaction that writes.
-func (c client) anyWay() txn.Options {
-	return oneOf(c.world.dice, txn.Options{Level: txn.Chained}, txn.Options{Level: txn.Fresh, Declared: true})
-}
+// How each URL begins a transaction that writes.
+var (
+	byDefault      = txn.Options{Level: txn.Fresh, Declared: true}
+	optimistically = txn.Options{Level: txn.Chained}
+	onAVoter       = txn.Options{Level: txn.Remote, Declared: true}
+)
 
-// peekCarelessly believes what a transaction on the default URL is shown, and drops it without asking how it ended.
+func (c client) anyWay() txn.Options { return oneOf(c.world.dice, optimistically, byDefault, onAVoter) }
+
+// peekCarelessly believes what a fresh transaction is shown, and drops it without asking how it ended.
+// Only one that asked for a voter may be ahead of the replica.
 func (c client) peekCarelessly() {
-	c.ask(check.Op{Kind: check.Look, Level: check.Fresh}, func(ctx context.Context, op *check.Op) error {
-		tx, err := c.strand.Transactions().Begin(ctx, txn.Options{Level: txn.Fresh, Declared: true})
+	level, way := check.Fresh, byDefault
+	if c.world.oneIn(4) {
+		level, way = check.Remote, onAVoter
+	}
+	c.ask(check.Op{Kind: check.Look, Level: level}, func(ctx context.Context, op *check.Op) error {
+		tx, err := c.strand.Transactions().Begin(ctx, way)
 		if err != nil {
 			return err
 		}
@@ -185,9 +194,6 @@ func (c client) peekCarelessly() {
 		}
 		stamp := tx.Stamp()
 		op.State, op.Position, op.LabelledStale, op.Provisional = stateOf(rows[0]), stamp.Position, stamp.Stale, stamp.Provisional
-		if stamp.Remote {
-			op.Level = check.Remote
-		}
 		return nil
 	})
 }
