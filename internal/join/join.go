@@ -148,6 +148,9 @@ func (j *Joiner) Resume(ctx context.Context) error {
 		err = j.redeem(ctx, l, tried.GetMemberName())
 	}
 	if errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteExpired) || errors.Is(err, failure.InviteInvalid) || errors.Is(err, failure.Removed) {
+		if j.callers.Load() > 0 { // it came meanwhile, and would be told of a removal in place of what is wrong with its link
+			return errCallerIsTrying
+		}
 		j.Logger.Error("the strand could not be joined", "error", err)
 		return j.Remember(func(m *wire.Membership) {
 			if m.GetJoinedAt() == 0 && m.GetLink() == tried.GetLink() { // a caller may have brought a better link meanwhile
