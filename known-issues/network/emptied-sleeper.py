@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""A device that has only its key left never finds its strand if the voters changed while it was off, as its ticket holds no secret to look under.
+The founder moves the strand to three hosts, and goes offline. --control: the device keeps its folder."""
+import atexit, http.client, json, os, shutil, signal, socket, subprocess, sys, tempfile, time, urllib.error, urllib.request
+
+EXE, CONTROL = os.path.join(os.environ["BIN"], "strandline"), "--control" in sys.argv
+TMP, CHILDREN = tempfile.mkdtemp(prefix="strandline-"), []
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+@atexit.register
+def clean():
+    for child in CHILDREN:
+        child.kill(), child.wait()
+    shutil.rmtree(TMP, ignore_errors=True)
+
+def broken(*why):
+    print("set-up failed:", *why[:2], flush=True), clean(), os._exit(2)
+sys.excepthook = broken
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+def until(check, seconds=30):
+    end = time.monotonic() + seconds
+    while not (result := check()) and time.monotonic() < end:
+        time.sleep(.1)
+    return result
+
+def free_port():
+    while True:
+        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
+            tcp.bind(("127.0.0.1", 0))
+            try:
+                udp.bind(tcp.getsockname())
+                return tcp.getsockname()[1]
+            except OSError:
+                pass
+
+class Process:
+    def run(self, *args):
+        with open(self.dir + ".out", "w") as out, open(self.dir + ".log", "a") as log:
+            self.child = subprocess.Popen([EXE, *args, "--data", self.dir, "--json"], stdin=subprocess.DEVNULL, stdout=out, stderr=log)
+        CHILDREN.append(self.child)
+        until(lambda: open(self.dir + ".out").read().endswith("}\n")) or broken(self.dir, open(self.dir + ".log").read())
+        return json.load(open(self.dir + ".out"))
+
+    def stop(self, how=signal.SIGTERM):
+        self.child.send_signal(how), self.child.wait(60)
+
+class Relay(Process):
+    def __init__(self, name, *flags):
+        self.dir, self.port = f"{TMP}/{name}", free_port()
+        self.start(*flags)
+
+    def start(self, *flags):
+        self.address = self.run("relay", "--listen", f"127.0.0.1:{self.port}", "--drain", "1s", *flags)["address"]
+
+class Node(Process):
+    def __init__(self, name, *flags):
+        self.dir, self.port = f"{TMP}/{name}", free_port()
+        self.start(*flags)
+
+    def start(self, *flags):
+        self.ready = self.run("node", "--listen", f"127.0.0.1:{self.port}", "--relayed-only", *flags)
+        self.url, self.token = (open(f"{self.dir}/api.{f}").read().strip() for f in ("address", "token"))
+
+    def ask(self, method, path, body=None, timeout=35):
+        request = urllib.request.Request(self.url.rstrip("/") + "/v1" + path, body and json.dumps(body).encode(), method=method,
+                                         headers={"Authorization": "Bearer " + self.token, "Content-Type": "application/json"})
+        try:
+            return json.loads(HTTP.open(request, timeout=timeout).read() or "{}")
+        except urllib.error.HTTPError as e:
+            return json.load(e)
+        except (OSError, http.client.HTTPException) as e:
+            return {"error": {"code": "no answer", "message": repr(e)}}
+
+    def must(self, *args):
+        reply = self.ask(*args)
+        return broken(args, reply) if "error" in reply else reply
+
+    def sql(self, strand, text, **more):
+        return self.ask("POST", f"/strands/{strand}/sql", {"sql": text, **more})
+
+    def create(self, strand, **more):
+        self.must("POST", "/strands", {"name": strand, **more})
+        self.must("POST", f"/strands/{strand}/sql", {"sql": "CREATE TABLE t(x)"})
+
+    def admit(self, other, strand, can="write", **more):
+        return other.must("POST", "/join", {"link": self.must("POST", f"/strands/{strand}/invitations", {"can": can})["link"], **more})
+
+def outcome(reply):
+    return reply.get("error", {}).get("code", "ok")
+
+relay = Relay("relay")
+founder, phone = Node("founder", "--relay", relay.address), Node("phone", "--relay", relay.address)
+hosts = [Node(f"host{i}", "--host", "--relay", relay.address) for i in range(3)]
+founder.create("club"), founder.admit(phone, "club")
+time.sleep(12)  # its tickets are filed at the relay by now
+phone.stop()
+for host in hosts:
+    founder.must("POST", "/strands/club/hosts", {"address": host.ready["host_address"]})
+voters = sorted(h.ready["device"] for h in hosts)
+until(lambda: sorted(founder.must("GET", "/strands/club")["storage"]) == voters) or broken("the hosts did not take over")
+founder.stop()
+for name in [] if CONTROL else set(os.listdir(phone.dir)) - {"device.key"}:
+    path = f"{phone.dir}/{name}"
+    shutil.rmtree(path) if os.path.isdir(path) else os.remove(path)
+phone.start("--relay", relay.address)
+write = lambda: outcome(phone.sql("club", "INSERT INTO t VALUES (1)"))
+until(lambda: write() == "ok", 45)
+got = write()
+print(f"expected: the device finds the three hosts, and its write is ok; got: {got}")
+sys.exit(got != "ok")
