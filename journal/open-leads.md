@@ -1,0 +1,42 @@
+# Faults with no test yet
+
+Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the README.
+
+## Could lose data or answer wrongly
+
+- `recover` neither asks nor names a member who joined after the admin's replica last caught up, and loses that member's commits (seen once).
+- Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
+- In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
+- A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
+- Damage to a queued write's parts is not stored as the cause, so a later recheck may end the key of the write that replaced it.
+- The check for a clone after a pause asks two relays, and misses one that reached only a third.
+- An FTS5 search in the triggers of the statement that deletes a document may find a wrong row. With `tokendata=1` and a small `pgsz`, sound searches fail as corrupt, which looks like SQLite's fault.
+- With foreign keys off, an old orphan's value can move to another key between the same two tables. `restore` takes a SQL dump of another strand's export.
+- An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
+- A node that salvages its records and then fails in the same start doesn't know at the next that they were salvaged.
+- An expired link may admit a device if the leader changes and most voters' clocks are wrong.
+
+## Could stop a strand or a device
+
+- A slow server keeps the lead though the other voters are idle, and an overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
+- On a link of 200 kB/s, a payment waits about 37 s behind a lone writer's entry of 3.5 MB. Staging smaller writes should cure it.
+- A write of 490 MB kills a follower that is capped at 300 MB of memory. What all members may stage together is bounded only by the strand's room.
+- An index build or a migration holds up all payments, for up to two minutes.
+- A voter that lags may never catch up with a busy strand, since its copy pins the donor's log and not the leader's.
+- A thief who runs an old majority and disputes a recovery keeps the members who have not yet followed it from doing so.
+- A device restored from before it was removed and added again is `removed` at its first write. If it has storage it still counts as a voter.
+- One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
+- A salvage fails for good if a file has a sector that can never be read.
+- A removed member can crowd out rendezvous records under old secrets, and any holder of a relay's pass can fill it. A restarted voter can lose its place at a full relay to phones.
+- An upload for `restore` can fill the node's disk past its reserves. A killed `export` leaves its partial file.
+- `relays add` with a mistyped port replaces the only relay's entry unchecked.
+
+## Wrong refusals and messages
+
+- An upload of over 10 s inside a remote transaction outlasts its session, and is sent again on a newer snapshot.
+- `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
+- `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
+- Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
+- An expired or revoked link whose voters have changed says that it is not used up. A strand's only member can't delete it.
+- Against an earlier release's node, `export`, `restore` and `create --from` say only that the API has no such route.
+- `export` to a full disk is `internal`. `--monthly-traffic 1,5TB` is 15 TB. The `libsql` package sends no named arguments.
