@@ -63,7 +63,8 @@ func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string)
 func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
 	var lost string
 	var usedHere, returned bool
-	result, err := s.Query(ctx, SQL(`SELECT issuer_device, device IS strand_device(), joined_at > issued_at
+	// Nobody added the founder's device, and it is dated by its own clock, which may have been ahead of the strand's time.
+	result, err := s.Query(ctx, SQL(`SELECT issuer_device, device IS strand_device(), added_by NOT NULL AND joined_at > issued_at
 		FROM strand_invitations v JOIN strand_devices d ON d.id = issuer_device WHERE v.id = ?`, invite.IDOf(key)), Remote())
 	if err == nil {
 		err = result.Scan(&lost, &usedHere, &returned)
