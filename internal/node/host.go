@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -101,7 +102,12 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	return err
 }
 
-func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire.Enlist) error {
+func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire.Enlist) (err error) {
+	defer func() {
+		if errors.Is(err, strand.ErrClosed) { // an earlier attempt, which its caller gave up on, has started the strand afresh
+			err = failure.New(failure.NoQuorum, "the host was busy with the strand; try again")
+		}
+	}()
 	if n.config.Host == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
 		return failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
 	}
@@ -113,7 +119,7 @@ func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire
 		return err
 	}
 	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if err := held.Admission().FollowAsHost(ctx, l); err != nil {
+		if err := held.Admission().FollowAsHost(ctx, l, n.IsGuest(held)); err != nil {
 			return err
 		}
 	}

@@ -162,6 +162,9 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 	// The name and the outbox stay, since the application goes by the one, and may not have seen the other's last rejections.
 	err = n.erase(s, erasure{keepsOutbox: true, creator: j.creator, next: func(last *wire.Membership) *wire.Membership {
 		m.Name, m.AbandonedCopy = last.GetName(), last.GetAbandonedCopy()
+		if council.History(last.GetCouncil()) == council.History(m.GetCouncil()) {
+			m.OpenAppeals = last.GetOpenAppeals() // or a former admin could keep a device by removing it and admitting it again
+		}
 		return m
 	}})
 	if err == nil {

@@ -58,6 +58,20 @@ func (a *Arbiter) appealAgainst(voters, recovery *wire.Council) *wire.OpenAppeal
 	return newAppeal(a.Membership(), a.State().Roster, a.Self, voters, recovery)
 }
 
+// reopenAppeal mends a folder in which an earlier release noted that the founder had been removed, and left it on its
+// own history. Only an appeal can have told an only voter that, and the same ruling now takes it back.
+func (a *Arbiter) reopenAppeal() {
+	m, voters, chain := a.Membership(), a.Voters.Voters(), a.State().Config.GetCouncils()
+	own := council.SinceRecovery(chain)
+	if !m.GetRemoved() || len(m.GetOpenAppeals()) > 0 || len(own) == 0 || len(own) == len(chain) ||
+		council.History(own[0]) != council.History(voters) || !slices.Equal(council.Devices(voters), []ids.Device{a.Self}) {
+		return
+	}
+	d := a.appealAgainst(chain[len(chain)-len(own)-1], own[0])
+	d.SinceMs = a.Now().UnixMilli()
+	_ = a.Remember(func(m *wire.Membership) { m.OpenAppeals = []*wire.OpenAppeal{d} }) // the next start tries again
+}
+
 // appeal keeps asking the voters that were said to be lost, for as long as an appeal is open. It doesn't block.
 func (a *Arbiter) appeal() {
 	if len(a.Membership().GetOpenAppeals()) == 0 {

@@ -69,6 +69,7 @@ func NewArbiter(o Options) *Arbiter { return &Arbiter{Options: o} }
 // and may be called again.
 func (a *Arbiter) Start() {
 	a.summon()
+	a.reopenAppeal()
 	a.appeal()
 }
 

@@ -21,13 +21,13 @@ type outline struct {
 }
 
 // Outline encodes the roster for a device. Unless whole is set, it holds only what the device needs to find the strand and
-// to judge a recovery: its own member, the admins, the storage members and the recovery keys.
+// to judge a recovery: its own member, the admins (with their removed devices), the storage members and the recovery keys.
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader)}
 	listed := map[string]bool{}
 	for _, d := range r.Devices {
-		matters := d.Member == r.Devices[reader].Member || d.Storage || r.Members[d.Member].Caps.Has(caps.Admin)
-		if whole || matters && !d.Removed || d.ID == reader {
+		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
+		if whole || matters || d.ID == reader {
 			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
 				d.Alias = ""
 			}

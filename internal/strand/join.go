@@ -103,7 +103,8 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 
 // FollowAsHost follows a recovery by a link that no user has opened: it came from whoever has the host's address,
 // as every former admin may. So the host must itself know the founder for an admin, by all that it has stored.
-func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link) error {
+// A device that holds the strand for a member of its own leaves the choice to that member.
+func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, isGuest bool) error {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return err
@@ -115,7 +116,8 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link) error {
 	}
 	return a.followLink(ctx, invited, func(authority ids.Device) bool {
 		if a.Replica.State().Roster == nil {
-			return true // it has nothing to lose, or to judge by
+			// It has nothing to judge by, so it must have nothing to lose.
+			return !a.KeepsNoCopy() && a.submitter.Outbox.Waiting() == 0
 		}
 		draft, err := a.Replica.Draft()
 		if err != nil {
@@ -126,7 +128,7 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link) error {
 			return false
 		}
 		r, err := draft.Roster()
-		return err == nil && r.MayRecover(authority)
+		return err == nil && r.MayRecover(authority) && (isGuest || a.Removed())
 	})
 }
 

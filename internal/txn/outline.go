@@ -31,19 +31,21 @@ func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Ro
 
 // RenewOutline is what catching up means for a device that keeps no copy.
 func (c *RemoteClient) RenewOutline(ctx context.Context) error {
+	history := c.History()
 	r, encoded, err := c.AskOutline(ctx, false)
 	if err != nil {
 		return err
 	}
 	err = c.Remember(func(m *wire.Membership) { m.Outline, m.Relays, m.Link = encoded, r.Relays, "" })
 	c.renewed.Store(time.Now().Unix())
+	c.outlined.Store(history)
 	c.SetOutline(r)
 	return err
 }
 
 // RenewOutlineIfOld is called when a leader has just answered.
 func (c *RemoteClient) RenewOutlineIfOld() {
-	if !c.KeepsNoCopy() || c.Outline() == nil || time.Since(time.Unix(c.renewed.Load(), 0)) < outlineLasts {
+	if !c.KeepsNoCopy() || c.Outline() == nil || c.outlined.Load() == c.History() && time.Since(time.Unix(c.renewed.Load(), 0)) < outlineLasts {
 		return
 	}
 	c.Once(&c.renewing, func(ctx context.Context) {
