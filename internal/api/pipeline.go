@@ -57,10 +57,8 @@ const (
 	goClient     = "libsql-remote-go"
 )
 
-// isNative recognizes the libsql package and the Rust crate beneath it.
-func isNative(client string) bool {
-	return strings.HasPrefix(client, "libsql-remote-") && !strings.HasPrefix(client, goClient)
-}
+// isForgetful recognizes the libsql package, the Rust crate beneath it, and the Go driver.
+func isForgetful(client string) bool { return strings.HasPrefix(client, "libsql-remote-") }
 
 func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath) error {
 	if err := p.check(); err != nil {
@@ -132,7 +130,7 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 }
 
 func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, requests []hrana.Request, header http.Header) hrana.Reply {
-	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isNative(asked.Get(clientHeader))}
+	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isForgetful(asked.Get(clientHeader))}
 	stream.keyTransaction(true)
 	responses := make([]hrana.Response, len(requests))
 	stream.handleAll(ctx, requests, responses)

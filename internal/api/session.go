@@ -17,8 +17,8 @@ import (
 var errInVain = failure.New(failure.SQL, "this BEGIN or PRAGMA would have no effect, because the client closes its stream straight after it: "+
 	"send it with the statements that need it, as transaction(), migrate() and executeMultiple() do; for drizzle-kit, use the dialect turso")
 
-var errFleeting = failure.New(failure.SQL, "this client would silently lose the setting at its next write or COMMIT, when it closes its stream: "+
-	"put the PRAGMA inside the transaction that needs it, or in one exec() with its statements")
+var errFleeting = failure.New(failure.SQL, "this client would silently lose the setting, since it closes its stream between calls: "+
+	"put the PRAGMA inside the transaction that needs it, or in one call with its statements")
 
 var errCutOff = failure.New(failure.SQL, "the client closed its stream straight after this statement, which rolled the transaction back, "+
 	"and it would send the rest outside any transaction: with the libsql package, prepare a transaction's statements inside it")
@@ -41,7 +41,7 @@ func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, respon
 			prepared = i
 		}
 	}
-	if s.forgetful && prepared >= 0 && !s.closed && s.autocommit() && len(s.session.Prelude()) > len(inherited.Prelude()) {
+	if s.forgetful && prepared >= 0 && !s.ran && !s.closed && s.autocommit() && len(s.session.Prelude()) > len(inherited.Prelude()) {
 		s.refuseInVain(&requests[prepared], &responses[prepared], errFleeting)
 		s.session = inherited
 	}

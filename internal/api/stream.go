@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -50,8 +51,15 @@ type turn struct {
 	// unbegun is why BEGIN failed, which it all but never does in SQLite. The client may have sent the rest of its
 	// transaction behind it, and that must not commit statement by statement.
 	unbegun error
-	// forgetful says that the client closes its stream after every write or COMMIT, unknown to the application.
+	// forgetful says that the client closes its stream unknown to the application: after every write or COMMIT,
+	// or whenever it takes a connection from its pool.
 	forgetful bool
+}
+
+// noteRun records that statements have reached the database. A forgetful client's setting has served only once it
+// has written: after a mere read, its writes are still to come, on another stream.
+func (t *turn) noteRun(statements ...strandline.Statement) {
+	t.ran = t.ran || !t.forgetful || slices.ContainsFunc(statements, func(s strandline.Statement) bool { return engine.Writes(s.SQL) })
 }
 
 func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
@@ -171,7 +179,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	case s.replyBytes > maxReplyBytes:
 		err = errReplyTooLarge
 	case s.tx != nil:
-		if s.ran = true; q.NoRows {
+		if s.noteRun(statement); q.NoRows {
 			ctx = txn.WithoutRows(ctx, func(int) bool { return true })
 		}
 		if result, err = s.tx.Run(ctx, statement); err == nil {
@@ -199,7 +207,10 @@ var (
 
 // runAlone runs statements as a transaction of their own: one-shot if they write, and a read at the stream's level if not.
 func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement, writes bool) (reply strandline.Reply, err error) {
-	if s.ran = s.ran || len(statements) != 1 || !engine.OnlyTunes(statements[0].SQL); writes {
+	if len(statements) != 1 || !engine.OnlyTunes(statements[0].SQL) {
+		s.noteRun(statements...)
+	}
+	if writes {
 		reply, err = s.commitAlone(ctx, statements)
 	} else {
 		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)
