@@ -78,6 +78,15 @@ func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.R
 		queued = append(queued, u.queue())
 	}
 	f.wait(0, time.Second)
+	// One that the false history rejects goes to the true one as a cancellation. One that it has committed must run again.
+	writes, _ := sleeper.strand.Outbox(f.ctx) // with no answer, any may have been rejected
+	committed := map[string]bool{}
+	for _, w := range writes {
+		committed[w.ID] = w.State == "committed"
+	}
+	for i, op := range queued {
+		queued[i].MayLapse = !committed[op.Ticket]
+	}
 	return forked, queued
 }
 
