@@ -89,9 +89,16 @@ func (m *machine) checkOverdue(now time.Time) {
 	if m.route.leader.IsZero() || m.doubt > m.confirmed {
 		return // a round will first show whom to ask
 	}
+	overdue := false
+	each(&m.flying, func(d *delivery) { overdue = m.due(now, d.checkAt) || overdue })
+	if !overdue {
+		return
+	}
+	// Those that are nearly overdue share the message, or a burst that has filled a link would draw one each.
+	horizon := now.Add(m.checkPatience() / 2)
 	var checks [link.Steady + 1][]*wire.TransactionId // by lane
 	each(&m.flying, func(d *delivery) {
-		if !m.due(now, d.checkAt) {
+		if d.checkAt.After(horizon) {
 			return
 		}
 		if !m.isLeaving(now, d) {
@@ -106,11 +113,11 @@ func (m *machine) checkOverdue(now time.Time) {
 		d.checkAt = now.Add(task.Backoff(d.checks, m.checkPatience(), timing.Search))
 		m.due(now, d.checkAt)
 	})
-	for lane, overdue := range checks {
-		if len(overdue) > 0 {
+	for lane, ids := range checks {
+		if len(ids) > 0 {
 			m.messages = append(m.messages, Message{
 				To: m.route.leader, Lane: link.Lane(lane), Deadline: now.Add(timing.Search),
-				Envelope: &wire.Envelope{Body: &wire.Envelope_Check{Check: &wire.Check{Transactions: overdue}}},
+				Envelope: &wire.Envelope{Body: &wire.Envelope_Check{Check: &wire.Check{Transactions: ids}}},
 			})
 		}
 	}
