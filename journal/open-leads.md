@@ -14,6 +14,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - With foreign keys off, an old orphan's value can move to another key between the same two tables. `restore` takes a SQL dump of another strand's export.
 - An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
 - A node that salvages its records and then fails in the same start doesn't know at the next that they were salvaged.
+- On default settings a rejection, an `Update` that writes nothing or a reader's batch may give a position ahead of the replica, so that the next stale read is lower, with no label.
+- A device that has followed a recovery, but has not yet copied a thief's removal, goes back to the thief (seen once). `hosts add` may let a thief call a host back. A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
+- A large remote Hrana batch that loses its session may report a count of -1.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 
 ## Could stop a strand or a device
@@ -31,9 +34,14 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - An upload for `restore` can fill the node's disk past its reserves. A killed `export` leaves its partial file.
 - `relays add` with a mistyped port replaces the only relay's entry unchecked.
 
+## Tests
+
+- `TestANarrowLinkKeepsItsGoodputUnderOverload` failed about one run in six on a loaded machine, before these fixes too, with too many checks for 40 phones. Each overdue transaction of a burst drew its own message. They now share one, and the worst of 44 runs drew 0.17 for each transaction, against a limit of 0.2. At twice the capacity most of the rest come in a burst near the end, whose cause was not found.
+- The checker of `strandlab faults` still excuses any read in a transaction that ran on a voter, and its recoveries always name the lost voters, so they never wait for one.
+
 ## Wrong refusals and messages
 
-- An upload of over 10 s inside a remote transaction outlasts its session, and is sent again on a newer snapshot.
+- A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica. Restoring a UTF-16 file to a UTF-8 strand fails with SQLite's own error.
 - `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
 - Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
