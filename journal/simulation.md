@@ -86,7 +86,7 @@ Three more were waits that outlasted the simulation's patience:
 | `feed-to-removed` | 31 | `removed_reads` |
 | `unsynced-outbox` | 22 | `settled` |
 | `doubt-as-refusal` | 14 | `refusal_final` |
-| `shown-before-synced` | 8 | `monotonic` |
+| `shown-before-synced` | 4 | `monotonic` |
 | `rollback-unwitnessed` | 7 | `converges` |
 | `unsynced-log` | 6 | `durable`, `snapshot` |
 | `read-without-quorum` | 3 | `no_quorum`, `fresh_read` |

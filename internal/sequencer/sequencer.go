@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -87,6 +88,8 @@ type Sequencer struct {
 	rounds  contention.Rounds[*chain]
 	running bool
 	working time.Time // when the present job began
+	// releasedAt is when a job that was held for a trial or a chunk last went on.
+	releasedAt time.Time
 	// paused is how long, in all, jobs have outrun their first budgets.
 	paused  time.Duration
 	sweeper *time.Timer // nil unless a sweep is due
@@ -153,7 +156,8 @@ func (s *Sequencer) Busy() bool {
 	defer s.mu.Unlock()
 	_, dirty, _ := s.flights.load()
 	onTrial := slices.ContainsFunc(s.queue.waiting, func(l *line) bool { return l.paused })
-	return onTrial || dirty > maxFlightPages/8 || !s.working.IsZero() && time.Since(s.working) > firstBudget
+	// A staged write waits its turn between chunks, and a device that asked only at such moments would give up on it.
+	return onTrial || time.Since(s.releasedAt) < timing.Search/2 || dirty > maxFlightPages/8 || !s.working.IsZero() && time.Since(s.working) > firstBudget
 }
 
 // Flying reports whether any batch is waiting to commit.

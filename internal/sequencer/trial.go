@@ -95,6 +95,7 @@ func (s *Sequencer) holdDuring(j *job, work func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		j.line.paused, j.line.resumed = false, s.waitingClock(time.Now())
+		s.releasedAt = time.Now()
 		task.Notify(s.wake)
 	})
 }
