@@ -41,5 +41,10 @@ func TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun(t *testing.T) {
 	tx := must(ada.Begin(n.ctx))
 	defer tx.Discard()
 	n.is(ada.FetchCopy(), nil)
-	n.is(errOf(tx.Query(firstBalance)), strandline.ErrSnapshotExpired)
+	if read := must(tx.Query(firstBalance)); read.Remote || read.Rows[0][0] != int64(100) {
+		t.Errorf("it read %+v", read)
+	}
+	must(tx.Exec("UPDATE accounts SET balance = balance - 1 WHERE id = 1"))
+	must(tx.Commit(n.ctx))
+	n.shows(n.root, firstBalance, "[[99]]")
 }

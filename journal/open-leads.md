@@ -16,11 +16,14 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A node that salvages its records and then fails in the same start doesn't know at the next that they were salvaged.
 - On default settings a rejection, an `Update` that writes nothing or a reader's batch may give a position ahead of the replica, so that the next stale read is lower, with no label.
 - A device that has followed a recovery, but has not yet copied a thief's removal, goes back to the thief (seen once). `hosts add` may let a thief call a host back. A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
+- A keyed repeat that was in flight when the lead passed to a new voter was told that its results were gone, though its key had them (seen once). `head.answer` looks for a resend's results only by position.
 - A large remote Hrana batch that loses its session may report a count of -1.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 
 ## Could stop a strand or a device
 
+- A voter that is leaving and is elected again stalls all commits for 6 to 9 s (3 runs of 10). By reading, Raft steps down at its removal without the `NotLeading` that `stepDown` sends.
+- A phone's transaction once got `no_quorum` after 10 s, and not 5. A conflict that is sent again names no statement.
 - A slow server keeps the lead though the other voters are idle, and an overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
 - On a link of 200 kB/s, a payment waits about 37 s behind a lone writer's entry of 3.5 MB. Staging smaller writes should cure it.
 - A write of 490 MB kills a follower that is capped at 300 MB of memory. What all members may stage together is bounded only by the strand's room.
@@ -37,6 +40,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Tests
 
 - `TestANarrowLinkKeepsItsGoodputUnderOverload` failed about one run in six on a loaded machine, before these fixes too, with too many checks for 40 phones. Each overdue transaction of a burst drew its own message. They now share one, and the worst of 44 runs drew 0.17 for each transaction, against a limit of 0.2. At twice the capacity most of the rest come in a burst near the end, whose cause was not found.
+- `queueLarge` in `strandlab faults` reports a false breach of `durable` if the device's disk is restored before the write is sent. Two runs lost a volume to EIO after a power cut, probably because another mount namespace held it.
 - The checker of `strandlab faults` still excuses any read in a transaction that ran on a voter, and its recoveries always name the lost voters, so they never wait for one.
 
 ## Wrong refusals and messages

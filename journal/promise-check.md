@@ -197,3 +197,27 @@ CI plays 320 seeds, so it would have missed most of these. At a473afb its seed 2
 
 Two checks changed, and a second reader judged each. The one for lost results was first narrowed to keyed writes, which that reader refused, since it hid the read error too. It now excuses a loss only while a voter may have copied pages.
 The canary became eight small writes when large ones began to lie sealed in the log: the control in `TestRemovalOutlastsCompactionAndNewVoters` had started to fail, about one time in eight.
+
+## After the first fixes for correctness
+
+A model that wrote none of the code ran these at 5599ae0, on a machine with a load of 45 to 115 on 32 cores. None lost or doubled an acknowledged commit, or gave a wrong read.
+
+| `strandlab faults --rate 400` | Operations | Verdict |
+|---|--:|---|
+| Seed 61001, the four recoveries, stopped at 7 min | 196,063 | Failed: a volume gave EIO after a power cut, and its node never restarted |
+| 61002, all, stopped at 2 min | 56,516 | The same |
+| 61003, all, stopped at 3.5 min | 108,512 | Failed: [a fetched copy ended a transaction](bug-fetch-copy-expires-transaction.md), and `queueLarge`'s false breach |
+| 61004, the four recoveries, 12 min | 360,324 | Clean |
+| 61005, all, 9 min | 275,461 | Failed: a keyed repeat's results, and a late `no_quorum` |
+
+Its own load and checker judged 72,269 payments in seven more runs, and raised two flags: conflicts that name no statement, and `internal` during `copy drop`. [open-leads.md](open-leads.md) has what is still open.
+
+What the fixes cost at 2e64ab5, in three runs that alternated with 9df918d on an idle machine:
+
+| Commits a second | 9df918d | 2e64ab5 |
+|---|---|---|
+| `peak --clients 256` | 16,110; 17,113; 17,997 | 16,288; 16,973; 15,500 |
+| `peak --clients 40 --shape payer` | 3,175; 2,993; 3,175 | 2,918; 2,764; 2,916 |
+| `hammer --shape rowid` | 333; 333; 332 | 330; 325; 330 |
+
+Interactive payments are 8% slower in every pair. Which fix costs that was not traced.

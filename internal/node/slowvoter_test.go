@@ -14,26 +14,17 @@ import (
 
 const largeWrite, largeWriteBytes = "UPDATE t SET n = n + 1, pad = randomblob(1000000)", 1_000_000
 
-// othersThan returns the voters that don't lead, of the first three devices.
-func (c *cluster) othersThan(leader *device) (others []*device) {
-	for _, d := range c.devices[:3] {
-		if d != leader {
-			others = append(others, d)
-		}
-	}
-	return others
-}
-
 func TestALargeEntryCrossesASlowLinkToAReturningVoterOnce(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		leader := c.leader()
-		away := c.othersThan(leader)[0]
+		away := c.followers(leader)[0]
 		away.stop()
 		time.Sleep(time.Minute)
 		leader.mustExec(largeWrite)
 		var copies atomic.Int32
+		returning := away.id // which start writes again
 		c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-			if to != away.id || len(message) < largeWriteBytes {
+			if to != returning || len(message) < largeWriteBytes {
 				return oneWay, false
 			}
 			copies.Add(1)

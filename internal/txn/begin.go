@@ -47,6 +47,23 @@ func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 	return t, nil
 }
 
+// beginOnCopy moves a transaction that has shown nothing to the copy that its device has just begun, and reports
+// whether that arrived in time.
+func (t *Tx) beginOnCopy(ctx context.Context) bool {
+	m := t.manager
+	reading, err := m.reader.freshAt(ctx, time.Now(), t.remote.needs)
+	if err != nil {
+		return false
+	}
+	onCopy, err := m.pool.Begin(reading.Base, reading.Env, !t.options.ReadOnly)
+	if err != nil {
+		reading.Release()
+		return false
+	}
+	t.remote, t.reading, t.local, t.ran = nil, reading, onCopy, false
+	return true
+}
+
 // beginOnOldReplica gives the first attempt of a retried transaction its chance on a replica that is far behind, and
 // reports whether it could. What it reads may well still hold, and the leader will say.
 func (t *Tx) beginOnOldReplica(ctx context.Context) bool {

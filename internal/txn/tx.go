@@ -89,8 +89,12 @@ func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error
 // RunAll runs statements until one fails, and returns the results before that. On a voter they share a round trip.
 func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results []*engine.Result, _ error) {
 	if t.remote != nil {
+		first := !t.ran
 		t.ran = true
 		results, err := t.remote.run(ctx, statements, t.mayDefer())
+		if first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() && t.beginOnCopy(ctx) {
+			return t.RunAll(ctx, statements)
+		}
 		for i, result := range results {
 			t.track(statements[i], result)
 			t.noteUnwanted(ctx, i, result)
