@@ -36,7 +36,7 @@ does that for a whole node, through a replay, a copy and a checkpoint, as an onl
 store's sweeps lose records, one of the node's panics in Pebble, and the other doesn't end within 100 s.
 The node's sweep hung once on the new code. A write waited out its 100 ms with a mutex held, and a goroutine that waits for a mutex
 stops the virtual clock. The first repeat of a failed write now comes at once, which is also kinder to a real disk's hiccup.
-The sweeps fail one call at a time. They don't fail the calls that go round the file system's interface, such as `statx` and hole punching.
+Under the race detector the node's sweeps fail every seventh call, for time. The sweeps fail one call at a time. They don't fail the calls that go round the file system's interface, such as `statx` and hole punching.
 
 ## What remains
 

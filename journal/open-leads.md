@@ -41,10 +41,12 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - `TestANarrowLinkKeepsItsGoodputUnderOverload` failed about one run in six on a loaded machine, before these fixes too, with too many checks for 40 phones. Each overdue transaction of a burst drew its own message. They now share one, and the worst of 44 runs drew 0.17 for each transaction, against a limit of 0.2. At twice the capacity most of the rest come in a burst near the end, whose cause was not found.
 - `queueLarge` in `strandlab faults` reports a false breach of `durable` if the device's disk is restored before the write is sent. Two runs lost a volume to EIO after a power cut, probably because another mount namespace held it.
+- The fault `ex-admin` excuses all its queued writes if it can't read the outbox, and nothing asserts that a write rejected on the false history never commits on the true one.
 - The checker of `strandlab faults` still excuses any read in a transaction that ran on a voter, and its recoveries always name the lost voters, so they never wait for one.
 
 ## Wrong refusals and messages
 
+- If a keyed transaction commits after a rejected statement, its exact repeat gets `invalid` for that statement.
 - A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica. Restoring a UTF-16 file to a UTF-8 strand fails with SQLite's own error.
 - `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.

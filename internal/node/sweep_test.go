@@ -61,10 +61,10 @@ func sweepCalls(t *testing.T, voters int, round func(c *cluster, done int64, n i
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
 			run(t, voters, 0, func(c *cluster) {
 				done := int64(0)
-				for n := part + 1; round(c, done, n) != ""; n += sweepParts {
+				for n := part*sweepStride + 1; round(c, done, n) != ""; n += sweepParts * sweepStride {
 					done++
 				}
-				if done*sweepParts < 50 {
+				if done*sweepParts*sweepStride < 50 {
 					c.Errorf("only %d calls were failed", done)
 				}
 			})
