@@ -33,7 +33,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A device restored from before it was removed and added again is `removed` at its first write. If it has storage it still counts as a voter.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
 - A salvage fails for good if a file has a sector that can never be read.
-- A removed member can crowd out rendezvous records under old secrets, and any holder of a relay's pass can fill it. A restarted voter can lose its place at a full relay to phones.
+- A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
 - An upload for `restore` can fill the node's disk past its reserves. A killed `export` leaves its partial file.
 - `relays add` with a mistyped port replaces the only relay's entry unchecked.
 

@@ -18,4 +18,4 @@ The first version missed restarts if it had connected before it had anything to 
 **Signed inside the seal.** Any member can read and write under a strand's secret. The signature stops one from speaking as a storage member, and covers the secret, so that a record can't be
 moved to another strand. A record is still only a hint: the voters must prove their descent.
 
-**Left open.** A removed member knows the old secrets, and with 32 new keys could crowd the real records out of an old tag until they are next filed.
+A removed member knows the old secrets, and can file under them. [strangers-and-ex-members.md](strangers-and-ex-members.md) says what keeps it from crowding out the real records.

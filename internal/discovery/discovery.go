@@ -30,6 +30,8 @@ const (
 	lookUpPause = 2 * time.Second
 	// maxFound bounds the devices, and the relays, that rendezvous may add to those in the roster.
 	maxFound = 64
+	// maxNamed is how many relays a record names. No more are followed, or one record could displace all the others'.
+	maxNamed = 3
 )
 
 // Network is the part of [link.Network] that discovery uses.
@@ -224,7 +226,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool) {
 	// A record names only the listed relays. The passes of the node's own are not the strand's to know.
 	// Its first few are enough to reach this device, and a host files a record for each strand at every relay.
 	var record []byte
-	for named := 3; record == nil || len(record) > rendezvous.MaxRecord; named-- { // three very long names don't fit
+	for named := maxNamed; record == nil || len(record) > rendezvous.MaxRecord; named-- { // three very long names don't fit
 		record = wire.Marshal(&wire.Whereabouts{Relays: relay.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
 	}
 	for secret := range secrets {
@@ -336,7 +338,8 @@ func (p *Presence) LookUp(ctx context.Context) {
 
 func (p *Presence) follow(publisher ids.Device, record []byte) {
 	if where := new(wire.Whereabouts); wire.Unmarshal(record, where) == nil {
-		p.Hint(publisher, where.GetRelays())
+		relays := where.GetRelays()
+		p.Hint(publisher, relays[:min(len(relays), maxNamed)])
 	}
 }
 

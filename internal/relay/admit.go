@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -63,7 +64,7 @@ func (t *turn) enter(identity hop.Identity, up hop.Up, p *datagram.Packet) {
 	}
 	fresh := &guest{id: up.Conn, Identity: identity}
 	fresh.heard.Store(t.now.UnixNano())
-	g, evicted := t.registry.enter(fresh)
+	g, evicted := t.registry.enter(fresh, fairshare.SourceOf(p.Peer.Addr.Addr()))
 	if evicted != nil {
 		t.remove(evicted)
 	}

@@ -74,7 +74,7 @@ var fixtureMark = rendezvous.Filing{Tag: rendezvous.Tag([]byte("lasts:0123456789
 func (r *rig) writeFixture(dir string) {
 	server := r.visitor("server").connect(true)
 	r.visitor("phone").connect(false).send(callTo(server, 1000))
-	r.board.File(server.device, fixtureMark, time.Now())
+	r.board.File(server.device, 0, fixtureMark, time.Now())
 	time.Sleep(timing.Sweep)
 	err := errors.Join(
 		Ban(r.config.Dir, r.visitor("pest").device), r.Close(),

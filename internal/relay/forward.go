@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/timing"
@@ -212,7 +213,7 @@ func (t *turn) ping(g *guest, ping hop.Ping, counter uint64, from datagram.Endpo
 	if !g.prove(from, counter, ping.Challenge) {
 		return
 	}
-	if displaced := t.registry.reserve(g, ping.Reserve, t.now); displaced != nil {
+	if displaced := t.registry.reserve(g, fairshare.SourceOf(from.Addr.Addr()), ping.Reserve, t.now); displaced != nil {
 		t.status(displaced, 0, false)
 	} else if t.registry.standing(g) == hop.Full {
 		t.metrics.full.Inc()
@@ -255,6 +256,6 @@ func (t *turn) request(g *guest, body []byte) {
 	if rendezvous.IsPut(body[idSize:]) && !g.proven.Load() {
 		return
 	}
-	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, body[idSize:], t.now)
+	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, t.registry.source(g), body[idSize:], t.now)
 	t.offer(g, g, &hop.Frame{Type: hop.TypeReply, Class: hop.Live, Body: reply})
 }

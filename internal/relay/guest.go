@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
 )
@@ -51,6 +52,8 @@ type guest struct {
 
 	// The registry's lock guards these.
 	standing hop.Standing
+	// source is unknown until an address has been proved, since anyone can claim one.
+	source fairshare.Source
 }
 
 // arrival is what a packet was to its connection.

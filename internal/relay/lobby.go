@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/fairshare"
 )
 
 const (
@@ -15,20 +17,19 @@ const (
 )
 
 // lobby holds the TCP connections that have yet to show the pass. Anyone can make those, so it shares its places and
-// its handshakes equally among the networks that they come from. It sets no quota, which would hold back the many
-// devices behind one carrier's address even when nobody else wanted the room.
+// its handshakes equally among the networks that they come from.
 type lobby struct {
 	// pace serves its waiters in order, and unlike a rate.Limiter loses nothing to one that is evicted.
 	pace *time.Ticker
 
 	mu      sync.Mutex
 	places  []*place // oldest first
-	sources map[netip.Prefix]*source
+	sources map[fairshare.Source]*source
 }
 
-// source is an IPv4 address or an IPv6 /48, which is what one party can easily get.
+// source is what one network has in the lobby.
 type source struct {
-	prefix netip.Prefix
+	prefix fairshare.Source
 	places int
 	// turn is held by the one connection that waits for a handshake, so that sources take turns.
 	turn chan struct{}
@@ -41,15 +42,14 @@ type place struct {
 }
 
 func newLobby() *lobby {
-	return &lobby{pace: time.NewTicker(time.Second / handshakesPerSecond), sources: map[netip.Prefix]*source{}}
+	return &lobby{pace: time.NewTicker(time.Second / handshakesPerSecond), sources: map[fairshare.Source]*source{}}
 }
 
 // enter always finds a place. If need be it evicts the oldest connection of the source that has the most.
 func (l *lobby) enter(from netip.Addr, evict func()) (p *place, evicted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	from = from.Unmap()
-	prefix, _ := from.Prefix(min(from.BitLen(), 48)) // the length is within the address's
+	prefix := fairshare.SourceOf(from)
 	if l.sources[prefix] == nil {
 		l.sources[prefix] = &source{prefix: prefix, turn: make(chan struct{}, 1)}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/timing"
@@ -21,7 +22,7 @@ const (
 )
 
 // registry finds connections by id, and reservations by device. Its limits go by key and not by IP address, since
-// hundreds of honest devices can share one.
+// hundreds of honest devices can share one. Addresses count only once it is full.
 type registry struct {
 	maxReservations, maxConnections int
 
@@ -30,12 +31,17 @@ type registry struct {
 	byDevice     map[ids.Device][]*guest // oldest first
 	reservations map[ids.Device]*guest
 	turnedAway   time.Time
+	// connected and reserved count guests and reservations by source.
+	connected, reserved *fairshare.Room
 }
 
 func newRegistry(maxReservations int) *registry {
+	maxConnections := max(min(maxReservations, 1<<28)*connectionsPerReservation, leastConnections)
 	return &registry{
 		maxReservations: maxReservations,
-		maxConnections:  max(min(maxReservations, 1<<28)*connectionsPerReservation, leastConnections),
+		maxConnections:  maxConnections,
+		connected:       fairshare.NewRoom(maxConnections),
+		reserved:        fairshare.NewRoom(maxReservations),
 		guests:          map[hop.ConnID]*guest{},
 		byDevice:        map[ids.Device][]*guest{},
 		reservations:    map[ids.Device]*guest{},
@@ -77,11 +83,11 @@ func (r *registry) hasTurnedAway(now time.Time) bool {
 }
 
 // enter adds a connection, or returns the one that has its id already. It returns nil if there is no room.
-// If the device then has too many, it drops one, and returns that too.
-func (r *registry) enter(g *guest) (entered, evicted *guest) {
+// If the device or the relay would then have too many, it drops one, and returns that too.
+func (r *registry) enter(g *guest, from fairshare.Source) (entered, evicted *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.guests[g.id] != nil || len(r.guests) >= r.maxConnections {
+	if r.guests[g.id] != nil {
 		return r.guests[g.id], nil
 	}
 	if others := r.byDevice[g.Device]; len(others) >= connectionsPerDevice {
@@ -91,10 +97,29 @@ func (r *registry) enter(g *guest) (entered, evicted *guest) {
 			i = slices.IndexFunc(others, func(o *guest) bool { return o.standing != hop.Reserved })
 		}
 		evicted = others[i]
+	} else if len(r.guests) >= r.maxConnections {
+		if evicted = yielding(r.connected, from, r.guests); evicted == nil {
+			return nil, nil
+		}
+	}
+	if evicted != nil {
 		r.drop(evicted)
 	}
+	r.connected.Add(g.source, 1)
 	r.guests[g.id], r.byDevice[g.Device] = g, append(r.byDevice[g.Device], g)
 	return g, evicted
+}
+
+// yielding returns the guest that gives up its place in a full room to a newcomer, or nil.
+func yielding[K comparable](room *fairshare.Room, newcomer fairshare.Source, holders map[K]*guest) *guest {
+	if yielder, ok := room.Yielder(newcomer, 1); ok {
+		for _, g := range holders {
+			if g.source == yielder {
+				return g
+			}
+		}
+	}
+	return nil
 }
 
 func (r *registry) leave(g *guest) {
@@ -107,6 +132,7 @@ func (r *registry) leave(g *guest) {
 
 func (r *registry) drop(g *guest) {
 	delete(r.guests, g.id)
+	r.connected.Add(g.source, -1)
 	r.release(g)
 	r.byDevice[g.Device] = slices.DeleteFunc(r.byDevice[g.Device], func(other *guest) bool { return other == g })
 	if len(r.byDevice[g.Device]) == 0 {
@@ -117,15 +143,31 @@ func (r *registry) drop(g *guest) {
 func (r *registry) release(g *guest) {
 	if r.reservations[g.Device] == g {
 		delete(r.reservations, g.Device)
+		r.reserved.Add(g.source, -1)
 	}
 	g.standing = hop.Unreserved
 }
 
+// locate counts a connection against the source at which it has shown that it receives.
+func (r *registry) locate(g *guest, at fairshare.Source) {
+	if g.source == at || r.guests[g.id] != g {
+		return
+	}
+	r.connected.Add(g.source, -1)
+	r.connected.Add(at, 1)
+	if r.reservations[g.Device] == g {
+		r.reserved.Add(g.source, -1)
+		r.reserved.Add(at, 1)
+	}
+	g.source = at
+}
+
 // reserve takes or gives up a reservation. The connection that asks last wins, so that a restarted device is
 // reachable at once. One that has lost can't take it back from a live winner, so two copies don't evict each other.
-func (r *registry) reserve(g *guest, want bool, now time.Time) (displaced *guest) {
+func (r *registry) reserve(g *guest, at fairshare.Source, want bool, now time.Time) (displaced *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.locate(g, at)
 	holder := r.reservations[g.Device]
 	switch {
 	case !want || r.guests[g.id] != g:
@@ -133,16 +175,36 @@ func (r *registry) reserve(g *guest, want bool, now time.Time) (displaced *guest
 	case holder == g:
 	case holder == nil && len(r.reservations) >= r.maxReservations:
 		g.standing, r.turnedAway = hop.Full, now
-	case holder != nil && g.standing == hop.Displaced && holder.silentFor(now) < timing.RouteIdle:
-	default:
-		if holder != nil {
-			holder.standing = hop.Displaced
-			holder.superseded.Store(true)
+		if displaced = yielding(r.reserved, at, r.reservations); displaced != nil {
+			r.pass(displaced, hop.Full, g)
 		}
-		r.reservations[g.Device], g.standing = g, hop.Reserved
+	case holder != nil && g.standing == hop.Displaced && holder.silentFor(now) < timing.RouteIdle:
+	case holder != nil:
+		holder.superseded.Store(true)
+		r.pass(holder, hop.Displaced, g)
 		return holder
+	default:
+		r.grant(g)
 	}
-	return nil
+	return displaced
+}
+
+// pass ends one connection's reservation, for a reason, and gives its place to another.
+func (r *registry) pass(from *guest, why hop.Standing, to *guest) {
+	r.release(from)
+	from.standing = why
+	r.grant(to)
+}
+
+func (r *registry) grant(g *guest) {
+	r.reservations[g.Device], g.standing = g, hop.Reserved
+	r.reserved.Add(g.source, 1)
+}
+
+func (r *registry) source(g *guest) fairshare.Source {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return g.source
 }
 
 func (r *registry) standing(g *guest) hop.Standing {

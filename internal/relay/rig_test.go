@@ -90,9 +90,11 @@ func keyOf(name any) *noisekey.Key {
 	return noisekey.New(ed25519.NewKeyFromSeed(seed[:]))
 }
 
-func (r *rig) visitor(name any) *visitor {
+func (r *rig) visitor(name any) *visitor { return r.visitorAt("10.0.0.2", name) }
+
+func (r *rig) visitorAt(host string, name any) *visitor {
 	key := keyOf(name)
-	v := &visitor{device: key.Device, socket: must(r.net.Listen("10.0.0.2:0")), hello: must(hop.NewHello(key, r.address.Key)), pass: r.address.Pass}
+	v := &visitor{device: key.Device, socket: must(r.net.Listen(host + ":0")), hello: must(hop.NewHello(key, r.address.Key)), pass: r.address.Pass}
 	r.t.Cleanup(func() { _ = v.socket.Close() })
 	go v.socket.Serve(v.receive)
 	return v

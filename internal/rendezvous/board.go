@@ -5,13 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/ids"
 )
 
 const (
 	// Lifetime is how long a relay keeps a record that isn't renewed.
 	Lifetime = 72 * time.Hour
-	// MaxPerTag is how many publishers may share a tag. One more displaces the one that renewed longest ago.
+	// MaxPerTag is how many publishers may share a tag. One more displaces a record of the source that has the most there.
 	MaxPerTag = 32
 
 	boardBytes     = 512 << 20
@@ -22,6 +23,7 @@ const (
 
 type entry struct {
 	publisher ids.Device
+	source    fairshare.Source
 	sealed    []byte
 	expires   int64
 	// serial is different for every filing.
@@ -37,16 +39,18 @@ type Board struct {
 	usage   map[ids.Device]int
 	bytes   int
 	filed   uint64
+	// room counts the bytes of the records that don't last.
+	room *fairshare.Room
 
 	lasting lasting
 }
 
 // File replaces what publisher has under f's tag, and reports whether that was within the quotas.
-func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
+func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.entries == nil {
-		b.entries, b.usage = map[Tag][]entry{}, map[ids.Device]int{}
+		b.entries, b.usage, b.room = map[Tag][]entry{}, map[ids.Device]int{}, fairshare.NewRoom(boardBytes)
 		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}}
 	}
 	b.remove(f.Tag, func(e entry) bool { return e.publisher == publisher })
@@ -54,23 +58,52 @@ func (b *Board) File(publisher ids.Device, f Filing, now time.Time) bool {
 		return true
 	}
 	b.filed++
-	fresh := entry{publisher, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
-	if f.Tag.lasts() {
-		if !b.makeRoomToLast(fresh) {
-			return false
-		}
+	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
+	switch {
+	case f.Tag.lasts() && b.makeRoomToLast(fresh):
 		fresh.expires = now.Add(LastingLifetime).Unix()
 		b.lasting.add(place{publisher, f.Tag}, fresh)
-	} else if len(f.Sealed) > MaxSealed || b.bytes+fresh.cost() > boardBytes || b.usage[publisher]+fresh.cost() > publisherBytes {
+	case !f.Tag.lasts() && b.makeRoom(fresh):
+		b.room.Add(from, fresh.cost())
+	default:
 		return false
 	}
 	if present := b.entries[f.Tag]; len(present) == MaxPerTag {
-		oldest := present[0].publisher
-		b.remove(f.Tag, func(e entry) bool { return e.publisher == oldest })
+		b.removeEntry(f.Tag, mostCrowded(present, from))
 	}
 	b.entries[f.Tag] = append(b.entries[f.Tag], fresh)
 	b.charge(publisher, fresh.cost())
 	return true
+}
+
+// makeRoom reports whether a record that doesn't last may be filed. On a full board it displaces the heaviest source's.
+func (b *Board) makeRoom(fresh entry) bool {
+	if len(fresh.sealed) > MaxSealed || b.usage[fresh.publisher]+fresh.cost() > publisherBytes {
+		return false
+	}
+	for b.bytes+fresh.cost() > boardBytes {
+		yielder, ok := b.room.Yielder(fresh.source, fresh.cost())
+		if !ok {
+			return false
+		}
+		for tag, present := range b.entries {
+			if i := slices.IndexFunc(present, func(e entry) bool { return e.source == yielder }); i >= 0 && !tag.lasts() {
+				b.removeEntry(tag, present[i])
+				break
+			}
+		}
+	}
+	return true
+}
+
+// mostCrowded returns the oldest record of the source that has the most under a tag, once a newcomer's is counted.
+// Whoever has known a secret, as a removed member has, can file under it with any number of keys.
+func mostCrowded(present []entry, newcomer fairshare.Source) entry {
+	counts := map[fairshare.Source]int{newcomer: 1}
+	for _, e := range present {
+		counts[e.source]++
+	}
+	return slices.MaxFunc(present, func(a, b entry) int { return counts[a.source] - counts[b.source] })
 }
 
 // find returns the records under some tags, and a number that changes whenever they do.
@@ -103,6 +136,10 @@ func (b *Board) Bytes() int {
 	return b.bytes
 }
 
+func (b *Board) removeEntry(tag Tag, unwanted entry) {
+	b.remove(tag, func(e entry) bool { return e.serial == unwanted.serial })
+}
+
 func (b *Board) remove(tag Tag, unwanted func(entry) bool) {
 	kept := slices.DeleteFunc(b.entries[tag], func(e entry) bool {
 		if !unwanted(e) {
@@ -111,6 +148,8 @@ func (b *Board) remove(tag Tag, unwanted func(entry) bool) {
 		b.charge(e.publisher, -e.cost())
 		if tag.lasts() {
 			b.lasting.drop(place{e.publisher, tag}, e)
+		} else {
+			b.room.Add(e.source, -e.cost())
 		}
 		return true
 	})

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/ids"
 )
 
@@ -138,14 +139,14 @@ func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
 func IsPut(request []byte) bool { return len(request) > 0 && request[0] == opPut }
 
 // Serve appends the reply to a device's request.
-func (b *Board) Serve(reply []byte, from ids.Device, request cryptobyte.String, now time.Time) []byte {
+func (b *Board) Serve(reply []byte, from ids.Device, at fairshare.Source, request cryptobyte.String, now time.Time) []byte {
 	var op uint8
 	if request.ReadUint8(&op) && op == opGet {
 		return b.serveGet(reply, request, now)
 	}
 	var refused byte
 	for f := (Filing{}); op == opPut && f.read(&request); {
-		if !b.File(from, Filing{f.Tag, bytes.Clone(f.Sealed)}, now) {
+		if !b.File(from, at, Filing{f.Tag, bytes.Clone(f.Sealed)}, now) {
 			refused++
 		}
 	}

@@ -14,8 +14,8 @@ func TestPutFitsItsRequestsToPacketsAndCountsRefusals(t *testing.T) {
 		if len(request) > MaxRequest {
 			t.Errorf("a request has %d bytes", len(request))
 		}
-		b.Serve(nil, ids.Device{}, request, time.Now()) // the first reply is lost
-		return b.Serve(nil, ids.Device{}, request, time.Now()), nil
+		b.Serve(nil, ids.Device{}, 0, request, time.Now()) // the first reply is lost
+		return b.Serve(nil, ids.Device{}, 0, request, time.Now()), nil
 	}
 	batch := []Filing{{Tag{1}, make([]byte, MaxSealed)}, {Tag{2}, make([]byte, MaxSealed+1)}, {Tag{3}, []byte("a")}, {Tag{4}, []byte("b")}}
 	refused, err := Put(t.Context(), ask, batch)
@@ -31,7 +31,7 @@ func FuzzExchange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var b Board
 		for _, request := range [][]byte{first, second, first} {
-			if reply := b.Serve(nil, ids.Device{}, request[:min(len(request), 2*MaxRequest)], time.Now()); len(reply) > MaxRequest {
+			if reply := b.Serve(nil, ids.Device{}, 0, request[:min(len(request), 2*MaxRequest)], time.Now()); len(reply) > MaxRequest {
 				t.Errorf("a reply has %d bytes", len(reply))
 			}
 		}

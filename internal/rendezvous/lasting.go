@@ -138,6 +138,6 @@ func (b *Board) Restore(log cryptobyte.String) {
 			!log.ReadUint32(&checksum) || checksum != crc32.ChecksumIEEE(start[:len(start)-len(log)-checksumSize]) {
 			return
 		}
-		b.File(p.publisher, Filing{p.tag, bytes.Clone(sealed)}, time.Unix(int64(expires), 0).Add(-LastingLifetime))
+		b.File(p.publisher, 0, Filing{p.tag, bytes.Clone(sealed)}, time.Unix(int64(expires), 0).Add(-LastingLifetime))
 	}
 }

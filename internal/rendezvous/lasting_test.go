@@ -13,17 +13,17 @@ func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
 	var board, restarted Board
 	var log []byte
 	for i := range lastingPerPublisher + 2 {
-		if !board.File(device, Filing{tagOf(i, now), []byte{byte(i)}}, now) {
+		if !board.File(device, 0, Filing{tagOf(i, now), []byte{byte(i)}}, now) {
 			t.Fatal("refused record", i)
 		}
 		log = append(log, board.Changes()...)
 	}
-	board.File(device, Filing{Tag: tagOf(2, now)}, now)
+	board.File(device, 0, Filing{Tag: tagOf(2, now)}, now)
 	log = append(log, board.Changes()...)
-	if board.File(ids.Device{3}, Filing{tagOf(0, now), make([]byte, MaxSealed+1)}, now) {
+	if board.File(ids.Device{3}, 0, Filing{tagOf(0, now), make([]byte, MaxSealed+1)}, now) {
 		t.Error("an oversized record was taken as a lasting one")
 	}
-	board.File(device, Filing{tagOf(3, now), []byte("torn")}, now)
+	board.File(device, 0, Filing{tagOf(3, now), []byte("torn")}, now)
 	torn := board.Changes()
 	restarted.Restore(append(log, torn[:len(torn)-1]...))
 
@@ -47,11 +47,11 @@ func TestNoOtherRecordCrowdsOutAMark(t *testing.T) {
 			// Tags that differ in their last bytes are all of the same kind.
 			device, tag := ids.Device{byte(n), byte(n >> 8), byte(n >> 16)}, secret.tag(ids.Device{}, now)
 			copy(tag[len(tag)-3:], device[:3])
-			taken = board.File(device, Filing{tag, filler}, now)
+			taken = board.File(device, 0, Filing{tag, filler}, now)
 		}
 	}
 	for n := range byte(100) {
-		if !board.File(ids.Device{31: n}, Filing{Lasting(Secret{31: n}).tag(ids.Device{}, now), filler[:markSealed]}, now) {
+		if !board.File(ids.Device{31: n}, 0, Filing{Lasting(Secret{31: n}).tag(ids.Device{}, now), filler[:markSealed]}, now) {
 			t.Fatal("a full board refused mark", n)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -123,8 +124,10 @@ func (s *Search) Tags(relay ids.Device, now time.Time) []Tag {
 	return []Tag{s.secret.tag(relay, now.Add(period)), s.secret.tag(relay, now), s.secret.tag(relay, now.Add(-period))}
 }
 
-// Sift returns the records that are genuine, and newer than any seen so far from their publishers.
+// Sift returns the records that are genuine, and newer than any seen so far from their publishers. It shuffles
+// the answer, since a searcher can follow only so many, and a removed member could arrange for those to be its own.
 func (s *Search) Sift(answer []Filing) (news []Record) {
+	mathrand.Shuffle(len(answer), func(i, j int) { answer[i], answer[j] = answer[j], answer[i] })
 	for _, f := range answer {
 		if r, ok := s.secret.open(f, s.isNews); ok {
 			s.newest[r.Publisher] = r.stamp

@@ -36,7 +36,7 @@ func (w *world) sync(now time.Time) {
 		_ = w.Flush(r, now, func(batch []Filing) error {
 			w.batches++
 			for _, f := range batch {
-				w.File(ids.DeviceOf(key), f, now)
+				w.File(ids.DeviceOf(key), 0, f, now)
 			}
 			return nil
 		})
@@ -146,19 +146,19 @@ func TestMemberCannotForgeOrTransplantARecord(t *testing.T) {
 func TestBoardQuotas(t *testing.T) {
 	var b Board
 	for i := range 2 * MaxPerTag {
-		b.File(ids.Device{byte(i)}, Filing{Tag{1}, []byte{byte(i)}}, epoch)
+		b.File(ids.Device{byte(i)}, 0, Filing{Tag{1}, []byte{byte(i)}}, epoch)
 	}
 	if found, _ := b.find([]Tag{{1}}, epoch); len(found) != MaxPerTag || found[0].Sealed[0] != MaxPerTag {
 		t.Errorf("%d records share a tag", len(found))
 	}
 	large, filed := make([]byte, MaxSealed), 0
-	for b.File(relay, Filing{Tag{2, byte(filed), byte(filed >> 8), byte(filed >> 16)}, large}, epoch) {
+	for b.File(relay, 0, Filing{Tag{2, byte(filed), byte(filed >> 8), byte(filed >> 16)}, large}, epoch) {
 		filed++
 	}
-	if filed*MaxSealed > publisherBytes || !b.File(ids.Device{99}, Filing{Tag{3}, large}, epoch) {
+	if filed*MaxSealed > publisherBytes || !b.File(ids.Device{99}, 0, Filing{Tag{3}, large}, epoch) {
 		t.Errorf("one publisher filed %d large records, and left no room", filed)
 	}
-	if b.File(ids.Device{99}, Filing{Tag{4}, append(large, 0)}, epoch) { //nolint:makezero // one byte too many is the point
+	if b.File(ids.Device{99}, 0, Filing{Tag{4}, append(large, 0)}, epoch) { //nolint:makezero // one byte too many is the point
 		t.Error("an oversized record was filed")
 	}
 }
