@@ -80,8 +80,19 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	if err == nil {
 		err = s.strand().Poll(ctx) // the voters' answers also say how much room they have
 	}
+	if err == nil && !wake && s.strand().Behind() {
+		return s.examine(ctx, true) // it is idle only because it has missed something
+	}
 	status := s.status()
 	findings := []Finding{diagnose(status, err, wake)}
+	// Whoever restarts the voters in turn waits for this one to pass, and then stops the next.
+	known := s.strand().Status()
+	if known.Abstains || errors.Is(err, ErrCatchingUp) && slices.Contains(status.Storage, status.Device) {
+		findings = append(findings, Finding{
+			Strand: status.Strand, Severity: Problem, Summary: "This device stores the strand, but commits can't count on it now.",
+			Advice: "Keep the other storage devices running until it has caught up and votes.",
+		})
+	}
 	if advice := s.strand().Advice(); advice != "" && errors.Is(err, ErrNoQuorum) {
 		summary, next, _ := strings.Cut(advice, ". ")
 		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+meanwhile

@@ -52,12 +52,13 @@ func isPatient(began, deadline time.Time) bool {
 
 // refusal returns the error for a transaction that would only wait to be refused, or else nil.
 // A standing line needs only enough in it to fill the room that the next verdicts make.
+// With no proof of a quorum it can't drain, and each refusal would keep it standing for as long as the outage lasts.
 func (m *machine) refusal(now, deadline time.Time) error {
 	if now.Before(m.turnedAwayUntil) && !isPatient(now, deadline) {
 		return m.errCrowded(now)
 	}
 	enough := max(2*freeBurst, int(m.window.size)/4)
-	if !m.stands(now) || m.line.Len() < enough || now.Sub(deliveryAt(m.line.Front()).began) < standingWait/5 {
+	if !m.stands(now) || !m.proven(now, now) || m.line.Len() < enough || now.Sub(deliveryAt(m.line.Front()).began) < standingWait/5 {
 		return nil
 	}
 	return m.refuseFromLine(now)

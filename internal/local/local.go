@@ -71,9 +71,16 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks) (*Strand, e
 	s.Courier = courier.New(courier.Options{
 		Paths:  d.Network,
 		Strand: id, Send: s.Post, Council: m.GetCouncil(), JoinedAt: func() uint64 { return s.Membership().GetJoinedAt() },
-		Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp, Advice: hooks.Advice,
+		Learned: s.learned, Heard: hooks.Heard, Crowded: s.isCrowded, LookUp: hooks.LookUp, Advice: s.advice,
 	})
 	return s, nil
+}
+
+func (s *Strand) advice() string {
+	if s.Device.Suspended.Load() {
+		return "this device is suspended"
+	}
+	return s.hooks.Advice()
 }
 
 // Changed says that the device's role may have to change.

@@ -48,7 +48,10 @@ func (s *Strand) Post(m courier.Message) {
 func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 	s.stamp(e)
 	if to == s.Device.Self {
-		s.hooks.Receive(to, e)
+		// A suspended device finds no voter, not even itself. An only voter's commits would overtake its queued writes.
+		if e.GetProbe() == nil || !s.Device.Suspended.Load() {
+			s.hooks.Receive(to, e)
+		}
 		return
 	}
 	e.Strand = s.ID[:]

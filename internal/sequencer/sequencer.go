@@ -77,7 +77,7 @@ type Sequencer struct {
 	batching atomic.Bool
 	large    largeResults
 	clock    clock
-	trials   *task.Turns[string] // by member
+	trials   docket
 	// These belong to the head, but outlast its idle times.
 	countdown roster.Countdown
 	stages    stages
@@ -100,10 +100,7 @@ type Sequencer struct {
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
-	s := &Sequencer{
-		Options: o, wake: make(chan struct{}, 1), born: time.Now(), queue: newQueue(), held: map[jobID]struct{}{},
-		trials: task.NewTurns[string](maxTrials, 1),
-	}
+	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), born: time.Now(), queue: newQueue(), held: map[jobID]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -25,8 +26,6 @@ const (
 	sharedFor                 = 10 * time.Second
 	// firstPages is how many pages a program may always change without a trial. Most that it changes cost a few bytes.
 	firstPages = 256
-	// maxTrials bounds the cores and the memory that one strand's trials take.
-	maxTrials = 2
 )
 
 var errOversized = failure.New(failure.TooLarge, "the transaction's changes take over %d MiB even when compressed; split it", pages.MaxDelta>>20)
@@ -78,7 +77,7 @@ func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
 	h.holdDuring(j, func() {
 		// The program may depend on its member's earlier ones, which are still in flight.
 		if h.Replica.Advanced().Until(h.ctx, func() bool { return h.Replica.State().Position >= env.Position }) == nil {
-			_ = h.trials.Do(h.ctx, env.Member, func() error { h.try(j, env, inline); return nil }) // it fails only as the tenure ends
+			h.trials.run(h.ctx, func(ctx context.Context) bool { return h.try(ctx, j, env, inline) })
 		}
 	})
 	return nil, errNoVerdict
@@ -100,29 +99,32 @@ func (s *Sequencer) holdDuring(j *job, work func()) {
 	})
 }
 
-// try fills in j.tried. What it can't find out is left to the second run.
-func (s *Sequencer) try(j *job, env engine.Env, inline int) {
+// try fills in j.tried, unless ctx interrupts the program. What it can't find out is left to the second run.
+func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int) (finished bool) {
 	committed, err := s.Replica.Head()
 	if err != nil {
-		return
+		return true
 	}
 	defer committed.Release()
 	result := j.tried
 	env.Position, result.position = committed.Position, committed.Position
-	changes, outcome := s.Pool.Preview(s.ctx, committed.Base(), env, j.tx.GetProgram(), j.budget())
+	changes, outcome := s.Pool.Preview(ctx, committed.Base(), env, j.tx.GetProgram(), j.budget())
+	if outcome.Err != nil && ctx.Err() != nil {
+		return false
+	}
 	if engine.IsShortage(outcome.Err) {
 		result.shortage = outcome.Err
 	} else if isVerdict(outcome.Err) {
 		result.failure = outcome.Err
 	}
 	if !outcome.Wrote {
-		return
+		return true
 	}
 	size, written := changes.Count, len(changes.Pages)
 	blocks, err := pages.Blocks(committed, changes)
 	if errors.Is(err, pages.ErrTooLarge) {
 		result.failure = errOversized
-		return
+		return true
 	}
 	if size > committed.Count() {
 		s.Room.Refresh(s.ctx, size)
@@ -139,6 +141,7 @@ func (s *Sequencer) try(j *job, env engine.Env, inline int) {
 		result.stage = &stage{job: j, blocks: blocks, maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
 		rand.Read(result.stage.key[:])
 	}
+	return true
 }
 
 func totalBytes(blocks [][]byte) (n int) {

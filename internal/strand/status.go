@@ -21,7 +21,9 @@ type Status struct {
 	// Leader is the device last known to lead, or zero.
 	Leader ids.Device
 	// Storage lists the voters. This device is among them only while it can vote.
-	Storage  []ids.Device
+	Storage []ids.Device
+	// Abstains says that this device is meant to store the strand, but that no commit can count on it now.
+	Abstains bool
 	Queued   int
 	CatchUp  *catchup.Progress
 	Warnings []string
@@ -48,6 +50,9 @@ func (s *Strand) Status() Status {
 	if !seat.Voting {
 		status.Storage = slices.DeleteFunc(status.Storage, func(d ids.Device) bool { return d == s.local.Device.Self })
 	}
+	self, known := s.local.Device.Self, s.local.KnownState().Roster
+	stores := s.local.IsStorage(self) || known != nil && known.Devices[self].Storage
+	status.Abstains = stores && !status.Removed && (!seat.Voting || s.local.Replica.Full())
 	return status
 }
 
@@ -76,6 +81,16 @@ func (s *Strand) CheckSeat() {
 func (s *Strand) Idle() bool {
 	seat := s.seat.Status()
 	return seat.Voting && !seat.Awake && s.local.Verified()
+}
+
+// Behind reports whether a voter has lately said that it has commits that the replica lacks.
+func (s *Strand) Behind() bool {
+	for _, answer := range s.local.Courier.Vouched() {
+		if answer.GetApplied() > s.local.Replica.State().Index {
+			return true
+		}
+	}
+	return false
 }
 
 // Poll returns once a majority of the voters has answered, or says why it hasn't. It wakes none of them.

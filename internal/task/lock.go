@@ -1,6 +1,9 @@
 package task
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // LongLock is a mutex that may be held while waiting for the network. Waiting for a [sync.Mutex] stops the clock of
 // testing/synctest, so the holder's wait would never end there.
@@ -32,5 +35,15 @@ func (l LongLock) LockWithin(d time.Duration) bool {
 		return true
 	case <-time.After(d):
 		return false
+	}
+}
+
+// LockUnless is Lock, unless ctx ends first.
+func (l LongLock) LockUnless(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

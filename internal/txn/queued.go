@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -13,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -31,8 +31,9 @@ type forecast struct {
 
 // forecasts keeps the latest forecast, so that a read runs only the writes that were queued since the one before.
 type forecasts struct {
-	mu     sync.Mutex
-	latest *forecast
+	// running is held while queued writes run, which can take minutes.
+	running task.LongLock
+	latest  *forecast
 }
 
 // readQueued is a stale read, with the queued writes that the snapshot lacks run on top of it.
@@ -87,8 +88,10 @@ func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.Que
 	for i, w := range writes {
 		names[i] = outbox.ID{Incarnation: w.GetIncarnation(), Sequence: w.GetTransaction().GetSequence()}
 	}
-	m.forecasts.mu.Lock()
-	defer m.forecasts.mu.Unlock()
+	if err := m.forecasts.running.LockUnless(ctx); err != nil {
+		return nil, err
+	}
+	defer m.forecasts.running.Unlock()
 	o := m.forecasts.latest
 	if o == nil || o.epoch != r.Base.Epoch || o.index != r.Base.Index || len(o.writes) > len(names) || !slices.Equal(o.writes, names[:len(o.writes)]) {
 		o = &forecast{epoch: r.Base.Epoch, index: r.Base.Index, changes: pages.Changes{Count: r.Base.Pages.Count(), Pages: map[uint32]*pages.Page{}}}

@@ -89,7 +89,8 @@ type Manager struct {
 func New(reader *Reader, submitter *Submitter) *Manager {
 	s := reader.Strand
 	m := &Manager{
-		ctx: s.Context(), strand: s, replica: s.Replica, pool: s.Device.Pool,
+		forecasts: forecasts{running: task.NewLongLock()},
+		ctx:       s.Context(), strand: s, replica: s.Replica, pool: s.Device.Pool,
 		reader: reader, submitter: submitter, client: reader.remote, feed: reader.feed,
 	}
 	m.chaining = task.NewWorker(m.sendChains)
