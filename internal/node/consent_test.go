@@ -367,6 +367,9 @@ func TestAStolenVoterDoesNotCallBackTheRecoveryThatRemovedIt(t *testing.T) {
 		stolen.mustExec("UPDATE t SET n = 100")
 		c.net.SetFate(healthy)
 		time.Sleep(10 * time.Minute)
+		admin.follow(admin)
+		phone.follow(admin)
+		time.Sleep(10 * time.Minute)
 		for _, d := range []*device{admin, phone} {
 			if d.wantCount(strand.Fresh, 1); !d.warnsOf("dispute the recovery") {
 				c.Fatal(d.name, "warns", d.strand().Status().Warnings)

@@ -110,7 +110,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	n.recall(j.link.Strand)
 	readmitted := false
 	if held, err := n.Strand(j.link.Strand.String()); err == nil {
-		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy); err != nil {
+		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy, j.creator.IsZero()); err != nil {
 			return nil, err
 		} else if isMember {
 			return held, nil

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -38,7 +37,7 @@ const (
 	disputed
 	// removed is disputed, to a device that is itself no longer a member.
 	removed
-	// contested is disputed or removed, but only with the word of an admin that this device's history has removed.
+	// contested is disputed or removed, but only with the word of an admin that this device's history has removed since the recovery.
 	// Each history then takes the other's admin for a former one, as when the lost device was stolen, and the user must choose.
 	contested
 	// followed says that they are on this device's history now.
@@ -98,6 +97,9 @@ func (a *Arbiter) appeal() {
 // Warnings tells the user of a recent recovery that the old voters have neither followed nor disputed.
 func (a *Arbiter) Warnings() []string {
 	const notice = 24 * time.Hour
+	if a.Membership().Halted() { // the advice says it all
+		return nil
+	}
 	if a.contested.Load() {
 		return []string{"the former storage members dispute the recovery that this device follows, but they include an admin's device that has been removed since. " +
 			"If that device was not stolen, and the recovery was no admin's, open a link from their strand with `strandline join` to go back"}
@@ -126,7 +128,7 @@ func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
 	from, hearings := a.Voters.Voters(), make([]hearing, len(open))
 	var asking sync.WaitGroup
 	for i, d := range open {
-		asking.Go(func() { hearings[i] = a.hear(ctx, d) })
+		asking.Go(func() { hearings[i] = a.hearInFull(ctx, d) })
 	}
 	asking.Wait()
 	a.contested.Store(slices.ContainsFunc(hearings, func(h hearing) bool { return h.ruling == contested }))
@@ -139,15 +141,21 @@ func (a *Arbiter) appealAll(ctx context.Context, open []*wire.OpenAppeal) {
 			_ = a.Move(ctx, Move{From: from, To: a.whereNow(h), Relays: h.relays, Removed: true})
 			return
 		case confirmed, followed:
-			_ = a.Remember(func(m *wire.Membership) {
-				m.OpenAppeals = slices.DeleteFunc(m.GetOpenAppeals(), func(d *wire.OpenAppeal) bool { return proto.Equal(d, open[i]) })
-			})
+			_ = a.Remember(func(m *wire.Membership) { m.OpenAppeals = slices.DeleteFunc(m.GetOpenAppeals(), sameAs(open[i])) })
 		case contested:
+			a.halt(open[i])
 		case undecided:
 			for d, reply := range h.replies {
 				a.Shown(d, reply.GetCouncils()) // some may have gone on with a rival recovery
 			}
 		}
+	}
+}
+
+// sameAs recognises an appeal, whatever has been noted in it since.
+func sameAs(d *wire.OpenAppeal) func(*wire.OpenAppeal) bool {
+	return func(other *wire.OpenAppeal) bool {
+		return other.GetSinceMs() == d.GetSinceMs() && proto.Equal(other.GetFormer(), d.GetFormer()) && proto.Equal(other.GetRecovery(), d.GetRecovery())
 	}
 }
 
@@ -229,11 +237,11 @@ func most(voters *wire.Council, agrees func(ids.Device) bool) bool {
 // The founder can't speak for its own recovery, since it may be the one voter that the device still knows.
 func (a *Arbiter) count(voters *wire.Council, d *wire.OpenAppeal, replies map[ids.Device]*wire.Reply) ruling {
 	founder, own := council.Founder(d.GetRecovery()), council.History(a.Voters.Voters())
-	r := a.State().Roster
-	disputes := func(v ids.Device) bool {
-		isExAdmin := r != nil && r.Devices[v].Removed && r.Members[r.Devices[v].Member].Caps.Has(caps.Admin)
-		return replies[v].GetDisputed() && !isExAdmin
-	}
+	ousted := a.ousted(d)
+	isSound := func(v ids.Device) bool { return !slices.Contains(ousted, v) }
+	// A thief who held the majority may have handed it on, to devices that this one has never heard of.
+	soundDescent := most(d.GetFormer(), isSound)
+	disputes := func(v ids.Device) bool { return replies[v].GetDisputed() && isSound(v) && soundDescent }
 	switch {
 	case most(voters, func(v ids.Device) bool { return disputes(v) && replies[v].GetRemoved() }):
 		return removed

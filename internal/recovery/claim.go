@@ -101,9 +101,12 @@ func (a *Arbiter) rivalDisputes(ctx context.Context, rival *wire.Council) bool {
 	return ruling == disputed || ruling == removed
 }
 
-// Advice tells the user of a recovery that the device has been shown and not followed, or is empty.
-// Anyone can claim one, so this only explains why no majority answers.
+// Advice tells the user of a choice that the device waits for, or of a recovery that it has been shown and not followed,
+// or is empty. Anyone can claim a recovery, so that only explains why no majority answers.
 func (a *Arbiter) Advice() string {
+	if a.Membership().Halted() {
+		return haltedAdvice
+	}
 	c := a.claim.Load()
 	if c == nil || time.Since(c.at) > claimLife {
 		return ""

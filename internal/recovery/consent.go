@@ -15,17 +15,24 @@ var ErrUnreached = failure.New(failure.NoQuorum, "the link is from a recovery of
 
 var errDisputed = failure.New(failure.Forbidden, "the link is from a recovery that the strand's storage members dispute, so this device stays with them")
 
-// Follow moves to the history whose voters a link names, because the user has opened that link. It does nothing if the
-// device is there already, or past it. Each recovery on the way must pass vouch, unless that is nil.
+// Follow moves to the history whose voters a link names, or stays on it. If vouch is nil, the user has opened that link,
+// which also settles a contest between histories. Otherwise each recovery on the way must pass vouch.
 func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, vouch council.MayRecover) error {
-	history := council.History(named)
-	// A link from the history that the device left takes it back only if that goes on, since most such links are merely old.
-	if own := a.Membership(); vouch == nil && appealAbout(own, history) >= 0 {
-		from := a.Voters.Voters()
-		if h := a.hear(ctx, own.GetOpenAppeals()[appealAbout(own, history)]); h.ruling == contested {
-			return a.Move(ctx, Move{From: from, To: h.voters, Relays: h.relays})
+	history, own := council.History(named), a.Membership()
+	if i := appealAbout(own, history); vouch == nil && i >= 0 {
+		if went, err := a.goBack(ctx, own.GetOpenAppeals()[i]); went {
+			return err
 		}
 	}
+	if err := a.goOnTo(ctx, named, vouch); err != nil || vouch != nil || !own.Halted() || history != council.History(a.Voters.Voters()) {
+		return err
+	}
+	return a.stay()
+}
+
+// goOnTo does nothing if the device is on the named history already, or past it.
+func (a *Arbiter) goOnTo(ctx context.Context, named *wire.Council, vouch council.MayRecover) error {
+	history := council.History(named)
 	m, err := a.awaitClaim(ctx, named)
 	if err != nil || a.isOnOrPast(history) {
 		return err
@@ -56,7 +63,7 @@ func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, vouch council
 	if err := a.Move(ctx, m); err != nil && !a.isOnOrPast(history) {
 		return err
 	}
-	return nil
+	return a.learnOusted(ctx) // a thief may call before the copy has arrived
 }
 
 // awaitClaim asks a link's voters for the signed councils that lead to its history, unless the device gets there by itself.

@@ -24,6 +24,7 @@ type Voters interface {
 	Leader() ids.Device
 	Adopt(next *wire.Council) bool
 	Introduce(d ids.Device)
+	Forget()
 }
 
 // Options connect an [Arbiter] to its strand.

@@ -59,6 +59,9 @@ func (p progress) voters() *wire.Council {
 // progressOf answers a survey by a device on the given history.
 func progressOf(state *replica.State, asker uint64) *wire.Reply {
 	reply := &wire.Reply{Index: state.Index, History: state.History()}
+	if state.History() != 0 {
+		reply.Ousted = ids.BytesOf(lastOusted(state.Roster.Ousted()))
+	}
 	if state.History() != asker {
 		reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), asker, math.MaxUint64))
 	}

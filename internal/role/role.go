@@ -26,10 +26,12 @@ const (
 	Remote
 	// Removed keeps what it has, and gets nothing more.
 	Removed
+	// Halted neither votes nor follows, until its user has chosen between two histories.
+	Halted
 )
 
 func (r Role) String() string {
-	return [...]string{"joining", "copying", "following", "voting", "remote", "removed"}[r]
+	return [...]string{"joining", "copying", "following", "voting", "remote", "removed", "halted"}[r]
 }
 
 // Task is the work that brings a device to its next role, or lets it play this one fully.
@@ -72,6 +74,8 @@ func Next(f Facts) (Role, Task) {
 	switch {
 	case f.Membership.GetRemoved():
 		return Removed, None
+	case f.Membership.Halted():
+		return Halted, None
 	case f.Membership.GetJoinedAt() == 0:
 		return Joining, Redeem
 	case f.Membership.GetNoCopy() && !f.Outlined:

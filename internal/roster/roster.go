@@ -37,6 +37,8 @@ type Roster struct {
 	// defaultStorage created or recovered the strand, and so stores it whenever there are too few hosts.
 	// It is zero once an admin has granted that device storage, or taken it away.
 	defaultStorage ids.Device
+	// adminsAtRecovery are the devices whose members were admins at any recovery. Earlier releases recorded none.
+	adminsAtRecovery []ids.Device
 }
 
 // Member is a person or a host. Its id is never reused.

@@ -127,5 +127,23 @@ func Recover(s engine.System, survivor, authority ids.Device, seat uint64) error
 		}
 	}
 	c.defaultStorage = survivor
+	for id, d := range r.Devices {
+		if r.Members[d.Member].Caps.Has(caps.Admin) && !slices.Contains(r.adminsAtRecovery, id) {
+			r.adminsAtRecovery = append(r.adminsAtRecovery, id)
+		}
+	}
+	slices.SortFunc(r.adminsAtRecovery, ids.Device.Compare)
 	return cmp.Or(c.saveSettings(s), c.setStorage(survivor, seat))
+}
+
+// Ousted lists the devices that were admins at a recovery and have been removed, as a stolen one would be. On the history that
+// the recovery left they may be admins still. What has been granted or taken away since the recovery makes no difference.
+func (r *Roster) Ousted() (ousted []ids.Device) {
+	for id, d := range r.Devices {
+		if d.Removed && (slices.Contains(r.adminsAtRecovery, id) || r.adminsAtRecovery == nil && r.Members[d.Member].Caps.Has(caps.Admin)) {
+			ousted = append(ousted, id)
+		}
+	}
+	slices.SortFunc(ousted, ids.Device.Compare)
+	return ousted
 }

@@ -64,11 +64,11 @@ func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string
 	return a.joiner.Redeem(ctx, l, memberName)
 }
 
-// Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and as the user's
-// consent to any recovery that the link comes from. It then asks a quorum whether the device is still a member.
+// Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and, if byUser, as
+// consent to the history that the link comes from. It then asks a quorum whether the device is still a member.
 // If it is, the link stays unused. If it has been removed, Revisit redeems the link.
 // The caller then starts afresh, which deletes the old replica: a link that doesn't work must not cost the device its last copy.
-func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName string, noCopy bool) (isMember bool, err error) {
+func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName string, noCopy, byUser bool) (isMember bool, err error) {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return false, err
@@ -78,7 +78,11 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	if err != nil {
 		return false, err
 	}
-	err = a.followLink(ctx, invited, nil)
+	var vouch council.MayRecover
+	if !byUser {
+		vouch = func(ids.Device) bool { return false }
+	}
+	err = a.followLink(ctx, invited, vouch)
 	if errors.Is(err, recovery.ErrUnreached) && council.Compare(invited.GetCouncil(), a.Courier.Voters()) < 0 {
 		err = nil // the link may only be old
 	}
@@ -114,10 +118,11 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, isGuest boo
 	if err != nil {
 		return err
 	}
+	mayFollow := isGuest || a.Removed()
 	return a.followLink(ctx, invited, func(authority ids.Device) bool {
 		if a.Replica.State().Roster == nil {
 			// It has nothing to judge by, so it must have nothing to lose.
-			return !a.KeepsNoCopy() && a.submitter.Outbox.Waiting() == 0
+			return mayFollow && !a.KeepsNoCopy() && a.submitter.Outbox.Waiting() == 0
 		}
 		draft, err := a.Replica.Draft()
 		if err != nil {
@@ -128,7 +133,7 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, isGuest boo
 			return false
 		}
 		r, err := draft.Roster()
-		return err == nil && r.MayRecover(authority) && (isGuest || a.Removed())
+		return err == nil && r.MayRecover(authority) && mayFollow
 	})
 }
 

@@ -64,6 +64,9 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	if h.Removed() || !recovery.MayRecover(r, authority) {
 		return recovery.ErrNotAdmin
 	}
+	if h.Membership().Halted() {
+		return failure.New(failure.Invalid, "%s", h.arbiter.Advice())
+	}
 	return h.checkNeed(ctx)
 }
 

@@ -61,7 +61,7 @@ func (r *roles) take() (beganVoting bool) {
 			r.drop()
 			return r.seat.Start(facts.Seat())
 		}
-	case role.Joining, role.Copying, role.Remote, role.Removed:
+	case role.Joining, role.Copying, role.Remote, role.Removed, role.Halted:
 		r.drop()
 	}
 	return false

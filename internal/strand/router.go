@@ -40,6 +40,9 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 	if r.Context().Err() != nil || !r.admit(from, e) {
 		return
 	}
+	if r.Membership().Halted() { // so it finds no majority: it sends no write, and takes no verdict or read index
+		return
+	}
 	switch body := e.GetBody().(type) {
 	case *wire.Envelope_Peer:
 		r.seat.ReceivePeer(from, body.Peer)

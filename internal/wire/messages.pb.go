@@ -2946,7 +2946,9 @@ type Reply struct {
 	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	Removed  bool `protobuf:"varint,33,opt,name=removed,proto3" json:"removed,omitempty"`
 	// To an appeal: by a fresh read, now or before the sender followed the recovery, its founder had that right.
-	Confirmed     bool `protobuf:"varint,34,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,34,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// To a question about progress: the devices that were admins at a recovery, and have been removed.
+	Ousted        [][]byte `protobuf:"bytes,35,rep,name=ousted,proto3" json:"ousted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3070,6 +3072,13 @@ func (x *Reply) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *Reply) GetOusted() [][]byte {
+	if x != nil {
+		return x.Ousted
+	}
+	return nil
 }
 
 // Unknown says that the sender doesn't hold the strand it was just treated as a member of.
@@ -3491,7 +3500,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x80\x03\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x98\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -3505,7 +3514,8 @@ const file_messages_proto_rawDesc = "" +
 	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x1a\n" +
 	"\bdisputed\x18  \x01(\bR\bdisputed\x12\x18\n" +
 	"\aremoved\x18! \x01(\bR\aremoved\x12\x1c\n" +
-	"\tconfirmed\x18\" \x01(\bR\tconfirmed\"\t\n" +
+	"\tconfirmed\x18\" \x01(\bR\tconfirmed\x12\x16\n" +
+	"\x06ousted\x18# \x03(\fR\x06ousted\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -806,7 +806,13 @@ type OpenAppeal struct {
 	Secrets [][]byte `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	SinceMs int64    `protobuf:"varint,5,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	// The recovery's first council. Earlier releases kept none.
-	Recovery      *Council `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Council `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Devices that were admins at the recovery and have been removed since, as the recovered strand's voters have said.
+	Ousted [][]byte `protobuf:"bytes,7,rep,name=ousted,proto3" json:"ousted,omitempty"`
+	// The former voters dispute the recovery, but only with the word of such a device. This one waits for its user to choose.
+	Halted bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
+	// The user has chosen to stay.
+	Overruled     bool `protobuf:"varint,9,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +887,27 @@ func (x *OpenAppeal) GetRecovery() *Council {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *OpenAppeal) GetOusted() [][]byte {
+	if x != nil {
+		return x.Ousted
+	}
+	return nil
+}
+
+func (x *OpenAppeal) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
+}
+
+func (x *OpenAppeal) GetOverruled() bool {
+	if x != nil {
+		return x.Overruled
+	}
+	return false
 }
 
 // Session is what the leader remembers of one incarnation.
@@ -1309,7 +1336,7 @@ const file_records_proto_rawDesc = "" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
-	"\aoutline\x184 \x01(\fR\aoutline\"\xdb\x01\n" +
+	"\aoutline\x184 \x01(\fR\aoutline\"\xa9\x02\n" +
 	"\n" +
 	"OpenAppeal\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +
@@ -1317,7 +1344,10 @@ const file_records_proto_rawDesc = "" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
 	"\asecrets\x18\x04 \x03(\fR\asecrets\x12\x19\n" +
 	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\x124\n" +
-	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\xdf\x01\n" +
+	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12\x16\n" +
+	"\x06ousted\x18\a \x03(\fR\x06ousted\x12\x16\n" +
+	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1c\n" +
+	"\toverruled\x18\t \x01(\bR\toverruled\"\xdf\x01\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +

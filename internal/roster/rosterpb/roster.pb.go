@@ -670,17 +670,18 @@ func (x *Issued) GetKind() string {
 
 // Settings is the one row of strand_private_settings.
 type Settings struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	DefaultCan     string                 `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
-	Relays         []string               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
-	DiscoveryKeys  []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`    // newest first
-	NamesDevices   bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`      // strand_private_device_names exists
-	DefaultStorage []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"` // the device that created or recovered the strand, and stores it whenever there are too few hosts
-	HasAliases     bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`            // strand_private_aliases exists
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Version          uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DefaultCan       string                 `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
+	Relays           []string               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
+	DiscoveryKeys    []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`            // newest first
+	NamesDevices     bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`              // strand_private_device_names exists
+	DefaultStorage   []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`         // the device that created or recovered the strand, and stores it whenever there are too few hosts
+	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                    // strand_private_aliases exists
+	AdminsAtRecovery [][]byte               `protobuf:"bytes,9,rep,name=admins_at_recovery,json=adminsAtRecovery,proto3" json:"admins_at_recovery,omitempty"` // the devices whose members were admins when the strand was recovered, any time
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -767,6 +768,13 @@ func (x *Settings) GetHasAliases() bool {
 		return x.HasAliases
 	}
 	return false
+}
+
+func (x *Settings) GetAdminsAtRecovery() [][]byte {
+	if x != nil {
+		return x.AdminsAtRecovery
+	}
+	return nil
 }
 
 type DiscoveryKey struct {
@@ -928,7 +936,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xa8\x02\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xd6\x02\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -939,7 +947,8 @@ const file_roster_proto_rawDesc = "" +
 	"\rnames_devices\x18\x06 \x01(\bR\fnamesDevices\x12'\n" +
 	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\x12\x1f\n" +
 	"\vhas_aliases\x18\b \x01(\bR\n" +
-	"hasAliases\"2\n" +
+	"hasAliases\x12,\n" +
+	"\x12admins_at_recovery\x18\t \x03(\fR\x10adminsAtRecovery\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
