@@ -46,6 +46,24 @@ That host has no writes to give away and nothing newer than the removal to show,
 The appeal stays, for the founder itself and for a user who was wrong. When a device moves between two rival recoveries that were never confirmed, the appeal stays with the voters that both went on without.
 The first draft would have appealed to the history being left, so a false one could have called back a device whose user had just chosen the true one.
 
+## A contest
+
+Ada's device is the only voter. Xan recovers, and removes it. It comes back, and says that Xan has been removed. If Ada did that before the recovery, Xan is a former admin. If a thief did it afterwards, the recovery is true.
+
+| Rule | Why not, or why |
+|---|---|
+| Go back | Gives a thief every device, and its queued writes |
+| Stay, and warn | The first choice. Both histories acknowledge, so a credit is spent twice |
+| Go back if the removal is dated before the recovery | The thief owns the only clock that dated it, and can set that back before starting the node |
+| Halt only if it is dated before | Spares the members of a careless thief's victim, but a clock that was ahead then lets a former admin go on. So does a removal during the partition |
+| **Halt, and ask the user** | Rests on no clock. A thief can stop each device once, and gets nothing from it |
+
+Every device halts for itself, since the founder may be the liar and choose to stay. A host doesn't: `hosts add` needs a commit, so halted hosts could never be called back by the strand that they make up.
+
+Who counts as the other side's admin was first read from the present roster, which the founder can rewrite: make the true voter an admin, and remove it. Recording admins in each device's appeal fails for a sleeper that missed an appointment. So the recovery records them in the roster.
+
+A thief who keeps an old majority running still stops those who have not yet followed, since their `join` is refused while the old voters dispute. Lifting that would let a former admin's link draw a device away from a strand that works.
+
 ## A silent voter
 
 `recover` used to go on after 15 s. A relay takes a minute to forget a device that has crashed, so refusing at 15 s would have met nearly every admin with an error and taught them to say `--lost` unread.

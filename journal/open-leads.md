@@ -15,7 +15,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
 - A node that salvages its records and then fails in the same start doesn't know at the next that they were salvaged.
 - On default settings a rejection, an `Update` that writes nothing or a reader's batch may give a position ahead of the replica, so that the next stale read is lower, with no label.
-- A device that has followed a recovery, but has not yet copied a thief's removal, goes back to the thief (seen once). `hosts add` may let a thief call a host back. A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
+- A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - A keyed repeat that was in flight when the lead passed to a new voter was told that its results were gone, though its key had them (seen once). `head.answer` looks for a resend's results only by position.
 - A large remote Hrana batch that loses its session may report a count of -1.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
