@@ -12,4 +12,4 @@ A held `Conn` keeps its stream, but its requests look the same. The other option
 
 **Cost.** A lone setting on a held `Conn` used to work, and is now an error. It goes inside the transaction. A caller that ignores the error still cascades. So does one that sends the setting with a first write, and the rebuild in a later call.
 
-**Test.** `TestAForgetfulClientKeepsASettingOnlyWithItsWrites`, and with the real driver `TestASettingIsRefusedUnlessItComesWithItsWrites`.
+**Test.** `TestAForgetfulClientLeavesNoSettingForALaterCall`, and with the real driver `TestASettingIsRefusedUnlessItEndsWithItsCallOrTransaction`.

@@ -10,4 +10,4 @@ A model found it, reviewing the fixes to the clients (`review-f`).
 
 **Cost.** Such a client can't send a setting with nothing but reads, on which it had no bearing.
 
-**Test.** `TestAForgetfulClientKeepsASettingOnlyWithItsWrites`.
+**Test.** `TestAForgetfulClientLeavesNoSettingForALaterCall`.

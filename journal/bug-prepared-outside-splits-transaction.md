@@ -8,6 +8,6 @@ A model found it, tracing the `libsql` package's requests. The manual had it as 
 
 **Fix.** The node knows that request: a batch, `get_autocommit` and `close`, inside a transaction from an earlier request. It answers the batch with an error that names the cause, so the client throws before it sends more.
 
-**Cost.** None. A program that catches this error and goes on is outside any transaction, as its `inTransaction` says. The node can't tell its statements from any others.
+**Cost.** None. A program that caught this error was still [left outside any transaction](bug-native-catch-commits-rest.md).
 
 **Test.** `clients/js/native.test.js`.

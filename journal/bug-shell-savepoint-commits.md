@@ -1,11 +1,13 @@
 # The shell commits what a pasted savepoint undoes
 
-A model found this, in the part `connectors`, while testing other fixes. It is open.
+A model found this, in the part `connectors`, while testing other fixes.
 
 **How it showed.** `SAVEPOINT`, `DELETE`, `ROLLBACK TO` and `RELEASE` were pasted on four lines. The first was refused, and the `DELETE` committed.
 
-**Cause.** `shell.statement` and `firstTransaction` know only `BEGIN`, and a refusal doesn't stop the lines behind it. `SELECT nope; BEGIN;` on one line likewise drops the `BEGIN`.
+**Cause.** The shell knew only `BEGIN`, and a refusal doesn't stop the lines behind it. `SELECT nope; BEGIN;` on one line likewise dropped the `BEGIN`.
 
-**Towards a fix.** Hold the text up to its `RELEASE`, or refuse lines until then.
+**Fix.** A `SAVEPOINT` begins a transaction, and its `RELEASE` commits, as in SQLite. The shell asks the code that flattens scripts where a transaction ends. If an error drops the start of one, its other lines are refused.
 
-**Test.** `known-issues/connectors/shell-savepoint-commits.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `TestTheShellKeepsATransactionWholeHoweverItBegins`.

@@ -11,7 +11,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Damage to a queued write's parts is not stored as the cause, so a later recheck may end the key of the write that replaced it.
 - The check for a clone after a pause asks two relays, and misses one that reached only a third.
 - An FTS5 search in the triggers of the statement that deletes a document may find a wrong row. With `tokendata=1` and a small `pgsz`, sound searches fail as corrupt, which looks like SQLite's fault.
-- With foreign keys off, an old orphan's value can move to another key between the same two tables. `restore` takes a SQL dump of another strand's export.
+- `restore` takes a SQL dump of another strand's export.
 - An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
 - A node that salvages its records and then fails in the same start doesn't know at the next that they were salvaged.
 - On default settings a rejection, an `Update` that writes nothing or a reader's batch may give a position ahead of the replica, so that the next stale read is lower, with no label.

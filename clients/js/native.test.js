@@ -27,8 +27,7 @@ test("a statement that was prepared outside its transaction commits nothing", ()
   db.close();
 });
 
-// The client drops its baton along with the stream, so nothing ties the later statements to the transaction.
-test("nor does one whose error is caught", { todo: "the later statements commit alone" }, () => {
+test("nor does one whose error is caught", () => {
   const db = new Database(phone.url, { authToken: phone.authToken });
   db.exec("CREATE TABLE skips(n)");
   const insert = db.prepare("INSERT INTO skips VALUES (?)");
@@ -41,4 +40,15 @@ test("nor does one whose error is caught", { todo: "the later statements commit 
   };
   assert.throws(db.transaction(() => [1, 2, 3].forEach(insertUnlessItFails)));
   assert.deepEqual(db.prepare("SELECT * FROM skips").all(), []);
+  insert.run(4);
+  assert.deepEqual(db.prepare("SELECT * FROM skips").all(), [{ n: 4 }]);
+});
+
+test("a setting that a later call would lack is refused", () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  const off = "PRAGMA foreign_keys = OFF";
+  assert.throws(() => db.exec(`${off}; CREATE TABLE drafts(n)`), /silently lose/);
+  db.exec(`${off}; BEGIN; CREATE TABLE drafts(n)`);
+  assert.throws(() => db.exec("COMMIT"), /silently lose/);
+  db.exec(`${off}; CREATE TABLE drafts(n); PRAGMA foreign_keys = ON`);
 });

@@ -22,7 +22,7 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 	if keyed && errors.Is(err, errBatonUnknown) && mayCommit(p) { // a key invites repeats, and clients take an expiry for a rollback
 		return errMayHaveCommitted
 	}
-	if !closesUnasked(p.Requests) {
+	if !closesUnasked(p.Requests) || cutsOff(p) {
 		return err
 	}
 	// The libsql package gives up a baton only on a reply with status 200, and would never work again.
@@ -37,11 +37,7 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 func mayCommit(p hrana.Pipeline) bool {
 	open := strings.HasPrefix(p.Baton, openBaton)
 	for _, q := range p.Requests {
-		steps := q.Steps
-		if q.Op == hrana.Execute || q.Op == hrana.Sequence {
-			steps = []hrana.Step{{Stmt: q.Stmt}}
-		}
-		for _, step := range steps {
+		for _, step := range statementsOf(&q) {
 			if step.Stmt.HasID { // its text went with the stream
 				return true
 			}

@@ -23,3 +23,14 @@ func TestALargeScriptRunsInPartsUnlessOneRecallsAnother(t *testing.T) {
 	equal(t, run("CREATE TABLE changes(what); BEGIN;"+order+line+"COMMIT;"), nil)
 	equal(t, must(db.Exec(t.Context(), "SELECT * FROM ledger")).Rows(), [][]any{{"line", int64(3)}})
 }
+
+func TestALargeScriptStaysWholeIfAnEarlierTriggerRecalls(t *testing.T) {
+	t.Parallel()
+	db := startBank(t).DB("bank", client.Fresh)
+	must(db.Exec(t.Context(), "CREATE TRIGGER noted AFTER UPDATE ON accounts BEGIN INSERT INTO ledger VALUES ('line', last_insert_rowid()); END"))
+	large := sequence("INSERT INTO accounts VALUES (NULL, 0);" + strings.Repeat("SELECT zeroblob(15e6);", 5) + credit)
+	reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{large, {Op: hrana.Close}}}, "")
+	check(err)
+	equal(t, len(must(db.Exec(t.Context(), "SELECT * FROM ledger")).Rows()), 0)
+	wantCode(t, reply.Responses[0].Err.Failure(), failure.TooLarge)
+}

@@ -57,9 +57,6 @@ const (
 	goClient     = "libsql-remote-go"
 )
 
-// isForgetful recognizes the libsql package, the Rust crate beneath it, and the Go driver.
-func isForgetful(client string) bool { return strings.HasPrefix(client, "libsql-remote-") }
-
 func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath) error {
 	if err := p.check(); err != nil {
 		return err
@@ -88,6 +85,11 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		return answerExpired(w, pipeline, r.Header.Get(hrana.KeyHeader) != "", err)
 	} else if err != nil {
 		return err
+	}
+	if cutsOff(pipeline) {
+		stream.abort()
+		s.streams.putBack(pipeline.Baton, stream)
+		return errCutOff
 	}
 	if err := checkAwaited(r); err != nil {
 		stream.close() // the client will never get the next baton
@@ -130,10 +132,14 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 }
 
 func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, requests []hrana.Request, header http.Header) hrana.Reply {
-	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isForgetful(asked.Get(clientHeader))}
+	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests)}
 	stream.keyTransaction(true)
 	responses := make([]hrana.Response, len(requests))
-	stream.handleAll(ctx, requests, responses)
+	if isForgetful(asked.Get(clientHeader)) {
+		stream.handleForgetful(ctx, requests, responses)
+	} else {
+		stream.handleAll(ctx, requests, responses)
+	}
 	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {
 		setStamp(header, stamp)

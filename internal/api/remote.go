@@ -40,7 +40,7 @@ func (s *stream) runAt(steps []hrana.Step, first int) (c chain, ok bool) {
 // runRemotely fills in the outcomes of c's steps, and returns the last that it dealt with.
 func (s *stream) runRemotely(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) (last int) {
 	s.reach(&steps[c.begin].Stmt, &steps[max(c.commit, c.steps[len(c.steps)-1])].Stmt)
-	if s.noteRun(c.statements...); c.commit != 0 {
+	if s.ran = true; c.commit != 0 {
 		reply, err := s.commitWith(ctx, c.statements)
 		s.concludeChain(c, reply, err, steps, outcomes)
 		return c.commit

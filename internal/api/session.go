@@ -17,45 +17,25 @@ import (
 var errInVain = failure.New(failure.SQL, "this BEGIN or PRAGMA would have no effect, because the client closes its stream straight after it: "+
 	"send it with the statements that need it, as transaction(), migrate() and executeMultiple() do; for drizzle-kit, use the dialect turso")
 
-var errFleeting = failure.New(failure.SQL, "this client would silently lose the setting, since it closes its stream between calls: "+
-	"put the PRAGMA inside the transaction that needs it, or in one call with its statements")
-
-var errCutOff = failure.New(failure.SQL, "the client closed its stream straight after this statement, which rolled the transaction back, "+
-	"and it would send the rest outside any transaction: with the libsql package, prepare a transaction's statements inside it")
-
 // handleAll answers a pipeline. Some clients open a stream for each statement and close it in the same request. If that
 // statement only prepared for others, those would quietly run without it, so it is answered with an error.
-// So is one that such a client takes to be outside any transaction, when it is in one from an earlier request.
 func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, responses []hrana.Response) {
-	prepared, earlier := -1, s.tx // the request that did, and the transaction
-	inherited := s.session
+	prepared := -1 // the request that did
 	for i := range requests {
 		session, tx := s.session, s.tx
 		if requests[i].Op == hrana.Close && prepared >= 0 && !s.ran && (tx != nil || session != engine.Session{}) {
-			s.refuseInVain(&requests[prepared], &responses[prepared], errInVain)
-		}
-		if requests[i].Op == hrana.Close && tx != nil && tx == earlier && i >= 2 && requests[i-1].Op == hrana.GetAutocommit && responses[i-2].Op == hrana.Batch {
-			responses[i-2] = hrana.Response{Err: hrana.ErrorFrom(errCutOff)}
+			s.refuseInVain(&requests[prepared], &responses[prepared])
 		}
 		if responses[i] = s.handle(ctx, &requests[i]); len(s.session.Prelude()) > len(session.Prelude()) || s.tx != nil && s.tx != tx {
 			prepared = i
 		}
 	}
-	if s.forgetful && prepared >= 0 && !s.ran && !s.closed && s.autocommit() && len(s.session.Prelude()) > len(inherited.Prelude()) {
-		s.refuseInVain(&requests[prepared], &responses[prepared], errFleeting)
-		s.session = inherited
-	}
-}
-
-// closesUnasked recognizes how the libsql package sends statements after which it expects no transaction to be open.
-func closesUnasked(requests []hrana.Request) bool {
-	return len(requests) == 3 && requests[0].Op == hrana.Batch && requests[1].Op == hrana.GetAutocommit && requests[2].Op == hrana.Close
 }
 
 // refuseInVain fails a request that only prepared for others. In a batch it fails the last step that did, unless one has failed already.
-func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response, why error) {
+func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
 	if response.Op != hrana.Batch {
-		*response = hrana.Response{Err: hrana.ErrorFrom(why)}
+		*response = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
 		return
 	}
 	for i, outcome := range slices.Backward(response.Steps) {
@@ -64,7 +44,7 @@ func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response, why er
 		}
 		statement, _ := s.resolve(&q.Steps[i].Stmt) // if its text has been closed since, an earlier step takes the blame
 		if outcome.Result != nil && (i == 0 || engine.LeavesState(statement.SQL) || engine.Classify(statement.SQL).IsBegin()) {
-			response.Steps[i] = hrana.Outcome{Err: hrana.ErrorFrom(why)}
+			response.Steps[i] = hrana.Outcome{Err: hrana.ErrorFrom(errInVain)}
 			return
 		}
 	}
@@ -166,13 +146,30 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 	}
 	needsState := s.session != (engine.Session{}) || slices.ContainsFunc(texts, engine.LeavesState)
 	if errors.Is(err, failure.TooLarge) {
-		return needsState || engine.RecallsAcross(texts), err // in parts, those would fail halfway through
+		if needsState { // in parts, it would fail halfway through
+			return true, err
+		}
+		schema, reading := s.schema(ctx)
+		return reading != nil || engine.RecallsAcross(texts, schema), cmp.Or(reading, err)
 	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
 	if failed := failure.From(err).Statement; refused && failed > 0 && !needsState {
 		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)
 	}
 	return true, err
+}
+
+// schema returns the strand's definitions, without waiting for the replica.
+func (s *stream) schema(ctx context.Context) (definitions []string, _ error) {
+	reply, err := s.strand.Run(ctx, []strandline.Statement{bare("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")}, strandline.Remote())
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range reply.Results[0].Rows {
+		definition, _ := row[0].(string)
+		definitions = append(definitions, definition)
+	}
+	return definitions, nil
 }
 
 // keepStart commits, as one transaction, the statements that came before a script's failure. If they end in a transaction

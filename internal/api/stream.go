@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -51,15 +50,6 @@ type turn struct {
 	// unbegun is why BEGIN failed, which it all but never does in SQLite. The client may have sent the rest of its
 	// transaction behind it, and that must not commit statement by statement.
 	unbegun error
-	// forgetful says that the client closes its stream unknown to the application: after every write or COMMIT,
-	// or whenever it takes a connection from its pool.
-	forgetful bool
-}
-
-// noteRun records that statements have reached the database. A forgetful client's setting has served only once it
-// has written: after a mere read, its writes are still to come, on another stream.
-func (t *turn) noteRun(statements ...strandline.Statement) {
-	t.ran = t.ran || !t.forgetful || slices.ContainsFunc(statements, func(s strandline.Statement) bool { return engine.Writes(s.SQL) })
 }
 
 func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
@@ -179,7 +169,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	case s.replyBytes > maxReplyBytes:
 		err = errReplyTooLarge
 	case s.tx != nil:
-		if s.noteRun(statement); q.NoRows {
+		if s.ran = true; q.NoRows {
 			ctx = txn.WithoutRows(ctx, func(int) bool { return true })
 		}
 		if result, err = s.tx.Run(ctx, statement); err == nil {
@@ -208,7 +198,7 @@ var (
 // runAlone runs statements as a transaction of their own: one-shot if they write, and a read at the stream's level if not.
 func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement, writes bool) (reply strandline.Reply, err error) {
 	if len(statements) != 1 || !engine.OnlyTunes(statements[0].SQL) {
-		s.noteRun(statements...)
+		s.ran = true
 	}
 	if writes {
 		reply, err = s.commitAlone(ctx, statements)

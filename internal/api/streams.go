@@ -95,10 +95,15 @@ func (t *streams) put(s *stream) (baton string) {
 	if baton = rand.Text(); !s.autocommit() {
 		baton = openBaton + baton
 	}
+	t.putBack(baton, s)
+	return baton
+}
+
+// putBack keeps s under a baton that its client holds.
+func (t *streams) putBack(baton string, s *stream) {
 	if evicted := t.insert(baton, s); evicted != nil {
 		evicted.close()
 	}
-	return baton
 }
 
 func (t *streams) insert(baton string, s *stream) (evicted *stream) {

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"unicode"
@@ -35,6 +34,10 @@ type shell struct {
 	// tx is set from BEGIN until COMMIT or ROLLBACK, even if the node has ended the transaction before then.
 	// Otherwise the rest of a failed transaction would commit statement by statement.
 	tx *client.Tx
+	// nesting holds the statement that began tx, and those about its savepoints.
+	nesting []string
+	// unbegun is a transaction whose start was dropped with an error before it. The rest must not commit statement by statement.
+	unbegun []string
 	// lines are those of the statement that is being typed.
 	lines []string
 }
@@ -125,17 +128,7 @@ func (s *shell) read(editor *liner.State) (string, error) {
 func (s *shell) whole(text string) bool {
 	_, fault := engine.Split(text) // running it reports what is wrong
 	statements, _ := engine.Cut(strings.Map(plainSpace, text))
-	if !engine.Complete(text) {
-		return false
-	}
-	for (s.options.queue || fault != nil) && len(statements) > 0 {
-		n, ended := firstTransaction(statements)
-		if !ended {
-			return false
-		}
-		statements = statements[n:]
-	}
-	return true
+	return engine.Complete(text) && (!s.options.queue && fault == nil || unended(statements) == nil)
 }
 
 // plainSpace reads a no-break or invisible space as its writer meant it.
@@ -146,19 +139,16 @@ func plainSpace(r rune) rune {
 	return r
 }
 
-// firstTransaction counts the statements from a BEGIN to its COMMIT or ROLLBACK. Any other statement stands alone.
-func firstTransaction(statements []string) (n int, ended bool) {
-	if !engine.Classify(statements[0]).IsBegin() {
-		return 1, true
+// unended returns the last transaction of statements, if they don't end it.
+func unended(statements []string) []string {
+	for len(statements) > 0 {
+		n, ended := engine.FirstTransaction(statements)
+		if !ended {
+			return statements
+		}
+		statements = statements[n:]
 	}
-	end := slices.IndexFunc(statements, func(sql string) bool {
-		kind := engine.Classify(sql)
-		return kind == engine.Commit || kind == engine.Rollback
-	})
-	if end < 0 {
-		return len(statements), false
-	}
-	return end + 1, true
+	return nil
 }
 
 // remember makes a statement one entry of the history, unless a comment would then swallow the lines after it.
@@ -173,7 +163,7 @@ func remember(editor *liner.State, lines []string) {
 
 func (s *shell) prompt(continuing bool) string {
 	mode := when(s.options.stale || s.options.withQueued, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
-	prompt := screen.Safe(s.name) + mode + when(s.tx != nil, "*")
+	prompt := screen.Safe(s.name) + mode + when(s.tx != nil || s.unbegun != nil, "*")
 	if continuing {
 		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
 	}
@@ -190,16 +180,24 @@ func (s *shell) execute(ctx context.Context, text string) error {
 	statements, err := engine.Split(text)
 	for err == nil && len(statements) > 0 {
 		n := 1
-		if s.options.queue && s.tx == nil && engine.Classify(statements[0]).IsBegin() {
-			n, _ = firstTransaction(statements)
+		switch {
+		case s.unbegun != nil:
+			n, err = 0, errUnbegun
+		case s.options.queue && s.tx == nil && unended(statements[:1]) != nil:
+			n, _ = engine.FirstTransaction(statements)
 			err = s.queue(ctx, statements[:n])
-		} else {
+		default:
 			err = s.statement(ctx, statements[0])
 		}
 		statements = statements[n:]
 	}
+	if s.tx == nil {
+		s.unbegun = unended(append(s.unbegun, statements...))
+	}
 	return err
 }
+
+var errUnbegun = withHint(failure.New(failure.Invalid, "that was not run: an error came before its transaction could begin"), "ROLLBACK ends that transaction.")
 
 // queue takes one transaction, from its BEGIN to its end.
 func (s *shell) queue(ctx context.Context, statements []string) error {
@@ -211,8 +209,19 @@ func (s *shell) queue(ctx context.Context, statements []string) error {
 
 func (s *shell) statement(ctx context.Context, sql string) error {
 	kind := engine.Classify(sql)
+	if s.tx == nil {
+		s.nesting = nil
+	}
+	if s.tx == nil || kind == engine.Savepoint {
+		s.nesting = append(s.nesting, sql)
+	}
 	switch {
+	case s.tx != nil && unended(s.nesting) == nil: // it releases the savepoint that began the transaction
+		return s.inTransaction(ctx, engine.Commit, sql)
 	case s.tx != nil:
+		return s.inTransaction(ctx, kind, sql)
+	case kind == engine.Savepoint && unended(s.nesting) != nil:
+		s.tx = s.node.DB(s.name, s.options.level()).Begin()
 		return s.inTransaction(ctx, kind, sql)
 	case kind == engine.BeginReadOnly:
 		s.tx = s.node.DB(s.name, s.options.level()).BeginReadOnly()

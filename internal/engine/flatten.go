@@ -98,6 +98,19 @@ func (s *Session) Flattened(script []string) ([]string, error) {
 	return f.flat[:end], nil
 }
 
+// FirstTransaction counts the statements from a BEGIN or SAVEPOINT to the end of its transaction. Any other statement stands alone.
+func FirstTransaction(script []string) (n int, ended bool) {
+	f := flattener{session: new(Session), script: script, flat: slices.Clone(script), opener: -1}
+	for i, sql := range script {
+		kind := Classify(sql)
+		_ = f.take(i, kind) // running it reports what is wrong
+		if f.opener < 0 || kind == Commit {
+			return i + 1, true
+		}
+	}
+	return len(script), false
+}
+
 // flattener follows a script's transactions as SQLite would.
 type flattener struct {
 	session      *Session

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,25 @@ import (
 type foreignKey struct {
 	child, parent string
 	id            int64
+	columns       string // the child's
+}
+
+// place is a key apart from its number, which a migration may change.
+type place struct{ child, parent, columns string }
+
+func (k foreignKey) place() place { return place{k.child, k.parent, k.columns} }
+
+// keysOf lists a table's foreign keys.
+func (c *conn) keysOf(table string) (keys []foreignKey, _ error) {
+	const keyID, sequence, parent, from = 0, 1, 2, 3
+	parts, err := c.query(pragmaOn("foreign_key_list", table))
+	for _, part := range parts {
+		if id, _ := part[keyID].(int64); part[sequence] == int64(0) {
+			keys = append(keys, foreignKey{child: caps.Fold(table), parent: caps.Fold(text(part[parent])), id: id})
+		}
+		keys[len(keys)-1].columns += sqlite3.QuoteIdentifier(caps.Fold(text(part[from]))) + ","
+	}
+	return keys, err
 }
 
 // brokenKeys lists the foreign keys that a row may break, and gives the reason for refusing each.
@@ -27,26 +47,23 @@ func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	add := func(child, parent string, id int64) {
-		keys = append(keys, foreignKey{caps.Fold(child), caps.Fold(parent), id})
-		reasons = append(reasons, errForeignKey(fmt.Sprintf("a row of %s refers to a missing row of %s", child, parent)))
-	}
 	for _, row := range tables {
 		table := text(row[0])
+		all, err := c.keysOf(table)
+		if err != nil {
+			return nil, nil, err
+		}
+		add := func(key foreignKey, parent string) {
+			keys = append(keys, key)
+			reasons = append(reasons, errForeignKey(fmt.Sprintf("a row of %s refers to a missing row of %s", table, parent)))
+		}
 		c.trusted = true
 		stmt, _, err := c.db.Prepare(pragmaOn("foreign_key_check", table))
 		c.trusted = false
 		if err = c.world.explain(err); strings.HasPrefix(errorText(err), "foreign key mismatch") {
 			keys, reasons = append(keys, foreignKey{child: caps.Fold(table)}), append(reasons, err)
-			// SQLite then checks none of the table's keys.
-			all, err := c.query(pragmaOn("foreign_key_list", table))
-			if err != nil {
-				return nil, nil, err
-			}
-			for _, part := range all {
-				if id, _ := part[0].(int64); part[1] == int64(0) {
-					add(table, text(part[2]), id)
-				}
+			for _, key := range all { // SQLite then checks none of them
+				add(key, key.parent)
 			}
 			continue
 		} else if err != nil {
@@ -55,7 +72,7 @@ func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
 		for seen := map[int64]bool{}; stmt.Step(); {
 			if id := stmt.ColumnInt64(3); !seen[id] {
 				seen[id] = true
-				add(table, stmt.ColumnText(2), id)
+				add(all[id], stmt.ColumnText(2))
 			}
 		}
 		err = stmt.Err()
@@ -84,7 +101,7 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 	if err := errors.Join(listing, describing); err != nil {
 		return nil, err
 	}
-	var values, given, matches []string
+	var values, given, sought, offered []string
 	for _, part := range parts {
 		if part[keyID] != key.id {
 			continue
@@ -99,10 +116,13 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 			parent = nil // so that no row has one
 		}
 		values, given = append(values, "hex("+own+")"), append(given, own+" NOT NULL")
-		matches = append(matches, "p."+sqlite3.QuoteIdentifier(theirs)+" = +"+own) // by the parent's affinity and collation
+		// A function's result has no affinity or collation, so the parent's decide.
+		sought, offered = append(sought, "coalesce("+own+", NULL)"), append(offered, "p."+sqlite3.QuoteIdentifier(theirs))
 	}
 	if parent != nil {
-		given = append(given, "NOT EXISTS (SELECT 1 FROM main."+sqlite3.QuoteIdentifier(key.parent)+" p WHERE "+strings.Join(matches, " AND ")+")")
+		// The subquery runs once, so the parent needs no index. NOT IN would scan it for each miss, in search of a NULL.
+		given = append(given, fmt.Sprintf("CASE WHEN (%s) IN (SELECT %s FROM main.%s p) THEN 0 ELSE 1 END",
+			strings.Join(sought, ", "), strings.Join(offered, ", "), sqlite3.QuoteIdentifier(key.parent)))
 	}
 	rows, err := c.query(fmt.Sprintf("SELECT %s, count(*) FROM main.%s c WHERE %s GROUP BY 1 LIMIT %d",
 		strings.Join(values, " || ' ' || "), sqlite3.QuoteIdentifier(key.child), strings.Join(given, " AND "), limit))
@@ -115,14 +135,15 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 
 // oldOrphan is a value that rows referred to in vain before the transaction.
 type oldOrphan struct {
-	child, parent string
-	rows          int64
+	place
+	rows int64
 }
 
 // oldOrphans are those of the state on which a transaction began.
 type oldOrphans struct {
 	byValue map[string][]oldOrphan
 	tables  map[string]bool
+	keys    map[place]bool
 }
 
 // findOldOrphans reads the state beneath the transaction, on a connection of its own, within the transaction's time.
@@ -132,11 +153,18 @@ func (c *conn) findOldOrphans() (old oldOrphans, err error) {
 		return old, err
 	}
 	defer before.close()
-	old = oldOrphans{map[string][]oldOrphan{}, map[string]bool{}}
+	old = oldOrphans{map[string][]oldOrphan{}, map[string]bool{}, map[place]bool{}}
 	err = before.guard(c.watchdog, func() error {
 		tables, listing := before.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table'`)
 		for _, table := range tables {
 			old.tables[caps.Fold(text(table[0]))] = true
+			keys, err := before.keysOf(text(table[0]))
+			if err != nil {
+				return err
+			}
+			for _, key := range keys {
+				old.keys[key.place()] = true
+			}
 		}
 		keys, _, checking := before.brokenKeys()
 		for _, key := range keys {
@@ -146,7 +174,7 @@ func (c *conn) findOldOrphans() (old oldOrphans, err error) {
 				return err
 			}
 			for value, rows := range counts {
-				old.byValue[value] = append(old.byValue[value], oldOrphan{key.child, key.parent, rows})
+				old.byValue[value] = append(old.byValue[value], oldOrphan{key.place(), rows})
 			}
 		}
 		return errors.Join(listing, checking)
@@ -155,10 +183,14 @@ func (c *conn) findOldOrphans() (old oldOrphans, err error) {
 }
 
 // cover sets rows against the old orphans of their value, and reports whether there were enough.
-// A table whose name is new may be any of the old ones, renamed.
-func (o oldOrphans) cover(key foreignKey, value string, rows int64) bool {
+// A table whose name is new may be any of the old ones, renamed. So may a new key's columns be those of a key that siblings,
+// the keys that its table has now, no longer include.
+func (o oldOrphans) cover(key foreignKey, siblings []foreignKey, value string, rows int64) bool {
 	for i, old := range o.byValue[value] {
-		if (old.child == key.child || !o.tables[key.child]) && (old.parent == key.parent || !o.tables[key.parent]) {
+		sameTables := (old.child == key.child || !o.tables[key.child]) && (old.parent == key.parent || !o.tables[key.parent])
+		renamed := !o.keys[place{old.child, old.parent, key.columns}] &&
+			!slices.ContainsFunc(siblings, func(k foreignKey) bool { return k.columns == old.columns })
+		if sameTables && (old.columns == key.columns || renamed) {
 			taken := min(rows, old.rows)
 			o.byValue[value][i].rows, rows = old.rows-taken, rows-taken
 		}
@@ -180,12 +212,13 @@ func (c *conn) verifyForeignKeys() error {
 		if len(old.byValue) == 0 {
 			return reasons[i]
 		}
-		counts, err := c.orphans(key, len(old.byValue)+1)
-		if err != nil {
+		counts, counting := c.orphans(key, len(old.byValue)+1)
+		siblings, listing := c.keysOf(key.child)
+		if err := cmp.Or(counting, listing); err != nil {
 			return err
 		}
 		for value, rows := range counts {
-			if !old.cover(key, value, rows) {
+			if !old.cover(key, siblings, value, rows) {
 				return reasons[i]
 			}
 		}
