@@ -50,7 +50,7 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 	if err := s.strand().node.Pool().CheckSyntax(ctx, texts); errors.Is(err, ErrSQL) {
 		return "", err
 	}
-	return s.strand().Outbox().Add(program, o.Key, o.expires)
+	return s.strand().Outbox().Add(ctx, program, o.Key, o.expires)
 }
 
 // Outbox lists the writes that have not been dismissed, oldest first.
@@ -91,7 +91,7 @@ func (s *Strand) Cancel(ctx context.Context, id string) error {
 
 // Dismiss drops a settled write from the outbox.
 func (s *Strand) Dismiss(id string) error {
-	return s.strand().Outbox().Dismiss(id)
+	return s.strand().Outbox().Dismiss(context.Background(), id)
 }
 
 func writeOf(w outbox.Write) Write {

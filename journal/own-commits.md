@@ -15,7 +15,7 @@ The last was built first. But phones kill apps all day, so nearly every offline 
 **Now the second, with both its costs taken out.** The mark is synced while the write travels, and the verdict waits for it, which on any working disk is no wait. Two seconds after the last write, or at `Suspend`, the mark is
 replaced by the number. A run of writes costs two syncs however long it is, and a strand that the device only reads or stores never has the label.
 
-A full disk can't take the mark, but can still lose a file. So a file says that the marks are complete, a payment on a full disk removes it, and the next start doubts every strand. A hung disk does hold the answer back, for the first write of a run.
+A full disk can't take the mark, but can still lose a file. So a file says that the marks are complete, a payment on a full disk removes it, and the next start doubts every strand. A hung disk does hold the answer back, for the first write of a run, which is `unknown_outcome` at its deadline.
 Answering anyway after a second was considered: a crash would then hide the commit, which turns a needless label into a wrong answer.
 
 Writing the number to a file with no sync was considered too. It survives a killed process, but telling that from a power cut needs a boot id, which each system gives differently and which a lost volume doesn't change.

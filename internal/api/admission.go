@@ -62,6 +62,8 @@ type claim struct {
 	strand, key uint64
 	// patience is how long its client will wait.
 	patience time.Duration
+	// queues says that it only queues a write, which is the way out of an overload. It waits its turn, however long.
+	queues bool
 }
 
 type waiter struct {
@@ -87,9 +89,10 @@ func (h *byDue) Pop() any {
 	return w
 }
 
-// line is one strand's waiting requests, oldest first.
+// line is one strand's waiting requests, oldest first: those that queue, or all the others.
 type line struct {
 	strand  uint64
+	queues  bool
 	waiters []*waiter
 }
 
@@ -148,7 +151,7 @@ func (a *admission) isRefusing(now time.Time) bool {
 func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	early := a.isEarly(now, c.key)
+	early := !c.queues && a.isEarly(now, c.key)
 	if !a.inPipe || a.started < startsPerCore*a.cores && (!early || len(a.refused) == 0) {
 		a.started++
 		a.sendByte()
@@ -159,9 +162,9 @@ func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) b
 		heap.Push(&a.refused, w)
 		return false
 	}
-	i := slices.IndexFunc(a.lines, func(l *line) bool { return l.strand == c.strand })
+	i := slices.IndexFunc(a.lines, func(l *line) bool { return l.strand == c.strand && l.queues == c.queues })
 	if i < 0 {
-		i, a.lines = len(a.lines), append(a.lines, &line{strand: c.strand})
+		i, a.lines = len(a.lines), append(a.lines, &line{strand: c.strand, queues: c.queues})
 	}
 	a.lines[i].waiters, a.waiting = append(a.lines[i].waiters, w), a.waiting+1
 	return false
@@ -211,7 +214,7 @@ func (a *admission) endRound(now time.Time, cores int) {
 		a.takeTurn(now).answer(true)
 	}
 	a.lines = slices.DeleteFunc(a.lines, func(l *line) bool {
-		for len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > timing.StandingWait {
+		for !l.queues && len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > timing.StandingWait {
 			heap.Push(&a.refused, l.waiters[0])
 			l.waiters, a.waiting, a.lastRefusal = l.waiters[1:], a.waiting-1, now
 		}
@@ -224,7 +227,7 @@ func (a *admission) endRound(now time.Time, cores int) {
 // takeTurn takes a request from the first line, which then goes to the back.
 func (a *admission) takeTurn(now time.Time) (w *waiter) {
 	l := a.lines[0]
-	if last := len(l.waiters) - 1; a.isRefusing(now) {
+	if last := len(l.waiters) - 1; !l.queues && a.isRefusing(now) {
 		// Some will be refused whatever the order, so those that are served may as well be served at once.
 		w, l.waiters = l.waiters[last], l.waiters[:last]
 	} else {

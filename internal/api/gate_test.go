@@ -40,7 +40,7 @@ func newCounter(t *testing.T, a *admission) *counter {
 	c.must(err)
 	c.listener, err = net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
-	c.server = &Server{
+	c.server = &Server{withdrawAddress: func() {},
 		node: node, admission: a, guard: guard{token: "t"}, routes: http.NewServeMux(),
 		streams: newStreams(maxStreams, streamTimeout), logger: slog.New(slog.DiscardHandler),
 	}

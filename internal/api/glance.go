@@ -82,8 +82,8 @@ func (g *glance) readPath(path []byte) bool {
 		g.strand = maphash.Bytes(hashSeed, parts[1])
 		return last == "pipeline" || last == "cursor"
 	}
-	g.strand = maphash.Bytes(hashSeed, parts[2])
-	return string(parts[0]) == "v1" && string(parts[1]) == "strands" && (last == "sql" || last == "outbox")
+	g.strand, g.queues = maphash.Bytes(hashSeed, parts[2]), last == "outbox"
+	return string(parts[0]) == "v1" && string(parts[1]) == "strands" && (last == "sql" || g.queues)
 }
 
 // mayContinueAStream reports whether a Hrana body may hold the baton of a stream that has any state.

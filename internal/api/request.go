@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -85,7 +86,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	if passageOf(r).admitted {
 		return nil
 	}
-	c := claim{strand: maphash.String(hashSeed, strand), patience: timing.Patience}
+	c := claim{strand: maphash.String(hashSeed, strand), patience: timing.Patience, queues: strings.HasSuffix(r.Pattern, "/outbox")}
 	if deadline, ok := r.Context().Deadline(); ok {
 		c.patience = time.Until(deadline)
 	}

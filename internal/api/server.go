@@ -47,16 +47,17 @@ type Config struct {
 
 // Server is a running API.
 type Server struct {
-	node        *strandline.Node
-	guard       guard
-	routes      *http.ServeMux
-	streams     *streams
-	admission   *admission
-	http        *http.Server
-	logger      *slog.Logger
-	url         string
-	dir         string
-	addressFile string
+	node      *strandline.Node
+	guard     guard
+	routes    *http.ServeMux
+	streams   *streams
+	admission *admission
+	http      *http.Server
+	logger    *slog.Logger
+	url       string
+	dir       string
+	// withdrawAddress undoes [announceAddress].
+	withdrawAddress func()
 
 	// stopping ends the requests that would otherwise never end.
 	stopping context.Context
@@ -79,19 +80,16 @@ func Serve(node *strandline.Node, c Config) (*Server, error) {
 	}
 	host, _, _ := net.SplitHostPort(c.Listen)
 	s := &Server{
-		node:        node,
-		admission:   admission,
-		guard:       guard{token: token, host: host},
-		routes:      http.NewServeMux(),
-		streams:     newStreams(maxStreams, streamTimeout),
-		logger:      cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
-		url:         urlOf(listener.Addr()),
-		dir:         c.Dir,
-		addressFile: filepath.Join(c.Dir, jsonapi.AddressFile),
+		node:      node,
+		admission: admission,
+		guard:     guard{token: token, host: host},
+		routes:    http.NewServeMux(),
+		streams:   newStreams(maxStreams, streamTimeout),
+		logger:    cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		url:       urlOf(listener.Addr()),
+		dir:       c.Dir,
 	}
-	if err := secretfile.Write(s.addressFile, s.url); err != nil { // as on a full disk, when reads must still be served
-		s.logger.Warn("commands won't find this node through its data folder", "url", s.url, "error", err)
-	}
+	s.withdrawAddress = announceAddress(c.Dir, s.url, s.logger)
 	s.start(listener, c.Metrics)
 	return s, nil
 }
@@ -157,7 +155,7 @@ func (s *Server) URL() string { return s.url }
 // Shutdown lets requests finish until ctx ends, then cuts them off and rolls back open transactions.
 // It leaves the node open.
 func (s *Server) Shutdown(ctx context.Context) error {
-	_ = os.Remove(s.addressFile) // a file left behind only costs clients a refused connection
+	s.withdrawAddress()
 	s.stop()
 	defer s.streams.close()
 	defer s.admission.close()

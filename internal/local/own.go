@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,9 +59,30 @@ func (o *OwnCommits) Expect() (marked bool) {
 	return o.marked
 }
 
-// Acknowledge is Note for a commit that the application is about to hear of. It returns once no crash could hide that.
-func (o *OwnCommits) Acknowledge(index uint64) {
+// Acknowledge is Note for a commit that the application is about to hear of. It returns true once no crash could hide that,
+// and false if the disk holds that up for longer than the caller waits.
+func (o *OwnCommits) Acknowledge(ctx context.Context, index uint64) bool {
 	o.Note(index)
+	if o.Expect() || !o.strand.Device.Disk.Complete() {
+		return true
+	}
+	gone, done := make(chan struct{}), make(chan struct{})
+	defer close(gone)
+	go func() {
+		defer close(done)
+		o.awaitMark(gone)
+	}()
+	return o.strand.Device.Disk.Await(ctx, done)
+}
+
+// AcknowledgeLate is Acknowledge for a caller that can wait for ever.
+func (o *OwnCommits) AcknowledgeLate(index uint64) {
+	o.Note(index)
+	o.awaitMark(nil)
+}
+
+// awaitMark returns once the disk says that the device is writing, or that its marks can't be trusted, or gone is closed.
+func (o *OwnCommits) awaitMark(gone <-chan struct{}) {
 	disk := o.strand.Device.Disk
 	for lastTry := false; ; lastTry = o.strand.Context().Err() != nil {
 		saved := o.saved.Next()
@@ -70,6 +92,8 @@ func (o *OwnCommits) Acknowledge(index uint64) {
 		select {
 		case <-saved:
 		case <-time.After(timing.FirstRetry):
+		case <-gone:
+			return
 		}
 	}
 }

@@ -135,7 +135,7 @@ func TestUnknownOutcomesSettleInTheOutbox(t *testing.T) {
 
 func (d *device) queue(sql string) string {
 	d.Helper()
-	id, err := d.strand().Outbox().Add(d.program(sql), "", time.Time{})
+	id, err := d.strand().Outbox().Add(d.Context(), d.program(sql), "", time.Time{})
 	d.must(err)
 	return id
 }

@@ -140,7 +140,7 @@ func TestADoubtThatAFullDiskCouldNotRecordIsSettledLater(t *testing.T) {
 					if err != nil || w.State != want {
 						c.Fatalf("settled as %+v, %v", w, err)
 					}
-					c.must(phone.strand().Outbox().Dismiss(w.ID))
+					c.must(phone.strand().Outbox().Dismiss(phone.Context(), w.ID))
 				}
 				phone.wantCount(strand.Fresh, map[bool]int64{true: 1}[reaches])
 			})

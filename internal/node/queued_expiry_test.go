@@ -16,7 +16,7 @@ func TestAReadWithQueuedWritesJudgesExpiryByTheStrandsTime(t *testing.T) {
 		phone.mustExec(increment)
 		phone.wantCount(strand.Fresh, 1)
 		c.isolate(phone)
-		_, err := phone.strand().Outbox().Add(phone.program(increment), "", time.Now().Add(time.Hour))
+		_, err := phone.strand().Outbox().Add(phone.Context(), phone.program(increment), "", time.Now().Add(time.Hour))
 		c.must(err)
 		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: txn.Queued, ReadOnly: true})
 		c.must(err)

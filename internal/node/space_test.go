@@ -41,11 +41,11 @@ func TestOneStrandThatFillsAPhoneSparesItsSmallStrandsAndItsOutboxes(t *testing.
 		c.must(err)
 
 		phone.leaveFree(30 * megabyte)
-		_, err = phone.strand().Outbox().Add(phone.program(increment), "", time.Time{})
+		_, err = phone.strand().Outbox().Add(phone.Context(), phone.program(increment), "", time.Time{})
 		c.must(err)
 		c.converge(2, founder)
 		phone.leaveFree(10 * megabyte)
-		if _, err = phone.strand().Outbox().Add(phone.program(increment), "", time.Time{}); !errors.Is(err, failure.DiskFull) {
+		if _, err = phone.strand().Outbox().Add(phone.Context(), phone.program(increment), "", time.Time{}); !errors.Is(err, failure.DiskFull) {
 			c.Fatal("queueing on the last of the disk gave", err)
 		}
 	})

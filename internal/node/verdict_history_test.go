@@ -101,7 +101,7 @@ func TestRejectionsOnAFalseHistoryArePutToTheTrueVoters(t *testing.T) {
 		phone.mustExec("UPDATE t SET pad = 0")
 		phone.awaitFresh(0)
 		c.net.SetFate(func(_, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, to == phone.id })
-		sent, err := phone.strand().Outbox().Add(phone.program(increment), "", time.Now().Add(10*time.Second))
+		sent, err := phone.strand().Outbox().Add(phone.Context(), phone.program(increment), "", time.Now().Add(10*time.Second))
 		c.must(err)
 		time.Sleep(time.Second)
 		phone.crash()

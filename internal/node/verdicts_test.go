@@ -26,7 +26,7 @@ func (d *device) execUnder(key, sql string) (strand.Receipt, error) {
 
 func (d *device) queueUnder(key, sql string) string {
 	d.Helper()
-	id, err := d.strand().Outbox().Add(d.program(sql), key, time.Time{})
+	id, err := d.strand().Outbox().Add(d.Context(), d.program(sql), key, time.Time{})
 	d.must(err)
 	return id
 }

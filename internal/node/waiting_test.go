@@ -22,7 +22,7 @@ func TestAWriteCancelledBeforeItLeftTheDeviceNeverCommits(t *testing.T) {
 		c.isolate(phone)
 		time.Sleep(time.Minute)
 		box := phone.strand().Outbox()
-		id, err := box.Add(phone.program(increment), "", time.Time{})
+		id, err := box.Add(c.Context(), phone.program(increment), "", time.Time{})
 		c.must(err)
 		time.Sleep(100 * time.Millisecond) // the outbox is now looking for the leader
 		err = box.Cancel(c.Context(), id)

@@ -30,7 +30,7 @@ func TestAnIDNamesOneWriteWhateverDamageTakes(t *testing.T) {
 			var ids []string
 			hasEntry, hasID := map[int]bool{}, map[int]bool{}
 			for i := range 5 {
-				id, err := o.Add([]byte(key(i)), key(i), time.Time{})
+				id, err := o.Add(t.Context(), []byte(key(i)), key(i), time.Time{})
 				noError(t, err)
 				ids = append(ids, id)
 			}
@@ -54,14 +54,14 @@ func TestAnIDNamesOneWriteWhateverDamageTakes(t *testing.T) {
 			o, err := Open(o.Options)
 			noError(t, err)
 			defer o.Close()
-			_, err = o.Add([]byte("another"), "", time.Time{})
+			_, err = o.Add(t.Context(), []byte("another"), "", time.Time{})
 			noError(t, err)
 			list, err := o.List()
 			noError(t, err)
 			for i, id := range ids {
 				w, err := o.Get(id)
 				listed := slices.ContainsFunc(list, func(w Write) bool { return w.ID == id })
-				again, refusal := o.Add([]byte(key(i)), key(i), time.Time{})
+				again, refusal := o.Add(t.Context(), []byte(key(i)), key(i), time.Time{})
 				noError(t, refusal)
 				switch {
 				case listed != (hasEntry[i] || hasID[i]) || (again == id) != hasEntry[i]:

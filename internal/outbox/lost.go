@@ -15,7 +15,7 @@ func isCommittedInOrder(w *wire.QueuedWrite) bool {
 	return w.GetOrdered() && !w.GetFormer() && w.GetVerdict() != nil && w.GetVerdict().GetFailure() == nil
 }
 
-// committedBefore names the last write that committed before an entry, or is nil. The caller holds o.mu.
+// committedBefore names the last write that committed before an entry, or is nil. The caller holds o.writing.
 func (o *Outbox) committedBefore(ordinal uint64) (*wire.TransactionId, error) {
 	i, _ := slices.BinarySearch(o.committed, ordinal)
 	if i == 0 {
@@ -27,23 +27,24 @@ func (o *Outbox) committedBefore(ordinal uint64) (*wire.TransactionId, error) {
 
 // Confirm has the leader asked whether the strand still has the writes that committed.
 func (o *Outbox) Confirm() {
-	o.mu.Lock()
-	o.unconfirmed = len(o.committed) > 0
-	o.mu.Unlock()
+	o.unconfirmed.Store(true)
 	o.Kick()
 }
 
 // confirm sends the id of the last write that committed, as following itself. That can't run: it has a verdict
 // already, or is refused. There is no need if another write is about to name it.
-func (o *Outbox) confirm() error {
-	o.mu.Lock()
+func (o *Outbox) confirm() (err error) {
+	defer func() {
+		if err != nil {
+			o.unconfirmed.Store(true)
+		}
+	}()
+	o.writing.Lock()
 	var last *wire.TransactionId
-	var err error
-	if o.unconfirmed && len(o.waiting) == 0 && o.held == 0 {
+	if o.unconfirmed.Swap(false) && len(o.waiting) == 0 && o.held == 0 {
 		last, err = o.committedBefore(o.ordinal + 1)
 	}
-	o.unconfirmed = err != nil
-	o.mu.Unlock()
+	o.writing.Unlock()
 	if last == nil || err != nil {
 		return err
 	}
@@ -51,9 +52,6 @@ func (o *Outbox) confirm() error {
 		Incarnation: last.GetIncarnation(), Floor: last.GetSequence(), Ordered: true,
 		Transactions: []*wire.Transaction{{Sequence: last.GetSequence(), After: last}},
 	})
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.unconfirmed = o.unconfirmed || err != nil
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/courier"
@@ -94,10 +95,23 @@ type Outbox struct {
 	sender  *task.Worker
 	retry   *time.Timer
 	changed task.Signal
-	// adding counts the writes that have yet to be synced, for which the disk must stay open.
-	adding sync.WaitGroup
+	// changing counts the changes that have yet to be synced, for which the disk must stay open.
+	changing sync.WaitGroup
+	// unsettled counts the entries that await a verdict.
+	unsettled atomic.Int64
+	// unconfirmed says that the leader is to be asked whether the strand still has the last write that committed.
+	unconfirmed atomic.Bool
+	// unreachable says that the pause after the last failure may be cut short once a leader is heard.
+	unreachable atomic.Bool
 
-	mu sync.Mutex
+	// mu is never held while waiting for the disk.
+	mu      sync.Mutex
+	awaited map[uint64]*task.Signal // by ordinal
+	// unrecorded holds the doubts that the disk has yet to take, in order.
+	unrecorded []*wire.QueuedWrite
+
+	// writing is held across writes to the disk, so only work that can wait for ever takes it. It guards the rest.
+	writing task.LongLock
 	// last is the newest id given out. Each run has its own incarnation, so no copy of the device can repeat one.
 	last     ID
 	ordinal  uint64 // of the newest entry
@@ -108,17 +122,12 @@ type Outbox struct {
 	strayParts bool
 	// committed holds the ordinals of the queued writes that have committed, in order, but for those being rechecked.
 	committed []uint64
-	// unconfirmed says that the leader is to be asked whether the strand still has the last of those.
-	unconfirmed bool
-	// unreachable says that the pause after the last failure may be cut short once a leader is heard.
-	unreachable bool
-	underWay    bool // the leader has been told of the present backlog; only the sender touches this
+	underWay  bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
 	// held counts the calls of Recheck that keep writes back. outdated says that one has overtaken the delivery in progress.
 	held     int
 	outdated bool
-	awaited  map[uint64]*task.Signal // by ordinal
 }
 
 // Entries are stored by ordinal, and found by id or by key through an index.
@@ -143,6 +152,7 @@ func storeKey(strand ids.Strand, kind byte, parts ...uint64) []byte {
 // Open loads the outbox. It sends nothing until the first Kick or Add.
 func Open(options Options) (*Outbox, error) {
 	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}, awaited: map[uint64]*task.Signal{}}
+	o.writing = task.NewLongLock()
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
@@ -154,7 +164,8 @@ func Open(options Options) (*Outbox, error) {
 		if o.ordinal = ordinal; awaitsVerdict(w) {
 			o.line(w, ordinal)
 		} else if isCommittedInOrder(w) {
-			o.committed, o.unconfirmed = append(o.committed, ordinal), w.GetVerdict().GetPosition() > o.Applied
+			o.committed = append(o.committed, ordinal)
+			o.unconfirmed.Store(w.GetVerdict().GetPosition() > o.Applied)
 		}
 	})
 	if err != nil {
@@ -167,7 +178,7 @@ func Open(options Options) (*Outbox, error) {
 	})
 }
 
-// line puts an entry among those that await a verdict. The caller holds o.mu.
+// line puts an entry among those that await a verdict. The caller holds o.writing.
 func (o *Outbox) line(w *wire.QueuedWrite, ordinal uint64) {
 	line := &o.waiting
 	if !w.GetOrdered() && w.GetTransaction().GetCause() != wire.Cause_CAUSE_DAMAGE { // which may have been a queued write
@@ -175,20 +186,21 @@ func (o *Outbox) line(w *wire.QueuedWrite, ordinal uint64) {
 	}
 	at, _ := slices.BinarySearch(*line, ordinal)
 	*line = slices.Insert(*line, at, ordinal)
+	o.unsettled.Add(1)
 }
-
-// unsettled counts the entries that await a verdict. The caller holds o.mu.
-func (o *Outbox) unsettled() int { return len(o.waiting) + len(o.doubts) }
 
 // Close stops sending. Only Settle may change the outbox afterwards, and only until another opens the same records.
 func (o *Outbox) Close() {
-	o.mu.Lock()
 	o.cancel()
-	o.mu.Unlock()
 	o.changed.Broadcast()
-	o.adding.Wait()
 	o.sender.Close()
 	o.retry.Stop()
+	o.writing.Lock() // a change that comes later finds the outbox closed
+	o.changing.Wait()
+	o.writing.Unlock()
+	if len(o.unrecordedDoubts()) > 0 {
+		_ = o.recordLastDoubts() // their callers have ids that work without
+	}
 }
 
 // Erase deletes a closed outbox, as part of a batch.
@@ -230,7 +242,7 @@ func idOf(w *wire.QueuedWrite) ID { return ID{w.GetIncarnation(), w.GetTransacti
 
 // Add queues a one-shot program, and returns its id once it is on disk. With a key that is already in the outbox,
 // it returns that write's id.
-func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, error) {
+func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires time.Time) (string, error) {
 	tx := &wire.Transaction{Program: program}
 	if err := tx.SetKey(key); err != nil {
 		return "", err
@@ -238,84 +250,85 @@ func (o *Outbox) Add(program []byte, key string, expires time.Time) (string, err
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
-	id, err := o.enqueue(tx)
-	if err != nil {
+	var id ID
+	var written atomic.Bool
+	err := o.change(ctx, func(begin func() error) error {
+		err := o.enqueue(tx, func(given ID) error { id = given; return begin() })
+		written.Store(err == nil)
+		return err
+	})
+	switch {
+	case err == nil:
+		return id.String(), nil
+	case written.Load() || errors.Is(err, failure.UnknownOutcome):
+		return "", mayBeQueued(id, err)
+	case key == "" || !errors.Is(err, store.ErrHung) && !errors.Is(err, store.ErrFull):
 		return "", err
 	}
-	defer o.adding.Done()
-	if err := o.announce(); err != nil { // the entry is written, and may yet reach the disk
-		doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the node is open again", err, id)
-		doubt.ID = id.String()
-		return "", doubt
+	if earlier, _ := o.withKey(key); earlier != nil && slices.Equal(earlier.GetTransaction().GetProgram(), program) {
+		return "", mayBeQueued(idOf(earlier), store.ErrUnfinished)
 	}
-	return id.String(), nil
+	return "", failure.OfOneAttempt(err)
 }
 
-// enqueue adds to o.adding if it succeeds.
-func (o *Outbox) enqueue(tx *wire.Transaction) (_ ID, err error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.ctx.Err() != nil {
-		return ID{}, store.ErrClosed
-	}
-	defer func() {
-		if err == nil {
-			o.adding.Add(1)
-		}
-	}()
+// mayBeQueued is the error for an entry that may yet reach the disk.
+func mayBeQueued(id ID, err error) error {
+	doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the disk works, or the node is open again", err, id)
+	doubt.ID = id.String()
+	return doubt
+}
+
+var errNoRoom = failure.New(failure.DiskFull, "this device's disk has no room for the write, so it was not queued")
+
+// enqueue gives the write's id to begin before it changes anything. The caller holds o.writing.
+func (o *Outbox) enqueue(tx *wire.Transaction, begin func(ID) error) error {
 	if tx.GetKey() != "" {
-		earlier, err := o.withKey(tx.GetKey())
-		if earlier != nil && !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()) {
-			err = failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
+		switch earlier, err := o.withKey(tx.GetKey()); {
+		case err != nil:
+			return err
+		case earlier == nil:
+		case !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()):
+			return failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
+		default:
+			if err := begin(idOf(earlier)); !errors.Is(err, failure.DiskFull) { // it needs no room, only a sync
+				return err
+			}
+			return nil
 		}
-		if earlier != nil || err != nil {
-			return idOf(earlier), err
-		}
-	}
-	if o.Disk.Exhausted() {
-		return ID{}, failure.New(failure.DiskFull, "this device's disk is full, so the write was not queued")
 	}
 	if len(o.waiting) >= MaxQueued {
-		return ID{}, failure.New(failure.Overloaded, "%d writes are already queued for this strand", MaxQueued)
+		return failure.New(failure.Overloaded, "%d writes are already queued for this strand", MaxQueued)
 	}
-	tx.Sequence = o.last.Sequence + 1
-	if err := o.insert(&wire.QueuedWrite{Incarnation: o.last.Incarnation, Ordered: true, Transaction: tx}); err != nil {
-		return ID{}, err
+	if !o.Disk.Claim(len(tx.GetProgram()) + len(tx.GetKey()) + bytesPerWrite) {
+		return errNoRoom
 	}
-	o.last.Sequence++
-	return o.last, nil
-}
-
-// Settle takes over a transaction whose outcome is unknown. The leader will say that it committed, or see to it that
-// it never does. If it has a key, an earlier attempt's outcome is its own.
-func (o *Outbox) Settle(id ID, tx *wire.Transaction) error {
-	doubt := cancellationOf(&wire.QueuedWrite{Transaction: tx})
-	o.mu.Lock()
-	err := o.insertDoubt(id, doubt) // which reads nothing, so that only a disk that takes no writes can fail it
-	o.mu.Unlock()
-	if err != nil {
+	id := ID{o.last.Incarnation, o.last.Sequence + 1}
+	if err := begin(id); err != nil {
 		return err
 	}
-	return o.announce()
-}
-
-// settleUnrecorded is Settle for a transaction that the outbox may have after all.
-func (o *Outbox) settleUnrecorded(id ID) error {
-	o.mu.Lock()
-	_, known, err := o.withID(id)
-	if known == nil && err == nil && o.ctx.Err() == nil {
-		err = o.insertDoubt(id, &wire.Transaction{Cancel: true})
-	}
-	o.mu.Unlock()
-	if err != nil {
+	tx.Sequence = id.Sequence
+	if err := o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx}); err != nil {
 		return err
 	}
-	return o.announce()
+	o.last = id
+	return nil
 }
 
-func (o *Outbox) insertDoubt(id ID, cancellation *wire.Transaction) error {
-	cancellation.Sequence = id.Sequence
-	return o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: cancellation})
+// change runs an application's change under o.writing, and syncs it. See [store.Store.Attend].
+func (o *Outbox) change(ctx context.Context, change func(begin func() error) error) error {
+	return o.Disk.Attend(ctx, func(begin func() error) error {
+		o.writing.Lock()
+		err := store.ErrClosed
+		if o.ctx.Err() == nil {
+			o.changing.Add(1)
+			defer o.changing.Done()
+			err = change(begin)
+		}
+		if o.writing.Unlock(); err != nil {
+			return err
+		}
+		return o.announce()
+	})
 }
 
 func (o *Outbox) insert(w *wire.QueuedWrite) error {
@@ -380,7 +393,7 @@ func describe(w *wire.QueuedWrite) Write {
 func (o *Outbox) Waiting() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.unsettled()
+	return len(o.unrecorded) + int(o.unsettled.Load())
 }
 
 // Changed returns a channel that is closed at the next change.
@@ -392,6 +405,8 @@ func (o *Outbox) Drain(ctx context.Context) error {
 	err := o.changed.Until(ctx, func() bool { return o.Waiting() == 0 || o.ctx.Err() != nil })
 	if err == nil && o.ctx.Err() != nil {
 		return store.ErrClosed
+	} else if err != nil && o.Disk.Exhausted() {
+		return store.ErrFull
 	}
 	return err
 }
@@ -399,7 +414,7 @@ func (o *Outbox) Drain(ctx context.Context) error {
 // Cancel asks for a write to be rejected, and waits a moment for the answer. It may be too late: only the leader knows
 // whether a copy has already committed, so the write stays queued until the leader has been asked.
 func (o *Outbox) Cancel(ctx context.Context, id string) error {
-	err := o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
+	err := o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
 		if awaitsVerdict(w) {
 			o.recall()
 			w.Transaction.Cancel = true
@@ -417,8 +432,8 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 }
 
 // Dismiss drops a write that has its verdict.
-func (o *Outbox) Dismiss(id string) error {
-	return o.edit(id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
+func (o *Outbox) Dismiss(ctx context.Context, id string) error {
+	return o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
 		if w.GetVerdict() == nil {
 			return failure.New(failure.Invalid, "write %s is still queued; cancel it or wait for its outcome", id)
 		}
@@ -435,22 +450,16 @@ func (o *Outbox) Dismiss(id string) error {
 	})
 }
 
-func (o *Outbox) edit(id string, change func(uint64, *wire.QueuedWrite, *store.Batch) error) error {
-	err := func() error {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		if o.ctx.Err() != nil {
-			return store.ErrClosed
-		}
+func (o *Outbox) edit(ctx context.Context, id string, edit func(uint64, *wire.QueuedWrite, *store.Batch) error) error {
+	return o.change(ctx, func(begin func() error) error {
 		ordinal, w, err := o.find(id)
+		if err == nil {
+			err = begin()
+		}
 		if err != nil {
 			return err
 		}
 		batch := o.Disk.NewBatch()
-		return errors.Join(change(ordinal, w, batch), batch.Commit(false))
-	}()
-	if err != nil {
-		return err
-	}
-	return o.announce()
+		return errors.Join(edit(ordinal, w, batch), batch.Commit(false))
+	})
 }

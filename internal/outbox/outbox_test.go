@@ -33,7 +33,7 @@ func openOffline(t *testing.T) *Outbox {
 func TestCloseEndsADrain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		o := openOffline(t)
-		if _, err := o.Add([]byte("a program"), "", time.Time{}); err != nil {
+		if _, err := o.Add(t.Context(), []byte("a program"), "", time.Time{}); err != nil {
 			t.Fatal(err)
 		}
 		time.AfterFunc(time.Second, o.Close)

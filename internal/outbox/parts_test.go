@@ -30,11 +30,11 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 	o.Courier = courier.New(courier.Options{})
 	o, _ = Open(o.Options)
 	defer o.Close()
-	id, err := o.Add(program, "k", time.Time{})
-	if again, _ := o.Add(program, "k", time.Time{}); err != nil || again != id || o.countParts() != 4 {
+	id, err := o.Add(t.Context(), program, "k", time.Time{})
+	if again, _ := o.Add(t.Context(), program, "k", time.Time{}); err != nil || again != id || o.countParts() != 4 {
 		t.Fatalf("it was queued as %s and %s, in %d parts: %v", id, again, o.countParts(), err)
 	}
-	if _, err := o.Add(program[1:], "k", time.Time{}); err == nil {
+	if _, err := o.Add(t.Context(), program[1:], "k", time.Time{}); err == nil {
 		t.Error("the key took another program")
 	}
 	listed, _ := o.List()
@@ -67,7 +67,7 @@ func TestStrayPartsSpoilNoLaterWriteWhenTheEntriesBeforeThemHaveGone(t *testing.
 	defer o.Close()
 	large := bytes.Repeat([]byte{1}, partBytes+1)
 	for _, program := range [][]byte{{1}, large} {
-		if _, err := o.Add(program, "", time.Time{}); err != nil {
+		if _, err := o.Add(t.Context(), program, "", time.Time{}); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -15,15 +15,15 @@ import (
 // They must go before any later write, whose message would tell the leader that their verdicts are known. So nothing
 // is sent until resume is called, which the caller does once the new history's voters are the ones to be asked.
 func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	o.writing.Lock()
+	defer o.writing.Unlock()
 	o.held++
 	o.outdated = true
 	o.recall()
 	resume = func() {
-		o.mu.Lock()
+		o.writing.Lock()
 		o.held--
-		o.mu.Unlock()
+		o.writing.Unlock()
 		o.sender.Kick()
 	}
 	batch := o.Disk.NewBatch()

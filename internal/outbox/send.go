@@ -28,14 +28,16 @@ const (
 
 // Kick tries again now, because the strand may have come within reach.
 func (o *Outbox) Kick() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.unsettled() > 0 || o.unconfirmed {
+	if o.Waiting() > 0 || o.unconfirmed.Load() {
 		o.sender.Kick()
 	}
 }
 
 func (o *Outbox) send() {
+	if err := o.recordLateDoubts(); err != nil && o.ctx.Err() == nil {
+		o.retry.Reset(timing.BackgroundRetry)
+		return
+	}
 	if !o.MaySend() {
 		return
 	}
@@ -47,9 +49,9 @@ func (o *Outbox) send() {
 	if !errors.Is(err, failure.NoQuorum) {
 		err = cmp.Or(o.sendQueued(), err)
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.unreachable = errors.Is(err, failure.NoQuorum)
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.unreachable.Store(errors.Is(err, failure.NoQuorum))
 	if err != nil {
 		o.failures++
 		o.retry.Reset(max(task.Backoff(o.failures, timing.FirstRetry, timing.OutageRetry), failure.From(err).RetryAfter))
@@ -57,7 +59,7 @@ func (o *Outbox) send() {
 		return
 	}
 	o.failures = 0
-	if o.unsettled() > 0 && o.held == 0 {
+	if o.unsettled.Load() > 0 && o.held == 0 {
 		o.sender.Kick()
 	} else {
 		o.underWay = false
@@ -104,6 +106,11 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 			o.Committed(answer.Index)
 		}
 	}
+	if slices.ContainsFunc(answers, func(a courier.Answer) bool { return a.Verdict != nil }) {
+		if err := o.Disk.AwaitRoom(o.ctx); err != nil { // the leader keeps the verdicts until it hears that they are safe
+			return err
+		}
+	}
 	if err := o.record(line, ordinals, answers); err != nil {
 		return err
 	}
@@ -133,8 +140,8 @@ func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []u
 	if removed {
 		limit = bytesIfRemoved
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	o.writing.Lock()
+	defer o.writing.Unlock()
 	if o.held > 0 {
 		return nil, nil, nil
 	}
@@ -214,8 +221,8 @@ func cancellationOf(w *wire.QueuedWrite) *wire.Transaction {
 }
 
 func (o *Outbox) record(line *[]uint64, ordinals []uint64, answers []courier.Answer) error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	o.writing.Lock()
+	defer o.writing.Unlock()
 	if o.outdated {
 		clear(answers) // they may be the old history's, so the writes stay queued
 		return nil
@@ -247,16 +254,15 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, answers []courier.Ans
 	left := slices.DeleteFunc(slices.Clone(ordinals), func(n uint64) bool { return slices.Contains(done, n) })
 	*line = (*line)[len(done):]
 	copy(*line, left)
+	o.unsettled.Add(-int64(len(done)))
 	return nil
 }
 
 // Retry says that a leader has been heard from. That cuts short the pause after a failure to reach one,
 // but not the pause after a refusal.
 func (o *Outbox) Retry() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.unreachable && o.retry.Stop() {
-		o.unreachable = false
+	if o.unreachable.Load() && o.retry.Stop() {
+		o.unreachable.Store(false)
 		o.retry.Reset(timing.FirstRetry)
 	}
 }

@@ -38,7 +38,7 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 // Await returns a write once it has its verdict. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 	if doubt, ok := parseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) {
-		if err := o.settleUnrecorded(doubt); err != nil {
+		if err := o.settleUnrecorded(ctx, doubt); err != nil {
 			return Write{}, err
 		}
 	}
@@ -55,19 +55,29 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 
 // follow returns a write and, if it is still queued, a channel that is closed when it no longer is.
 func (o *Outbox) follow(id string) (Write, <-chan struct{}, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	ordinal, w, err := o.find(id)
+	if err == nil && awaitsVerdict(w) {
+		settled := o.expect(ordinal)
+		if _, w, err = o.find(id); err == nil && awaitsVerdict(w) { // the verdict may have come in between
+			return describe(w), settled, nil
+		}
+		o.wake(ordinal)
+	}
 	if err != nil {
 		return Write{}, nil, err
-	} else if !awaitsVerdict(w) {
-		err = o.loadParts(ordinal, w)
-		return describe(w), nil, err
 	}
+	err = o.loadParts(ordinal, w)
+	return describe(w), nil, err
+}
+
+// expect returns a channel that wake closes.
+func (o *Outbox) expect(ordinal uint64) <-chan struct{} {
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if o.awaited[ordinal] == nil {
 		o.awaited[ordinal] = new(task.Signal)
 	}
-	return describe(w), o.awaited[ordinal].Next(), nil
+	return o.awaited[ordinal].Next()
 }
 
 // wake tells those who await a write that it has its verdict.

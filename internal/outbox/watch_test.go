@@ -16,7 +16,7 @@ func TestWatchingCostsNoMoreThanLinearTime(t *testing.T) {
 			defer cancel()
 			go func() {
 				for range writes {
-					if _, err := o.Add([]byte("a program"), "", time.Time{}); err != nil {
+					if _, err := o.Add(t.Context(), []byte("a program"), "", time.Time{}); err != nil {
 						t.Error(err)
 					}
 					time.Sleep(time.Millisecond)

@@ -63,6 +63,7 @@ type health struct {
 	refused       time.Time            // when a write last failed for lack of space
 	waiting       map[uint64]time.Time // when each unfinished commit or sync began
 	nextWatch     uint64
+	claims        claims
 }
 
 func newHealth(f folder, log *slog.Logger) *health {

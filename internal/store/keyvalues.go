@@ -22,6 +22,8 @@ type keyValues struct {
 	flagged atomic.Bool // damaged is closed, or about to be
 	damaged chan struct{}
 	rebuilt bool
+	// attending counts the work that Attend has started, and that has not ended.
+	attending atomic.Int32
 
 	mu       sync.Mutex
 	unused   sync.Cond  // users fell to 0

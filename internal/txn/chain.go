@@ -83,7 +83,7 @@ func (p *place) collect(ctx context.Context, writes bool) (Receipt, error) {
 		case <-time.After(contention.PlaceTime):
 		}
 	}
-	return c.delivery.conclude(p.index, undelivered, writes)
+	return c.delivery.conclude(ctx, p.index, undelivered, writes)
 }
 
 // topicOf names a first query. See [contention.Claim].

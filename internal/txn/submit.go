@@ -51,7 +51,7 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
 		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
-		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Committed: s.Own.Acknowledge, Settled: s.settled,
+		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Committed: s.Own.AcknowledgeLate, Settled: s.settled,
 	})
 	return s, err
 }
@@ -132,7 +132,7 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 	}
 	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
 	answers, err := s.Courier.Deliver(ctx, m)
-	receipt, err := s.conclude(m, 0, answers[0], err, settle)
+	receipt, err := s.conclude(ctx, m, 0, answers[0], err, settle)
 	if err == nil {
 		committedAt = receipt.Index
 	}
@@ -149,20 +149,23 @@ func idIn(m *wire.Submit, i int) outbox.ID {
 }
 
 // conclude turns what became of a transaction into what its caller is told.
-func (s *Submitter) conclude(m *wire.Submit, i int, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
+func (s *Submitter) conclude(ctx context.Context, m *wire.Submit, i int, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
 	id, verdict := idIn(m, i), answer.Verdict
 	if answer.InDoubt || verdict.GetResultsLost() && !engine.ShowedAll(m.GetTransactions()[i].GetProgram()) {
-		return Receipt{}, s.doubt(id, m.GetTransactions()[i], undelivered, settle)
+		return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], undelivered, settle)
+	}
+	if settle && verdict != nil && verdict.GetFailure() == nil && !s.Own.Acknowledge(ctx, answer.Index) {
+		// After a crash the device's stale reads would lack the commit, and not say so.
+		return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], errDiskHoldsVerdict, settle)
 	}
 	s.settled(id, answer)
 	if verdict == nil {
 		return Receipt{}, undelivered
 	}
-	if settle && verdict.GetFailure() == nil {
-		s.Own.Acknowledge(answer.Index)
-	}
 	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), verdict.GetFailure().Err())
 }
+
+var errDiskHoldsVerdict = errors.New("this device's disk is not answering")
 
 func receiptOf(position, index uint64, results []byte, err error) (Receipt, error) {
 	if err != nil {
@@ -171,7 +174,7 @@ func receiptOf(position, index uint64, results []byte, err error) (Receipt, erro
 	return Receipt{Position: position, Index: index, Results: results}, nil
 }
 
-func (s *Submitter) doubt(id outbox.ID, tx *wire.Transaction, cause error, settle bool) error {
+func (s *Submitter) doubt(ctx context.Context, id outbox.ID, tx *wire.Transaction, cause error, settle bool) error {
 	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results are no longer kept (id %s)", id)
 	if cause != nil {
 		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
@@ -179,14 +182,14 @@ func (s *Submitter) doubt(id outbox.ID, tx *wire.Transaction, cause error, settl
 	e.ID = id.String()
 	if !settle {
 		s.direct.release(id)
-	} else if err := s.Outbox.Settle(id, tx); err != nil {
+	} else if err := s.Outbox.Settle(ctx, id, tx); err != nil {
 		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
 		e.ID = id.Unrecorded()
 		advice := "Wait there for " + e.ID
 		if tx.GetKey() != "" { // the id alone speaks only for this attempt
 			advice = "Repeat it under its key, or withdraw that,"
 		}
-		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. %s once the node runs again", err, advice)
+		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. %s once the disk works, or the node runs again", err, advice)
 	}
 	return e
 }
@@ -228,6 +231,6 @@ func (s *Submitter) prepareChain(txs []*wire.Transaction) (*chainDelivery, error
 }
 
 // conclude must be called once for each transaction. undelivered is why it may have no verdict.
-func (d *chainDelivery) conclude(i int, undelivered error, writes bool) (Receipt, error) {
-	return d.submitter.conclude(d.submit, i, d.Collect(i), undelivered, writes)
+func (d *chainDelivery) conclude(ctx context.Context, i int, undelivered error, writes bool) (Receipt, error) {
+	return d.submitter.conclude(ctx, d.submit, i, d.Collect(i), undelivered, writes)
 }

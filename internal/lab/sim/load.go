@@ -131,7 +131,7 @@ func (c client) payWithKey() {
 func (c client) queue() {
 	t := c.world.newTransfer()
 	c.ask(check.Op{Kind: check.Queue, Transfer: t}, func(_ context.Context, op *check.Op) (err error) {
-		op.Ticket, err = c.strand.Outbox().Add(program(t.Relative()...), "", time.Time{})
+		op.Ticket, err = c.strand.Outbox().Add(context.Background(), program(t.Relative()...), "", time.Time{})
 		return err
 	})
 }
@@ -315,7 +315,7 @@ func (c client) takeVerdicts(dismissOdds int) {
 		}
 		op := c.ask(check.Op{Kind: check.Settle, Ticket: write.ID, Position: write.Position}, func(context.Context, *check.Op) error { return write.Reason })
 		if op.Code != check.NoReply && op.Code != check.NotSent && c.world.oneIn(dismissOdds) {
-			_ = c.strand.Outbox().Dismiss(write.ID) // if this fails, the verdict is collected again after a restart
+			_ = c.strand.Outbox().Dismiss(context.Background(), write.ID) // if this fails, the verdict is collected again after a restart
 		}
 	}
 }

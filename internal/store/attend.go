@@ -1,0 +1,149 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// A write can't be taken back once the file system has it, and that may keep it for ever. Background work simply waits.
+// An application's call leaves the write to another goroutine, and stops waiting for that.
+
+const (
+	// hungAfter is how long a write may wait before calls no longer do.
+	hungAfter = timing.Pursuit
+	// A call whose context has ended stops waiting once a write has taken slowAfter, or else after lastWait.
+	slowAfter, lastWait = 300 * time.Millisecond, 2 * time.Second
+	// On a full disk some work still ends by itself, so it is refused unseen only if this much is waiting.
+	maxAttending = 256
+)
+
+var (
+	// ErrHung means that the disk is not answering, and that nothing was changed.
+	ErrHung error = failure.New(failure.Overloaded, "this device's disk is not answering, so nothing was changed")
+	// ErrUnfinished means that the disk is holding up a change, which it may yet take.
+	ErrUnfinished error = failure.New(failure.UnknownOutcome, "this device's disk is full or not answering, and may yet take the change")
+)
+
+// Writable returns [ErrFull] if a commit would wait for space.
+func (kv *keyValues) Writable() error { return kv.note(kv.writable()) }
+
+// Await waits for what the disk is doing, and reports false if it gave up first: because ctx ended, or the disk has hung.
+func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
+	ended, look := ctx.Done(), time.NewTimer(slowAfter)
+	defer look.Stop()
+	var endedAt time.Time
+	for {
+		select {
+		case <-done:
+			return true
+		case <-ended:
+			ended, endedAt = nil, time.Now()
+			look.Reset(recheck / 10) // work that heeds ctx has its own error to give
+			continue
+		case <-look.C:
+		}
+		stalled := h.Stalled()
+		switch {
+		case stalled >= hungAfter:
+			return false
+		case endedAt.IsZero():
+			look.Reset(max(hungAfter-stalled, recheck))
+		case stalled >= slowAfter || time.Since(endedAt) >= lastWait:
+			return false
+		default:
+			look.Reset(recheck)
+		}
+	}
+}
+
+// Attend runs work, and waits for it as Await does. Work must call begin before it changes anything, and stop if that
+// fails, as it does if the disk is full or the caller has gone. So only [ErrUnfinished] leaves a doubt.
+func (kv *keyValues) Attend(ctx context.Context, work func(begin func() error) error) error {
+	const waiting, begun, abandoned = 0, 1, 2
+	if kv.Stalled() >= hungAfter && (!kv.Exhausted() || kv.attending.Load() >= maxAttending) {
+		return kv.refusal()
+	}
+	kv.attending.Add(1)
+	var state atomic.Int32
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer kv.attending.Add(-1)
+		defer close(done)
+		err = work(func() error {
+			if err := kv.Writable(); err != nil {
+				return err
+			}
+			if state.CompareAndSwap(waiting, begun); state.Load() == abandoned {
+				return ErrHung
+			}
+			return nil
+		})
+	}()
+	switch {
+	case kv.Await(ctx, done):
+		return err
+	case !state.CompareAndSwap(waiting, abandoned):
+		return ErrUnfinished
+	}
+	return kv.refusal()
+}
+
+func (h *health) refusal() error {
+	if h.Exhausted() {
+		return ErrFull
+	}
+	return ErrHung
+}
+
+// AwaitRoom returns once commits no longer wait for space.
+func (kv *keyValues) AwaitRoom(ctx context.Context) error {
+	for {
+		err := kv.Writable()
+		if !errors.Is(err, ErrFull) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-kv.stopped:
+			return err
+		case <-time.After(recheck):
+		}
+	}
+}
+
+// claimsLast is the least time for which a claim counts, since the free space shows a write's whole cost only later.
+const claimsLast = 2 * time.Second
+
+// claims are the bytes that were granted in the present period of claimsLast, and in the one before.
+type claims struct {
+	since        time.Time
+	newer, older int64
+}
+
+// Claim reports whether so many bytes may be queued, and if so counts them as taken.
+func (h *health) Claim(bytes int) bool {
+	if h.Exhausted() {
+		return false
+	}
+	free, cost := h.beyond(lastReserve), writeCost*int64(bytes)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c := &h.claims
+	if age := time.Since(c.since); age >= 2*claimsLast {
+		*c = claims{since: time.Now()}
+	} else if age >= claimsLast {
+		*c = claims{since: time.Now(), older: c.newer}
+	}
+	if cost+c.newer+c.older > free {
+		return false
+	}
+	c.newer += cost
+	return true
+}
