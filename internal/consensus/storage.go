@@ -193,6 +193,7 @@ func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
 	}
 	g.Config = config
 	g.noteSeats()
+	leaderLeft := false
 	for _, e := range entries {
 		if e.GetType() == raftpb.EntryConfChange {
 			change := new(raftpb.ConfChange)
@@ -200,10 +201,16 @@ func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
 				return err
 			}
 			g.node.ApplyConfChange(change)
+			leaderLeft = leaderLeft || change.GetType() == raftpb.ConfChangeRemoveNode && change.GetNodeId() == g.role.Lead
 		}
 	}
 	if g.isLeader() {
 		g.stir() // to go on with the next change
+	} else if leaderLeft && !g.votes(g.role.Lead) {
+		// It was elected with its own removal in its log. It can't say that it has stepped down, since it is no longer heeded.
+		g.loseLeader()
+		g.wanted = time.Now()
+		g.lookIn(0)
 	}
 	return nil
 }
