@@ -69,7 +69,14 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 		return out
 	}()
 	for _, message := range out.messages {
-		c.options.Send(message)
+		if message.held == nil {
+			c.options.Send(message)
+			continue
+		}
+		for _, part := range wire.Parts(message.Envelope.GetSubmit(), message.held) {
+			message.Envelope = &wire.Envelope{Body: &wire.Envelope_Upload{Upload: part}}
+			c.options.Send(message)
+		}
 	}
 	for _, d := range out.departed {
 		if d.left != nil {

@@ -236,9 +236,11 @@ func (m *machine) send(now time.Time, d *delivery) {
 	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)
 	d.moveTo(&m.flying)
 	m.startWatch(now, d)
-	m.messages = append(m.messages, Message{
-		To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}},
-	})
+	message := Message{To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}}}
+	if s.GetOrdered() && d.lane == link.Steady {
+		message.held = m.answers[d.sentTo].GetUpload()
+	}
+	m.messages = append(m.messages, message)
 }
 
 // verdicts takes the leader's answers.

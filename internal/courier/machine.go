@@ -42,6 +42,8 @@ type Message struct {
 	Lane     link.Lane
 	Deadline time.Time
 	Key      uint64
+	// held, unless nil, says that the Submit is to go in parts, and which of those the leader has.
+	held *wire.Upload
 }
 
 // output is what the machine wants done.
@@ -194,6 +196,12 @@ func (m *machine) forget() {
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
 	m.window.base = 0
 	m.restartSearch()
+	// Suspending drops what was on its way, and the next spell may be over before a check of queued writes would be due.
+	each(&m.flying, func(d *delivery) {
+		if d.submit.GetOrdered() {
+			d.checkAt, m.reviewAt = m.born, m.born
+		}
+	})
 }
 
 // earliest takes the zero time to mean never.

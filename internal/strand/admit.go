@@ -24,6 +24,7 @@ func (r *Router) admit(from ids.Device, e *wire.Envelope) bool {
 		if len(body.Submit.GetTransactions()) <= sequencer.MaxWindow {
 			sequencer.Refuse(r.Send, from, body.Submit, sequencer.ErrNotLeading)
 		}
+	case *wire.Envelope_Upload: // its sender's check is answered
 	case *wire.Envelope_Check:
 		sequencer.NotLeading(r.Send, from)
 	case *wire.Envelope_Feed:

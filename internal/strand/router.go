@@ -48,6 +48,8 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		r.seat.ReceivePeer(from, body.Peer)
 	case *wire.Envelope_Submit:
 		r.seat.ReceiveSubmit(from, body.Submit)
+	case *wire.Envelope_Upload:
+		r.seat.ReceiveUpload(from, body.Upload)
 	case *wire.Envelope_Verdicts:
 		r.Courier.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Feed:

@@ -110,6 +110,9 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
 		standing.Crowded = a.turnedAway
+		if to != s.Device.Self && s.Replica.State().Admits(to) {
+			standing.Upload = s.shared.uploads.offer(uploader{s.ID, to})
+		}
 	}
 	// The deadline is fixed now, so that an answer that has to wait can't replace the answer to a later probe.
 	deadline := time.Now().Add(courier.ProbeLife)

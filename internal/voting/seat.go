@@ -28,6 +28,7 @@ type Shared struct {
 	// OldSeats are those that were on the disk when the node started. No other can have forgotten anything.
 	OldSeats map[uint64]bool
 	backlogs backlogs
+	uploads  uploads
 }
 
 // Options connect a [Seat] to the rest of its strand.

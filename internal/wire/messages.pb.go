@@ -153,6 +153,7 @@ type Envelope struct {
 	//	*Envelope_Ticket
 	//	*Envelope_StaleDisk
 	//	*Envelope_Summons
+	//	*Envelope_Upload
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,6 +343,15 @@ func (x *Envelope) GetSummons() *Summons {
 	return nil
 }
 
+func (x *Envelope) GetUpload() *Upload {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Upload); ok {
+			return x.Upload
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -402,6 +412,10 @@ type Envelope_Summons struct {
 	Summons *Summons `protobuf:"bytes,16,opt,name=summons,proto3,oneof"`
 }
 
+type Envelope_Upload struct {
+	Upload *Upload `protobuf:"bytes,27,opt,name=upload,proto3,oneof"`
+}
+
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Standing) isEnvelope_Body() {}
@@ -429,6 +443,8 @@ func (*Envelope_Ticket) isEnvelope_Body() {}
 func (*Envelope_StaleDisk) isEnvelope_Body() {}
 
 func (*Envelope_Summons) isEnvelope_Body() {}
+
+func (*Envelope_Upload) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
@@ -795,7 +811,9 @@ type Standing struct {
 	// As in Peer.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	// From a leader, to a probe that is writing: its node has more strands waiting than it can serve, so send nothing for a while.
-	Crowded       bool `protobuf:"varint,24,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,24,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// From a leader that has room for an upload of the asker's: the id of the one that it holds, if any, and the next index.
+	Upload        *Upload `protobuf:"bytes,47,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +981,94 @@ func (x *Standing) GetCrowded() bool {
 	return false
 }
 
+func (x *Standing) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+// Upload is one part of a large Submit of queued writes. The leader keeps the parts, so that a device that is online
+// only in short spells goes on where it stopped. Together they encode a Submit that has only transactions.
+type Upload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the incarnation and the first transaction, so that it stays the same as more writes are queued.
+	Id    uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// 32 KiB, or less in the last part.
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// In the last part: the rest of the Submit, and the SHA-256 of all the data.
+	Submit        *Submit `protobuf:"bytes,4,opt,name=submit,proto3" json:"submit,omitempty"`
+	Digest        []byte  `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upload) Reset() {
+	*x = Upload{}
+	mi := &file_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upload) ProtoMessage() {}
+
+func (x *Upload) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upload.ProtoReflect.Descriptor instead.
+func (*Upload) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Upload) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Upload) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Upload) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Upload) GetSubmit() *Submit {
+	if x != nil {
+		return x.Submit
+	}
+	return nil
+}
+
+func (x *Upload) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Summons tells a device that the sender has recovered the strand, and is worth probing.
 type Summons struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -972,7 +1078,7 @@ type Summons struct {
 
 func (x *Summons) Reset() {
 	*x = Summons{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1090,7 @@ func (x *Summons) String() string {
 func (*Summons) ProtoMessage() {}
 
 func (x *Summons) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1103,7 @@ func (x *Summons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summons.ProtoReflect.Descriptor instead.
 func (*Summons) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{7}
 }
 
 // Submit carries transactions of one incarnation to the leader.
@@ -1023,7 +1129,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1141,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1154,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Submit) GetIncarnation() uint64 {
@@ -1140,7 +1246,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1258,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1271,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{8}
+	return file_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transaction) GetSequence() uint64 {
@@ -1288,7 +1394,7 @@ type KeyPart struct {
 
 func (x *KeyPart) Reset() {
 	*x = KeyPart{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1406,7 @@ func (x *KeyPart) String() string {
 func (*KeyPart) ProtoMessage() {}
 
 func (x *KeyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1419,7 @@ func (x *KeyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPart.ProtoReflect.Descriptor instead.
 func (*KeyPart) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyPart) GetFirst() uint32 {
@@ -1385,7 +1491,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1503,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1516,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Verdicts) GetIndex() uint64 {
@@ -1490,7 +1596,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1608,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1621,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetIncarnation() uint64 {
@@ -1612,7 +1718,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1730,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1743,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{12}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Check) GetTransactions() []*TransactionId {
@@ -1658,7 +1764,7 @@ type TransactionId struct {
 
 func (x *TransactionId) Reset() {
 	*x = TransactionId{}
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1776,7 @@ func (x *TransactionId) String() string {
 func (*TransactionId) ProtoMessage() {}
 
 func (x *TransactionId) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1789,7 @@ func (x *TransactionId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
 func (*TransactionId) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13}
+	return file_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionId) GetIncarnation() uint64 {
@@ -1732,7 +1838,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1850,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1863,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{14}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Follow) GetApplied() uint64 {
@@ -1845,7 +1951,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1963,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1976,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Feed) GetEntries() []*Entry {
@@ -1936,7 +2042,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2054,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2067,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2030,7 +2136,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2148,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2161,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Peer) GetStamp() *Stamp {
@@ -2159,7 +2265,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2277,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2290,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -2241,7 +2347,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2359,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2372,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -2297,7 +2403,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2415,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2428,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Claim) GetDevice() []byte {
@@ -2380,7 +2486,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2498,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2511,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2606,7 +2712,7 @@ type Appeal struct {
 
 func (x *Appeal) Reset() {
 	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2724,7 @@ func (x *Appeal) String() string {
 func (*Appeal) ProtoMessage() {}
 
 func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2737,7 @@ func (x *Appeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
 func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Appeal) GetHistory() uint64 {
@@ -2672,7 +2778,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2790,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2803,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -2727,7 +2833,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2845,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2858,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -2816,7 +2922,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2934,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2947,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -2878,7 +2984,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2996,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3009,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -2955,7 +3061,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3073,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3086,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3090,7 +3196,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3208,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3221,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3136,7 +3242,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3254,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3267,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ticket) GetName() string {
@@ -3216,7 +3322,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3334,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3347,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3255,7 +3361,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xbd\x06\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xf0\x06\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
@@ -3275,7 +3381,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06ticket\x18\x0e \x01(\v2\x17.strandline.wire.TicketH\x00R\x06ticket\x12;\n" +
 	"\n" +
 	"stale_disk\x18\x0f \x01(\v2\x1a.strandline.wire.StaleDiskH\x00R\tstaleDisk\x124\n" +
-	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummonsB\x06\n" +
+	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummons\x121\n" +
+	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06uploadB\x06\n" +
 	"\x04bodyB\v\n" +
 	"\t_checksum\"\x93\x01\n" +
 	"\aFailure\x12\x12\n" +
@@ -3309,7 +3416,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xe7\x04\n" +
+	"\tINSISTENT\x10\x02\"\x98\x05\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3333,8 +3440,15 @@ const file_messages_proto_rawDesc = "" +
 	"\twitnessed\x18\x12 \x03(\v2\x16.strandline.wire.StampR\twitnessed\x12\x1d\n" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x18\n" +
-	"\acrowded\x18\x18 \x01(\bR\acrowdedB\v\n" +
-	"\t_checksum\"\t\n" +
+	"\acrowded\x18\x18 \x01(\bR\acrowded\x12/\n" +
+	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06uploadB\v\n" +
+	"\t_checksum\"\x8b\x01\n" +
+	"\x06Upload\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12/\n" +
+	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitR\x06submit\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"\t\n" +
 	"\aSummons\"\x8a\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -3545,7 +3659,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -3555,82 +3669,86 @@ var file_messages_proto_goTypes = []any{
 	(*Signature)(nil),     // 5: strandline.wire.Signature
 	(*Probe)(nil),         // 6: strandline.wire.Probe
 	(*Standing)(nil),      // 7: strandline.wire.Standing
-	(*Summons)(nil),       // 8: strandline.wire.Summons
-	(*Submit)(nil),        // 9: strandline.wire.Submit
-	(*Transaction)(nil),   // 10: strandline.wire.Transaction
-	(*KeyPart)(nil),       // 11: strandline.wire.KeyPart
-	(*Verdicts)(nil),      // 12: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 13: strandline.wire.Verdict
-	(*Check)(nil),         // 14: strandline.wire.Check
-	(*TransactionId)(nil), // 15: strandline.wire.TransactionId
-	(*Follow)(nil),        // 16: strandline.wire.Follow
-	(*Feed)(nil),          // 17: strandline.wire.Feed
-	(*Entry)(nil),         // 18: strandline.wire.Entry
-	(*Peer)(nil),          // 19: strandline.wire.Peer
-	(*Stamp)(nil),         // 20: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 21: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 22: strandline.wire.Claim
-	(*Call)(nil),          // 23: strandline.wire.Call
-	(*Appeal)(nil),        // 24: strandline.wire.Appeal
-	(*Outline)(nil),       // 25: strandline.wire.Outline
-	(*Step)(nil),          // 26: strandline.wire.Step
-	(*LogAfter)(nil),      // 27: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 28: strandline.wire.Enlist
-	(*Reply)(nil),         // 29: strandline.wire.Reply
-	(*Unknown)(nil),       // 30: strandline.wire.Unknown
-	(*Ticket)(nil),        // 31: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 32: strandline.wire.Whereabouts
+	(*Upload)(nil),        // 8: strandline.wire.Upload
+	(*Summons)(nil),       // 9: strandline.wire.Summons
+	(*Submit)(nil),        // 10: strandline.wire.Submit
+	(*Transaction)(nil),   // 11: strandline.wire.Transaction
+	(*KeyPart)(nil),       // 12: strandline.wire.KeyPart
+	(*Verdicts)(nil),      // 13: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 14: strandline.wire.Verdict
+	(*Check)(nil),         // 15: strandline.wire.Check
+	(*TransactionId)(nil), // 16: strandline.wire.TransactionId
+	(*Follow)(nil),        // 17: strandline.wire.Follow
+	(*Feed)(nil),          // 18: strandline.wire.Feed
+	(*Entry)(nil),         // 19: strandline.wire.Entry
+	(*Peer)(nil),          // 20: strandline.wire.Peer
+	(*Stamp)(nil),         // 21: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 22: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 23: strandline.wire.Claim
+	(*Call)(nil),          // 24: strandline.wire.Call
+	(*Appeal)(nil),        // 25: strandline.wire.Appeal
+	(*Outline)(nil),       // 26: strandline.wire.Outline
+	(*Step)(nil),          // 27: strandline.wire.Step
+	(*LogAfter)(nil),      // 28: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 29: strandline.wire.Enlist
+	(*Reply)(nil),         // 30: strandline.wire.Reply
+	(*Unknown)(nil),       // 31: strandline.wire.Unknown
+	(*Ticket)(nil),        // 32: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 33: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
 	7,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
-	9,  // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	12, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	14, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	16, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	17, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	19, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	23, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	29, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	30, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	31, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	21, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	8,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	5,  // 14: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	1,  // 15: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	4,  // 16: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	3,  // 17: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	20, // 18: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	20, // 19: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	10, // 20: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	15, // 21: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	11, // 22: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
-	0,  // 23: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	13, // 24: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 25: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	15, // 26: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	18, // 27: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	20, // 28: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 29: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	22, // 30: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
-	20, // 31: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	28, // 32: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	26, // 33: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	25, // 34: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	27, // 35: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	27, // 36: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	24, // 37: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	22, // 38: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	4,  // 39: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
-	5,  // 40: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 41: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 42: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 43: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	10, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
+	13, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	15, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	17, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	18, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	20, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	24, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	30, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	31, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	32, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	22, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
+	5,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	1,  // 16: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	4,  // 17: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	3,  // 18: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	21, // 19: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	21, // 20: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	8,  // 21: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	10, // 22: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	11, // 23: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	16, // 24: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	12, // 25: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
+	0,  // 26: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	14, // 27: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 28: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	16, // 29: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	19, // 30: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	21, // 31: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 32: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	23, // 33: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
+	21, // 34: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	29, // 35: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	27, // 36: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	26, // 37: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	28, // 38: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	28, // 39: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	25, // 40: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	23, // 41: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	4,  // 42: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
+	5,  // 43: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 44: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 45: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 46: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3653,11 +3771,12 @@ func file_messages_proto_init() {
 		(*Envelope_Ticket)(nil),
 		(*Envelope_StaleDisk)(nil),
 		(*Envelope_Summons)(nil),
+		(*Envelope_Upload)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[15].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[21].OneofWrappers = []any{
+	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[18].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[22].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -3675,7 +3794,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
