@@ -22,7 +22,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
-- A voter that is leaving and is elected again stalls all commits for 6 to 9 s (3 runs of 10). By reading, Raft steps down at its removal without the `NotLeading` that `stepDown` sends.
 - A phone's transaction once got `no_quorum` after 10 s, and not 5. A conflict that is sent again names no statement.
 - A slow server keeps the lead though the other voters are idle, and an overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
 - On a link of 200 kB/s, a payment waits about 37 s behind a lone writer's entry of 3.5 MB. Staging smaller writes should cure it.

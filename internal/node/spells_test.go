@@ -27,7 +27,7 @@ func TestQueuedWritesThatTakeSeveralSpellsOnlineCommit(t *testing.T) {
 				phone.node.Suspend()
 				for range c.writes {
 					sql := fmt.Sprintf("UPDATE t SET n = n + 1, pad = length('%s')", strings.Repeat("x", c.bytes))
-					_, err := phone.strand().Outbox().Add(phone.program(sql), "", time.Time{})
+					_, err := phone.strand().Outbox().Add(cl.Context(), phone.program(sql), "", time.Time{})
 					cl.must(err)
 				}
 				for range 7 {
