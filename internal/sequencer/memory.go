@@ -337,7 +337,8 @@ func (s *session) store(sys engine.System) error {
 
 // save writes the sessions that a batch has touched, in one SQLite transaction.
 func (m *memory) save() error {
-	if len(m.dirty) == 0 {
+	// A redemption has no session, but it is dated too.
+	if len(m.dirty) == 0 && (m.writer.Dirty() == 0 || m.clock.Unix() == m.saved.Unix()) {
 		return nil
 	}
 	var blamed *session // the share of the row that has grown most

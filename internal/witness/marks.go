@@ -299,6 +299,7 @@ func (m *marks) answered() (relays []string) {
 // renew moves the mark to the present count, however long the relays take to be reached.
 func (m *marks) renew() {
 	for failures := 1; m.markable() != nil && m.awake(m.ctx) == nil; failures++ {
+		m.w.AwaitAlert() // or the new mark could replace a clone's unread
 		began := time.Now()
 		if m.publish(m.ctx, relayPatience, false) != nil {
 			task.Sleep(m.ctx, markEvery-time.Since(began))

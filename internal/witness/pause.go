@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,8 @@ func (w *Witness) AwaitAlert() {
 	}
 }
 
-// reread looks for a clone's mark, unless the node is suspended.
+// reread looks for a clone's mark, unless the node is suspended. It asks each relay apart: the clone may have reached
+// only one, and a search ends at the first that has any mark.
 func (m *marks) reread() {
 	relays := m.answered()
 	now, cancel := context.WithCancel(m.ctx)
@@ -77,6 +79,12 @@ func (m *marks) reread() {
 		return
 	}
 	lineage := m.w.lineage().GetId()
-	found, _ := m.lookUp(m.ctx, relayPatience, lineage, relays) // a voter must work without its relays
-	m.w.judgeNews(found, lineage)
+	var asking sync.WaitGroup
+	for _, address := range relays {
+		asking.Go(func() {
+			found, _ := m.lookUp(m.ctx, relayPatience, lineage, []string{address}) // a voter must work without its relays
+			m.w.judgeNews(found, lineage)
+		})
+	}
+	asking.Wait()
 }
