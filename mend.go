@@ -99,8 +99,9 @@ type part struct {
 func (s *Strand) strand() *part {
 	p := s.part.Load()
 	present := s.owner.node()
-	// Dropping a copy reopens the strand, and so does a Forget that is refused at the last moment.
-	if reopened := present != p.node || p.Membership().GetEraseCopy(); reopened || p.Removed() && isClosed(p.Closed()) {
+	// Dropping a copy reopens the strand. So do a Forget that is refused at the last moment, and a backup's finding that it has joined again.
+	closed := isClosed(p.Closed())
+	if reopened := present != p.node || p.Membership().GetEraseCopy() || closed && !p.Removed(); reopened || closed {
 		if next, err := present.Strand(p.ID().String()); err == nil && (reopened || next.Removed()) {
 			p = &part{next, present}
 			s.part.Store(p)
@@ -109,11 +110,14 @@ func (s *Strand) strand() *part {
 	return p
 }
 
-// outlast runs a long wait, and runs it again if it failed because its node was damaged.
+// outlast runs a long wait, and runs it again if it failed because its node was damaged, or found that it had joined again.
 func (s *Strand) outlast(ctx context.Context, wait func(*part) error) error {
 	for {
 		p := s.strand()
 		err := wait(p)
+		if err != nil && isClosed(p.Closed()) && s.strand().Membership().GetJoinedAt() > p.Membership().GetJoinedAt() {
+			continue
+		}
 		if err == nil || !isClosed(p.node.Damaged()) {
 			return err
 		}

@@ -11,6 +11,6 @@ A recovery also records who is an admin, so a voter that only the false history 
 
 The same ruling had four gaps on the thief's side, which the tests then showed. A device went back to the thief if it had not yet copied the removal, if the stolen device had been demoted first, or if the thief had handed the strand to another voter. And `hosts add` counted as a user's choice to go back.
 
-**Cost.** A thief who removes the recovering admin stops the recovered strand's members once, each until its user has run `join`. Going back waits up to 5 s for the recovered strand's voters. Three records and one reply have new fields, which earlier releases ignore.
+**Cost.** A thief who removes the recovering admin stops the recovered strand's members once, each until its user has run `join`. Going back waits up to 3 s for the recovered strand's voters. Three records and one reply have new fields, which earlier releases ignore.
 
 **Test.** `internal/node/contest_test.go`.

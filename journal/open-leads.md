@@ -9,7 +9,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
 - Damage to a queued write's parts is not stored as the cause, so a later recheck may end the key of the write that replaced it.
-- The check for a clone after a pause asks two relays, and misses one that reached only a third.
 - An FTS5 search in the triggers of the statement that deletes a document may find a wrong row. With `tokendata=1` and a small `pgsz`, sound searches fail as corrupt, which looks like SQLite's fault.
 - `restore` takes a SQL dump of another strand's export.
 - An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
@@ -29,7 +28,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - An index build or a migration holds up all payments, for up to two minutes.
 - A voter that lags may never catch up with a busy strand, since its copy pins the donor's log and not the leader's.
 - A thief who runs an old majority and disputes a recovery keeps the members who have not yet followed it from doing so.
-- A device restored from before it was removed and added again is `removed` at its first write. If it has storage it still counts as a voter.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
 - A salvage fails for good if a file has a sector that can never be read.
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.

@@ -10,6 +10,8 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -78,9 +80,20 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 // HeedRemoval records the device's removal if err is the voters' word of it, in answer to a request that was made with
 // the given membership. One that was made before the device had joined may have been told of an earlier removal.
 func (s *Strand) HeedRemoval(asked *wire.Membership, err error) {
-	if asked.GetJoinedAt() != 0 && errors.Is(err, failure.Removed) {
+	if asked.GetJoinedAt() != 0 && errors.Is(err, failure.Removed) && failure.From(err).Message != sequencer.ErrJoinedAgain.Message {
 		s.NoteRemoval()
 	}
+}
+
+// JoinedAgain returns the device's entry in the roster, if that is of a later membership than the one that it has recorded.
+// Its folder has then been restored from before it was removed.
+func (s *Strand) JoinedAgain() (me roster.Device, ok bool) {
+	state, m := s.KnownState(), s.Membership()
+	if state.Roster == nil || m.GetJoinedAt() == 0 || !m.GetNoCopy() && (!state.Usable() || !s.Verified() || state.History() != s.History()) {
+		return me, false
+	}
+	me = state.Roster.Devices[s.Device.Self]
+	return me, !me.Removed && me.Since > m.GetJoinedAt()
 }
 
 // NoteRemoval records that the device's removal has committed.

@@ -33,7 +33,9 @@ type erasure struct {
 	refusal func() error
 }
 
-func forgotten(*wire.Membership) *wire.Membership { return &wire.Membership{Forgotten: true} }
+func forgotten(last *wire.Membership) *wire.Membership {
+	return &wire.Membership{Forgotten: true, JoinedAt: last.GetJoinedAt()}
+}
 
 func (e erasure) check(s *strand.Strand) error {
 	if waiting := s.Outbox().Waiting(); waiting > 0 && !e.keepsOutbox {

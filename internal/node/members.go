@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/join"
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
@@ -125,6 +126,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer n.settleName(j.link.Strand)
 	switch err = s.Admission().Redeem(ctx, j.link, j.memberName); {
 	case err == nil:
 		return s, nil
@@ -153,7 +155,9 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 		n.naming.Lock()
 		defer n.naming.Unlock()
 		m.Name, m.SalvagedMs = n.freeName(j.link.Name), n.salvagedMs
-		s, err = n.add(n.device.Disk.NewBatch(), id, m, j.creator)
+		if s, err = n.add(n.device.Disk.NewBatch(), id, m, j.creator); err == nil {
+			n.slotOf(id).provisional = true
+		}
 		return s, undo, err
 	}
 	if s, err = n.open(slot); err != nil || !s.Removed() {
@@ -220,6 +224,9 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 		return
 	}
 	n.recall(id)
+	if n.hasLeft(id) { // a former fellow could say that it has joined again
+		return
+	}
 	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: t.GetRelays(), Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
 	if err != nil {
 		n.device.Logger.Error("the strand could not be restored", "error", err)
@@ -227,6 +234,20 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 	if s != nil && !s.Status().Ready {
 		s.Hint(from, t.GetRelays()) // the ticket may hold only the oldest councils
 	}
+}
+
+func (n *Node) hasLeft(id ids.Strand) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.left[id]
+}
+
+// leftBefore reports whether the membership that the device is recorded to have left began before another.
+// It has then joined again, and been restored from a backup that was made in between.
+func (n *Node) leftBefore(id ids.Strand, m *wire.Membership) bool {
+	record, err := n.device.Disk.Get(local.MembershipKey(id))
+	left := new(wire.Membership)
+	return err == nil && wire.Unmarshal(record, left) == nil && left.GetJoinedAt() != 0 && left.GetJoinedAt() < m.GetJoinedAt()
 }
 
 // restored returns a strand, adding it if need be, or nil if this device has left it.
@@ -237,7 +258,7 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 	slot, left := n.slots[id], n.left[id]
 	n.mu.RUnlock()
 	switch {
-	case left:
+	case left && !n.leftBefore(id, m):
 		return nil, nil //nolint:nilnil // leaving is no error
 	case slot != nil:
 		return n.open(slot)

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 const maxName = 64
@@ -57,13 +59,52 @@ func (n *Node) returningName(former string, id ids.Strand) string {
 func (n *Node) rename(id ids.Strand, former string, save func(name string) error) error {
 	n.naming.Lock()
 	defer n.naming.Unlock()
-	name := n.returningName(former, id)
+	n.mu.RLock()
+	holder := n.names[former]
+	n.mu.RUnlock()
+	if holder != nil && holder.id == id { // it has been moved there meanwhile
+		return nil
+	}
+	if err := n.vacate(holder); err != nil {
+		return err
+	}
+	return n.setName(id, n.returningName(former, id), save)
+}
+
+// vacate renames a strand that has its name only while its link is being redeemed. The caller holds n.naming.
+func (n *Node) vacate(holder *slot) error {
+	if holder == nil || !holder.provisional {
+		return nil
+	}
+	s := holder.strand.Load()
+	if s == nil || s.Admission().Joined() {
+		return nil
+	}
+	l, _ := invite.Parse(s.Membership().GetLink()) // without one, any name will do
+	return n.setName(holder.id, n.freeName(l.Name), func(name string) error {
+		return s.Admission().Remember(func(m *wire.Membership) { m.Name = name })
+	})
+}
+
+// settleName says that a strand's name may be in use from now on.
+func (n *Node) settleName(id ids.Strand) {
+	n.naming.Lock()
+	defer n.naming.Unlock()
+	if s := n.slotOf(id); s != nil {
+		s.provisional = false
+	}
+}
+
+func (n *Node) setName(id ids.Strand, name string, save func(name string) error) error {
 	if err := save(name); err != nil {
 		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.slots[id]
+	if s == nil { // its join has been given up meanwhile
+		return nil
+	}
 	delete(n.names, s.membership.GetName())
 	s.membership = proto.CloneOf(s.membership)
 	s.membership.Name, n.names[name] = name, s

@@ -21,6 +21,8 @@ type slot struct {
 	id         ids.Strand
 	membership *wire.Membership // as it was when the slot was made
 	inbox      inbox
+	// provisional says that the name is a link's, and that the call which brought that has yet to return. Node.naming guards it.
+	provisional bool
 
 	strand  atomic.Pointer[strand.Strand]
 	opening task.LongLock
@@ -52,13 +54,14 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	var open *strand.Strand
 	err := n.finishErasure(s.id)
 	if err == nil {
-		open, err = strand.Open(n.device, s.id, s.membership)
+		open, err = strand.Open(n.device, s.id, s.membership, func() { n.spawn(func() { n.readmit(s) }) })
 	}
 	if err != nil {
 		s.err, s.failedAt = err, time.Now()
 		n.device.Logger.Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
 		return nil, err
 	}
+	n.device.Disk.Own()
 	s.strand.Store(open)
 	collector.StrandOpened()
 	open.Reconsider() // news of the disk may have come while it was opening

@@ -205,7 +205,7 @@ func (h *head) findVerdict(j *job) error {
 	member, allowed, denial := h.roster.Authority(j.from)
 	// Storage that is restored from such a copy must still get its seat, since the strand counts on it. No Op is ever queued.
 	if device := h.roster.Devices[j.from]; denial == nil && j.submit.GetJoinedAt() < device.Since && (!device.Storage || j.tx.GetOp() == nil) {
-		denial = failure.New(failure.Removed, "this device was removed, and has joined again since this copy of its data was made")
+		denial = ErrJoinedAgain
 	}
 	if session.share, err = h.memory.shareOf(member, allowed); err != nil {
 		return err
@@ -242,6 +242,9 @@ func (h *head) findVerdict(j *job) error {
 	}
 	return h.answer(j, verdict, err)
 }
+
+// ErrJoinedAgain refuses a write that belongs to an earlier membership of a device that is a member.
+var ErrJoinedAgain = failure.New(failure.Removed, "this device was removed, and has joined again since this copy of its data was made")
 
 // deny answers a removed device. Its write may have committed under its key, and it would pay again if it weren't told.
 // Nothing else that happened after its removal is its business.

@@ -49,6 +49,7 @@ type Store struct {
 	folder     folder
 	lock       io.Closer
 	key        ed25519.PrivateKey
+	owning     sync.Once
 	complete   atomic.Bool
 	unreadable unreadable
 

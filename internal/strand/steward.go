@@ -25,6 +25,7 @@ type steward struct {
 	joiner    *join.Joiner
 	circle    *circle
 	histories *histories
+	readmit   func()
 
 	// running says which tasks are being performed.
 	running     [role.Tasks]atomic.Bool
@@ -45,6 +46,9 @@ func (s *steward) adjust() {
 		return
 	}
 	s.circle.update()
+	if _, again := s.JoinedAgain(); again && !s.Removed() {
+		s.readmit()
+	}
 	if s.owesAlias() {
 		s.Chore(&s.aliasing, s.recordAlias)
 	}

@@ -65,7 +65,8 @@ type Strand struct {
 }
 
 // Open loads a strand. Nothing happens until Start.
-func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
+// It calls readmit, which must not block, if m turns out to be an earlier membership of a device that has joined again.
+func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand, error) {
 	s := new(Strand)
 	l, err := local.Open(&d.Device, id, m, local.Hooks{
 		Changed: s.changed,
@@ -83,6 +84,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership) (*Strand, error) {
 		s.source.Close()
 		return nil, errors.Join(err, l.Replica.Close())
 	}
+	steward.readmit = readmit
 	s.histories.finishOldMove(m)
 	s.roles.lock.Lock()
 	s.roles.take()
