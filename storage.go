@@ -26,12 +26,19 @@ func (s *Strand) Relays() ([]string, error) {
 }
 
 // AddRelay adds a relay, or replaces the entry of one that the strand already has.
+// It refuses to replace an address that works with one that doesn't.
 func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error) {
+	if err := s.checkReplacement(ctx, address); err != nil {
+		return 0, err
+	}
 	return positionOf(s.change(ctx, roster.AddRelay(address)))
 }
 
-// RemoveRelay takes a relay off the strand's list.
+// RemoveRelay takes a relay off the strand's list. It refuses to take the last that works.
 func (s *Strand) RemoveRelay(ctx context.Context, address string) (Position, error) {
+	if err := s.checkRemaining(ctx, address); err != nil {
+		return 0, err
+	}
 	return positionOf(s.change(ctx, roster.RemoveRelay(address)))
 }
 

@@ -32,7 +32,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A salvage fails for good if a file has a sector that can never be read.
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
 - An upload for `restore` can fill the node's disk past its reserves. A killed `export` leaves its partial file.
-- `relays add` with a mistyped port replaces the only relay's entry unchecked.
 
 ## Tests
 

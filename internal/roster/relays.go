@@ -62,8 +62,8 @@ func (c *change) removeRelay(address string) error {
 	if err := need(c.holds, caps.Admin, "changing the strand's relays"); err != nil {
 		return err
 	}
-	address, before := strings.TrimSpace(address), len(c.Relays)
-	c.dropRelays(func(a relay.Address) bool { return address == a.HostPort || strings.Contains(address, a.Key.String()) })
+	before := len(c.Relays)
+	c.dropRelays(func(a relay.Address) bool { return NamesRelay(address, a) })
 	switch len(c.Relays) {
 	case before:
 		return failure.New(failure.NotFound, "the strand has no such relay")
@@ -72,6 +72,11 @@ func (c *change) removeRelay(address string) error {
 	default:
 		return c.saveSettings(c.db)
 	}
+}
+
+// NamesRelay reports whether what was given to [RemoveRelay] means a relay: its host and port, or anything with its key.
+func NamesRelay(given string, a relay.Address) bool {
+	return strings.TrimSpace(given) == a.HostPort || strings.Contains(given, a.Key.String())
 }
 
 func (r *Roster) dropRelays(match func(relay.Address) bool) {

@@ -1,0 +1,33 @@
+package strandline_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/relay"
+)
+
+func TestAWorkingRelayIsNotGivenUpForAnAddressThatLeadsNowhere(t *testing.T) {
+	n := newNetwork(t)
+	listed, other := must(relay.ParseAddress(n.relay.Address())), n.startRelay()
+	gone := n.startRelay()
+	dead := must(relay.ParseAddress(gone.Address()))
+	gone.Close()
+
+	wrongPort, othersPort, wrongPass := listed, listed, listed
+	wrongPort.HostPort, othersPort.HostPort = dead.HostPort, must(relay.ParseAddress(other.Address())).HostPort
+	wrongPass.Pass[0]++
+	for _, mistyped := range []relay.Address{wrongPort, othersPort, wrongPass} {
+		n.is(errOf(n.root.AddRelay(n.ctx, mistyped.String())), strandline.ErrInvalid)
+	}
+	must(n.root.AddRelay(n.ctx, dead.String()))
+	n.is(errOf(n.root.RemoveRelay(n.ctx, listed.HostPort)), strandline.ErrInvalid)
+	if got := must(n.root.Relays()); !slices.Equal(got, []string{listed.String(), dead.String()}) {
+		t.Fatal("the strand lists", got)
+	}
+
+	must(n.root.AddRelay(n.ctx, other.Address()))
+	must(n.root.RemoveRelay(n.ctx, listed.HostPort))
+	must(n.root.RemoveRelay(n.ctx, dead.HostPort))
+}
