@@ -8,6 +8,8 @@ A model found this, in the part `ops`.
 
 **Fix.** A relay tells the caller of a banned key to look further.
 
-**Cost.** A caller can tell that a key may be banned. Still open: a phone that is banned at both relays where a voter has reservations can't reach it at a third.
+**Cost.** A caller can tell that a key may be banned.
 
-**Test.** `TestACallerOfABannedDeviceIsToldToLookFurther`.
+**The other way round,** a phone that was banned at both of a voter's relays couldn't reach it at a third. Voters now have [spare reservations](spare-reservations.md) there.
+
+**Test.** `TestACallerOfABannedDeviceIsToldToLookFurther`, and `TestAPhoneThatCanUseNeitherOfAVotersHomesFindsItAtAnotherRelay` in `node`.

@@ -1,13 +1,14 @@
 // Package discovery tells the network who belongs to a strand and where, and looks further afield when its voters
 // can't be found.
 //
-// A relay is trusted with nothing, so any hint of one may be used: the node's own relays, those of a fresh link, and
-// those in a rendezvous record. But fellow members work out where a device is from the strand's list alone, so hints
+// A relay is trusted with nothing but a device's address, so any hint of one may be used: the node's own relays, those
+// of a fresh link, and those in a rendezvous record, unless the address is to be hidden from its publisher. But fellow members work out where a device is from the strand's list alone, so hints
 // never join that list. They form a second circle, which lasts only while the listed relays don't lead to the voters.
 package discovery
 
 import (
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"maps"
 	"slices"
@@ -50,8 +51,10 @@ type Options struct {
 	Network Network
 	// OwnRelays are those that the node was started with.
 	OwnRelays []string
-	Now       func() time.Time
-	Logger    *slog.Logger
+	// Hidden says that no member may learn the node's address, as it could by naming a relay of its own.
+	Hidden bool
+	Now    func() time.Time
+	Logger *slog.Logger
 	// Introduce is called with each device that may store the strand. It must still prove that it descends from the voters.
 	Introduce func(ids.Device)
 	// Changed is called with the strand's circle, and the node's own relays, whenever that has changed. It must not call the Presence.
@@ -147,13 +150,17 @@ func (p *Presence) announce(republish bool) {
 }
 
 func sameCircle(a, b link.Circle) bool {
-	return a.Storage == b.Storage && a.Lost == b.Lost && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers) && slices.Equal(a.Stores, b.Stores)
+	return a.Storage == b.Storage && a.Lost == b.Lost && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers) && slices.Equal(a.Stores, b.Stores) &&
+		slices.Equal(a.Unproven, b.Unproven)
 }
 
 // circles returns the strand's own circle, and that of the hints, which is empty unless they are needed.
 func (p *Presence) circles() (circle, hinted link.Circle) {
 	m, r := p.view.Membership, p.view.Roster
 	circle.Stores = council.Devices(p.view.Voters)
+	circle.Unproven = slices.DeleteFunc(slices.Clone(p.foundPeers), func(d ids.Device) bool {
+		return council.Has(p.view.Voters, d) || r != nil && r.Devices[d].Member != "" && !r.Devices[d].Removed
+	})
 	circle.Peers = slices.Concat(circle.Stores, p.foundPeers)
 	if r != nil && !m.GetRemoved() {
 		circle.Peers = slices.Grow(circle.Peers, len(r.Devices))
@@ -170,7 +177,8 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.GetRelayHints(), p.OwnRelays, p.foundRelays))
 	circle.Relays, circle.Lost = slices.Concat(m.GetRelays(), aliases), p.lost
 	if p.lost && len(others) > 0 && !m.GetRemoved() {
-		hinted = link.Circle{Relays: others, Peers: circle.Peers, Stores: circle.Stores, Storage: circle.Storage, Lost: true}
+		hinted = circle
+		hinted.Relays = others
 	}
 	return circle, hinted
 }
@@ -201,10 +209,17 @@ func sortHints(listed, hints []string) (aliases, others []string) {
 	return aliases, others
 }
 
+// lastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
+// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them.
+func lastResort(strand ids.Strand) [32]byte {
+	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
+}
+
 // secretsToPublish returns each secret by which a member or an invited device may look for this one.
 func (p *Presence) secretsToPublish() map[[32]byte]bool {
 	secrets := map[[32]byte]bool{}
 	if r := p.view.Roster; r != nil && p.circle.Storage {
+		secrets[lastResort(p.Strand)] = true
 		for _, key := range r.DiscoveryKeys {
 			secrets[key] = true
 		}
@@ -230,7 +245,11 @@ func (p *Presence) publish(secrets map[[32]byte]bool) {
 		record = wire.Marshal(&wire.Whereabouts{Relays: relay.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
 	}
 	for secret := range secrets {
-		p.Network.Publish(secret, p.allRelays(), record)
+		if secret == lastResort(p.Strand) {
+			p.Network.Publish(secret, p.allRelays(), wire.Marshal(new(wire.Whereabouts)))
+		} else {
+			p.Network.Publish(secret, p.allRelays(), record)
+		}
 	}
 	p.published = secrets
 }
@@ -317,12 +336,16 @@ func (p *Presence) LookUp(ctx context.Context) {
 		lists = append(lists, all[p.lookUps%len(all):][:1])
 	}
 	p.lookUps++
+	again := p.lookUps > 1
 	p.mu.Unlock()
 	var secrets [][32]byte
 	if view.Roster != nil {
 		secrets = view.Roster.DiscoveryKeysOf(p.Self)
 	} else if l, err := invite.Parse(view.Membership.GetLink()); err == nil {
 		secrets = append(secrets, l.Secret())
+	}
+	if again || len(secrets) == 0 {
+		secrets = append(secrets, lastResort(p.Strand))
 	}
 	for _, secret := range secrets {
 		for _, relays := range lists {
@@ -349,7 +372,9 @@ func (p *Presence) Hint(device ids.Device, relays []string) {
 		return
 	}
 	p.mu.Lock()
-	p.lost = true
+	if p.lost = true; p.Hidden && !council.Has(p.view.Voters, device) {
+		relays = nil
+	}
 	p.foundPeers, p.foundRelays = remember(p.foundPeers, device), remember(p.foundRelays, relays...)
 	p.announce(false)
 	p.mu.Unlock()

@@ -129,6 +129,8 @@ func Frames(b []byte) iter.Seq[Frame] {
 type Ping struct {
 	// Reserve asks that calls for this device come to this connection.
 	Reserve bool
+	// Spare, without Reserve, asks the same of a relay for as long as it has much room.
+	Spare bool
 	// Stamp comes back in the answer.
 	Stamp uint64
 	// Challenge repeats the latest that the relay has sent.
@@ -142,6 +144,8 @@ func (p Ping) Frame() Frame {
 	b := append(make([]byte, 0, pingSize), 0)
 	if p.Reserve {
 		b[0] = 1
+	} else if p.Spare {
+		b[0] = 2
 	}
 	return Frame{Type: TypePing, Body: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.Stamp), p.Challenge)}
 }
@@ -151,7 +155,7 @@ func ParsePing(b []byte) (Ping, bool) {
 	if len(b) != pingSize {
 		return Ping{}, false
 	}
-	return Ping{b[0] == 1, binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}, true
+	return Ping{b[0] == 1, b[0] == 2, binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}, true
 }
 
 // Standing is what a connection has got of a reservation.

@@ -52,7 +52,9 @@ type Circle struct {
 	Peers []ids.Device
 	// Stores are the strand's voters. Relays put their packets to this device first.
 	Stores []ids.Device
-	// Storage asks for a standby reservation, and for idle paths to other storage to be kept open.
+	// Unproven are those of the peers that only claim to store the strand. They are sought as voters are, but learn no address.
+	Unproven []ids.Device
+	// Storage asks for a standby reservation, for spare ones at the other relays, and for idle paths to other storage to be kept open.
 	Storage bool
 	// Lost says that too few of the voters answer, so that they are worth seeking at every relay.
 	Lost bool

@@ -31,6 +31,8 @@ type Device struct {
 	Now     func() time.Time
 	Logger  *slog.Logger
 	Metrics *Metrics
+	// Hidden says that members must not learn the device's address, so that it calls no relay on a mere member's word.
+	Hidden bool
 	// Recalls paces the read indexes that stale reads ask for after a crash. Each may need an election, and a scan of all
 	// a server's strands would otherwise put thousands of those ahead of the ones that commits wait for.
 	Recalls *task.Turns[ids.Strand]

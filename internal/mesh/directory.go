@@ -28,9 +28,9 @@ type pool struct {
 }
 
 type circle struct {
-	pool          *pool
-	peers, stores []ids.Device
-	storage, lost bool
+	pool                    *pool
+	peers, stores, unproven []ids.Device
+	storage, lost           bool
 }
 
 // tie counts the circles of one pool that hold a device, how many of those this device stores, and how many are lost.
@@ -50,6 +50,8 @@ type directory struct {
 	storing int
 	// stores counts the circles that each device stores.
 	stores map[ids.Device]int
+	// unproven counts the circles in which a device only claims to.
+	unproven map[ids.Device]int
 	// version rises with every change.
 	version uint64
 }
@@ -57,7 +59,7 @@ type directory struct {
 func newDirectory(self ids.Device, standing []string) *directory {
 	d := &directory{
 		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]circle{},
-		ties: map[ids.Device][]tie{}, stores: map[ids.Device]int{},
+		ties: map[ids.Device][]tie{}, stores: map[ids.Device]int{}, unproven: map[ids.Device]int{},
 	}
 	d.count(circle{pool: d.pool(standing)}, 1)
 	return d
@@ -102,7 +104,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), c.Storage, c.Lost}
+		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
@@ -121,11 +123,8 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 	if d.pools[p.key] = p; p.circles == 0 {
 		delete(d.pools, p.key)
 	}
-	for _, device := range c.stores {
-		if d.stores[device] += change; d.stores[device] == 0 {
-			delete(d.stores, device)
-		}
-	}
+	tally(d.stores, c.stores, change)
+	tally(d.unproven, c.unproven, change)
 	for _, device := range c.peers {
 		ties := d.ties[device]
 		i := slices.IndexFunc(ties, func(t tie) bool { return t.pool == p })
@@ -147,6 +146,14 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 	return p.reservations() != before
 }
 
+func tally(counts map[ids.Device]int, devices []ids.Device, change int) {
+	for _, device := range devices {
+		if counts[device] += change; counts[device] == 0 {
+			delete(counts, device)
+		}
+	}
+}
+
 // reservations is how many this device should hold in the pool: a home, and for storage a standby.
 func (p *pool) reservations() int { return min(p.circles, 1) + min(p.storing, 1) }
 
@@ -156,7 +163,7 @@ func (d *directory) needs(hub bool) (needs []relayconn.Need) {
 		if hub && p.storing > 0 {
 			count = len(p.homes)
 		}
-		needs = append(needs, relayconn.Need{Relays: slices.Concat(p.homes, p.others), Count: count})
+		needs = append(needs, relayconn.Need{Relays: slices.Concat(p.homes, p.others), Count: count, Spares: p.storing > 0})
 	}
 	return needs
 }
@@ -166,10 +173,20 @@ func (d *directory) knows(device ids.Device) bool {
 	return len(d.ties[device]) > 0
 }
 
+// trusts reports whether a device is in any circle by more than its own claim.
+func (d *directory) trusts(device ids.Device) bool {
+	circles := 0
+	for _, t := range d.ties[device] {
+		circles += int(t.circles)
+	}
+	return circles > d.unproven[device]
+}
+
 // relation is what another device is to this one.
 type relation struct {
 	// known says that it is in a circle, voter that it votes in one, and served that it is in one which this device stores.
 	known, voter, served bool
+	trusted              bool
 	// version is the directory's when this was so.
 	version uint64
 }
@@ -178,13 +195,13 @@ type relation struct {
 func (d *directory) refresh(r *relation, device ids.Device) {
 	if r.version != d.version {
 		ties := d.ties[device]
-		*r = relation{len(ties) > 0, d.stores[device] > 0, slices.ContainsFunc(ties, func(t tie) bool { return t.storing > 0 }), d.version}
+		*r = relation{len(ties) > 0, d.stores[device] > 0, slices.ContainsFunc(ties, func(t tie) bool { return t.storing > 0 }), d.trusts(device), d.version}
 	}
 }
 
-// isSought reports whether a device is a voter, and in a circle that is lost.
+// isSought reports whether a device is a voter or may be one, and is in a circle that is lost.
 func (d *directory) isSought(device ids.Device) bool {
-	return d.stores[device] > 0 && slices.ContainsFunc(d.ties[device], func(t tie) bool { return t.lost > 0 })
+	return d.stores[device]+d.unproven[device] > 0 && slices.ContainsFunc(d.ties[device], func(t tie) bool { return t.lost > 0 })
 }
 
 // likelyPools returns the pools in which to look for a device: those of the circles that are lost, and the newest few
@@ -226,6 +243,9 @@ func (d *directory) whereabouts(pools []*pool, orderOf ids.Device) (relays []rel
 				relays = append(relays, homes[place])
 			}
 		}
+	}
+	for _, p := range pools {
+		relays = append(relays, p.others...) // these add a relay only while two copies of one run
 	}
 	return relays
 }

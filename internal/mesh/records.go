@@ -118,7 +118,7 @@ func (m *Mesh) fileRecords(now time.Time) {
 	r := &m.records
 	for _, at := range m.relays.Restarted {
 		for address := range r.filings {
-			if address.Key == at.Address().Key {
+			if address.Key == at.Address().Key && m.relays.Conn(address) == at {
 				m.publisher.Met(address, at.Run(), now)
 				r.filings[address].notBefore, r.changed = now, true
 			}
@@ -221,7 +221,8 @@ func (m *Mesh) lookups(search *rendezvous.Search, relays []string) (gets []func(
 	if m.awake == nil {
 		return nil, errSuspended
 	}
-	conns := m.relays.Conns(m.directory.parse(relays))
+	pool := m.directory.pool(relays)
+	conns := m.relays.Conns(slices.Concat(pool.homes, pool.others))
 	if len(conns) == 0 {
 		return nil, errors.New("there is no relay to ask")
 	}

@@ -62,7 +62,7 @@ func (c *circuit) probe(now time.Time, way route) {
 	c.signal(now, way, append([]byte{signalProbe}, c.token(way)...))
 }
 
-func (c *circuit) mayGoDirect() bool { return !c.peer.mesh.options.RelayedOnly && c.peer.known() }
+func (c *circuit) mayGoDirect() bool { return !c.peer.mesh.options.RelayedOnly && c.peer.is().trusted }
 
 func (c *circuit) signalled(now time.Time, from route, signal []byte) {
 	if len(signal) == 0 {

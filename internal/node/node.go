@@ -55,6 +55,8 @@ type Config struct {
 	FS vfs.FS
 	// Relays are given to the strands that this node creates, and tried by any strand whose own fail.
 	Relays []string
+	// RelayedOnly says that the network makes no direct paths, so that members are not to learn the node's address.
+	RelayedOnly bool
 	// Connect starts the network.
 	Connect func(key ed25519.PrivateKey, h link.Handler) (link.Network, error)
 	Logger  *slog.Logger
@@ -126,7 +128,7 @@ func Open(c Config) (*Node, error) {
 		Device: local.Device{
 			Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
 			Now: c.Now, Logger: c.Logger, Metrics: local.NewMetrics(c.Metrics), Call: n.call, Quota: startQuota(c.Host, disk.Size()),
-			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
+			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1), Hidden: c.RelayedOnly,
 		},
 		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores))}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
 	}

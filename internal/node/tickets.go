@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
@@ -23,7 +26,8 @@ import (
 // the way back to its strands at its own relays, under a secret that follows from its key.
 
 const (
-	// filedKey holds a digest of the tickets that the relays were last seen to have.
+	// filedKey holds a digest of the tickets that the relays were last seen to have. Followed by a hash of a relay's
+	// address, it holds the id of the disk that has read that relay.
 	filedKey = 't'
 	// refileEvery is well within the life of a lasting record.
 	refileEvery = rendezvous.LastingLifetime / 10
@@ -38,41 +42,85 @@ var errNotFiled = errors.New("no relay shows the node's tickets yet")
 
 // keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle.
 func (n *Node) keepTickets() {
-	relays := n.ticketRelays()
-	for tries := 1; relays != nil && task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.Rarely)) && n.device.Awake(n.ctx) == nil; tries++ {
-		if err := n.fileTickets(relays); err != nil {
+	for tries, rereads := 1, 0; len(n.config.Relays) > 0 && task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && n.device.Awake(n.ctx) == nil; tries++ {
+		if err := n.readNewRelays(); err != nil {
+			n.device.Logger.Debug("the node's tickets are not read yet", "cause", err)
+		}
+		read, unread := n.ownRelays()
+		if err := n.fileTickets(read[:min(len(read), ticketRelays)]); err != nil {
 			n.device.Logger.Debug("the node's tickets are not filed yet", "cause", err)
 			continue
 		}
+		var retry <-chan time.Time
+		if tries = 0; len(unread) > 0 {
+			rereads++
+			retry = time.After(task.Backoff(rereads, timing.Sweep, timing.MaxRelayRest))
+		}
 		select {
 		case <-n.rerouted:
-			tries = 0
+		case <-retry:
 		case <-n.ctx.Done():
 		}
 	}
 }
 
-func (n *Node) ticketRelays() []string {
-	return relay.Hints(n.config.Relays, []ids.Device{n.device.Self}, ticketRelays)
+// ownRelays returns the node's relays in its own order: those whose tickets this disk has read, and the rest.
+// Nothing is filed at the latter, where it would replace tickets that the disk may have lost.
+func (n *Node) ownRelays() (read, unread []string) {
+	for _, address := range relay.Hints(n.config.Relays, []ids.Device{n.device.Self}, len(n.config.Relays)) {
+		if by, _ := n.device.Disk.Get(readKey(address)); bytes.Equal(by, n.diskName()) { // after an error it is read again
+			read = append(read, address)
+		} else {
+			unread = append(unread, address)
+		}
+	}
+	return read, unread
+}
+
+func readKey(address string) []byte {
+	sum := sha256.Sum256([]byte(address))
+	return append([]byte{filedKey}, sum[:16]...)
+}
+
+func (n *Node) diskName() []byte { return binary.BigEndian.AppendUint64(nil, n.device.Disk.DiskID()) }
+
+// readNewRelays takes back the tickets at each relay that this disk has yet to read. Any may have them, since the node
+// may have had other relays before.
+func (n *Node) readNewRelays() error {
+	_, unread := n.ownRelays()
+	filed, errs := make([][][]byte, len(unread)), make([]error, len(unread))
+	var reading sync.WaitGroup
+	for i := range unread {
+		reading.Go(func() { filed[i], errs[i] = n.lookUpTickets(unread[i : i+1]) })
+	}
+	reading.Wait()
+	for i, address := range unread { // the likeliest to be current come first
+		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i])); errs[i] == nil {
+			errs[i] = n.record(readKey(address), n.diskName())
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // recall comes before a strand that the node doesn't hold is added on another's word. It may be one of several that
 // the disk has lost, whose names the node's own tickets know best.
 func (n *Node) recall(id ids.Strand) {
-	relays := n.ticketRelays()
-	if relays == nil || n.slotOf(id) != nil || n.Suspended() {
+	if n.slotOf(id) != nil || n.Suspended() {
 		return
 	}
 	n.recalling.Lock()
 	defer n.recalling.Unlock()
 	if !n.recalled {
-		_, _ = n.lookUpTickets(relays) // keepTickets tries again
+		_ = n.readNewRelays() // keepTickets tries again
 		n.recalled = true
 	}
 }
 
 // fileTickets reads the relays before it writes to them, and takes back any strand that the disk has lost.
 func (n *Node) fileTickets(relays []string) error {
+	if len(relays) == 0 {
+		return errNotFiled
+	}
 	d := n.device
 	digest := func(records [][]byte) []byte {
 		sum := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %d", records, relays, d.Disk.DiskID(), d.Now().Truncate(refileEvery).Unix()))
@@ -82,7 +130,7 @@ func (n *Node) fileTickets(relays []string) error {
 		return err
 	}
 	filed, err := n.lookUpTickets(relays)
-	if err != nil {
+	if err = errors.Join(err, n.takeBack(filed)); err != nil {
 		return err
 	}
 	records := n.tickets()
@@ -102,7 +150,7 @@ func (n *Node) ticketSecret(record int) [32]byte {
 	return rendezvous.Lasting(sha256.Sum256(fmt.Appendf(nil, "strandline tickets %x %d", n.device.Key.Seed(), record)))
 }
 
-// lookUpTickets returns the filed records, having taken back their strands.
+// lookUpTickets returns the filed records, or after an error the first of them.
 func (n *Node) lookUpTickets(relays []string) (filed [][]byte, err error) {
 	for i := range ticketRecords {
 		var newest []byte
@@ -114,9 +162,6 @@ func (n *Node) lookUpTickets(relays []string) (filed [][]byte, err error) {
 		})
 		if cancel(); err != nil || len(newest) == 0 {
 			return filed, err
-		}
-		if err := n.takeBack(newest); err != nil {
-			return nil, err
 		}
 		filed = append(filed, newest)
 	}
@@ -173,8 +218,15 @@ func (n *Node) worthATicket() []heldStrand {
 	return append(followed, stored...)
 }
 
-// takeBack adds the strands of a filed record that the node neither holds nor has left.
-func (n *Node) takeBack(record []byte) error {
+// takeBack adds the strands of filed records that the node neither holds nor has left.
+func (n *Node) takeBack(records [][]byte) (err error) {
+	for _, record := range records {
+		err = errors.Join(err, n.takeBackRecord(record))
+	}
+	return err
+}
+
+func (n *Node) takeBackRecord(record []byte) error {
 	all := new(wire.OwnTickets)
 	plain, err := pages.Decompress(nil, record, maxTicketBytes)
 	if err != nil {

@@ -278,7 +278,7 @@ func (a *Arbiter) lookUp(ctx context.Context, d *wire.OpenAppeal, h *hearing) (f
 			}
 			known, found = append(known, publisher), append(found, publisher)
 			for _, relay := range where.GetRelays() {
-				if len(relays) < len(d.GetRelays())+maxFound && !slices.Contains(relays, relay) {
+				if !a.Hidden && len(relays) < len(d.GetRelays())+maxFound && !slices.Contains(relays, relay) {
 					relays = append(relays, relay)
 				}
 			}

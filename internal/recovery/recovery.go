@@ -34,6 +34,8 @@ type Options struct {
 	Network link.Network
 	Voters  Voters
 	Now     func() time.Time
+	// Hidden says that members must not learn the device's address, as one could by naming a relay of its own.
+	Hidden bool
 
 	State      func() *replica.State
 	Membership func() *wire.Membership

@@ -51,6 +51,10 @@ func newRegistry(maxReservations int) *registry {
 // Load is what a relay carries.
 type Load struct{ Connections, Reservations int }
 
+// hasSpareRoom keeps half of the reservations for homes. A spare one is asked for again at each ping, and so ends
+// within seconds once they need more.
+func (r *registry) hasSpareRoom() bool { return r.load().Reservations <= r.maxReservations/2 }
+
 func (r *registry) load() Load {
 	r.mu.RLock()
 	defer r.mu.RUnlock()

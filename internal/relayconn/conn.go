@@ -22,6 +22,7 @@ type Conn struct {
 	set *Set
 	reach
 	health
+	copies
 
 	hello   *hop.Hello
 	helloAt time.Time // by the wall clock
@@ -36,7 +37,9 @@ type Conn struct {
 	held   []hop.Frame
 
 	// wanted says that the device would like a reservation here, and needed that it has no other in some pool.
-	wanted, needed  bool
+	wanted, needed bool
+	// spare says that it would like one only to be found by those who can't use its homes.
+	spare           bool
 	standing        hop.Standing
 	successor       *Conn
 	successorsPass  hop.Pass
@@ -60,6 +63,9 @@ func (c *Conn) Run() uint64 { return c.run }
 
 // Active reports whether the connection is in use.
 func (c *Conn) Active() bool { return c.active }
+
+// kept reports whether the connection is to stay open though it isn't used.
+func (c *Conn) kept() bool { return c.wanted || c.spare }
 
 // Send adds a frame to the set's batch, and opens the connection if need be. The frame may be lost.
 func (c *Conn) Send(now time.Time, f hop.Frame) {
@@ -108,7 +114,7 @@ func (c *Conn) open(now time.Time) bool {
 		c.answeredTo, c.askedFrom = c.counter, c.counter
 		c.set.byID[hello.Conn] = c
 	}
-	return c.resolve()
+	return c.resolve(now)
 }
 
 func (c *Conn) forgetKey() {
@@ -256,6 +262,7 @@ func (c *Conn) noteStatus(now time.Time, s hop.Status) {
 		c.noteSuccessor(s.Successor)
 	}
 	c.answered(now, s)
+	c.set.compare = len(c.set.doubled) > 0
 	// Each packet from an address that the relay doubts draws the challenge, but one answer at a time is enough.
 	if s.Challenge != 0 && (s.Challenge != c.challenge || c.pings == 0) {
 		c.challenge, c.pings = s.Challenge, 0

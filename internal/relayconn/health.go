@@ -138,7 +138,7 @@ func (c *Conn) ping(now time.Time) {
 	}
 	c.pingAt = now
 	c.considerStream(now)
-	c.write(now, new(hop.Ping{Reserve: c.wanted, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
+	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
 	c.set.wakeAt(now.Add(c.pingGap()))
 }
 

@@ -10,7 +10,7 @@ import (
 // chooseHomes walks down each ranking until it has enough relays that work. The device goes on wanting those that
 // it passed over, and so returns when they do. Otherwise it would drift to where no fellow member looks for it.
 func (s *Set) chooseHomes(now time.Time) {
-	var wanted, needed []*Conn
+	var wanted, needed, spare []*Conn
 	for _, need := range s.needs {
 		conns, homes, passed := s.Conns(need.Relays), 0, 0
 		for ; passed < len(conns) && homes < need.Count; passed++ {
@@ -18,21 +18,23 @@ func (s *Set) chooseHomes(now time.Time) {
 				homes++
 			}
 		}
-		wanted = append(wanted, conns[:passed]...)
+		if wanted = append(wanted, conns[:passed]...); need.Spares {
+			spare = append(spare, conns[passed:]...)
+		}
 		if !slices.ContainsFunc(conns, func(c *Conn) bool { return !c.down && c.standing == hop.Reserved }) {
 			needed = append(needed, conns[:passed]...)
 		}
 	}
-	for _, c := range wanted {
+	for _, c := range slices.Concat(wanted, spare) {
 		s.tend(c)
 	}
 	for _, c := range s.tended {
-		was := c.wanted
-		c.wanted, c.needed = slices.Contains(wanted, c), slices.Contains(needed, c)
+		was, wasKept := c.wanted, c.kept()
+		c.wanted, c.needed, c.spare = slices.Contains(wanted, c), slices.Contains(needed, c), slices.Contains(spare, c)
 		switch {
-		case was && !c.wanted:
+		case wasKept && !c.kept():
 			c.usedAt = now // callers may be on their way, so the reservation lasts until the next ping
-		case !was && c.wanted && c.active && !c.down:
+		case (!was && c.wanted || !wasKept && c.spare) && c.active && !c.down:
 			c.pings = 0
 			c.ping(now)
 		}

@@ -18,6 +18,9 @@ import (
 // maxHints bounds the addresses that are kept for one relay's key beside those where the device should be reachable.
 const maxHints = 16
 
+// nameLasts is how long a name's IP addresses are trusted. A relay that has moved may still answer at the old ones.
+const nameLasts = 5 * time.Minute
+
 // reach is where a relay's packets go: to which of its addresses, to which IP address of that, and by UDP or TCP.
 type reach struct {
 	addresses []relay.Address
@@ -26,6 +29,7 @@ type reach struct {
 	ip        int
 	// stale says that the name should be looked up again. The old IP addresses serve until then.
 	stale, resolving bool
+	resolvedAt       time.Time
 	lookupError      error
 	// passWorks says that the relay has taken a hello with the pass of the address in use.
 	passWorks bool
@@ -86,6 +90,7 @@ func (c *Conn) useAddress(i int) {
 		c.passWorks = false
 	}
 	c.address, c.ips, c.ip = i, nil, 0
+	c.set.relist = true
 }
 
 func (c *Conn) nextAddress() (changed bool) {
@@ -120,11 +125,11 @@ func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
 }
 
 // resolve reports whether there is an IP address to send to. A name is looked up in the background.
-func (c *Conn) resolve() bool {
-	if len(c.ips) > 0 && !c.stale || c.resolving {
+func (c *Conn) resolve(now time.Time) bool {
+	if len(c.ips) > 0 && !c.stale && now.Sub(c.resolvedAt) < nameLasts || c.resolving {
 		return c.hasEndpoint()
 	}
-	c.stale = false
+	c.stale, c.resolvedAt = false, now
 	hostPort := c.Address().HostPort
 	if ip, err := netip.ParseAddrPort(hostPort); err == nil {
 		c.ips = []netip.AddrPort{netip.AddrPortFrom(ip.Addr().Unmap(), ip.Port())}
@@ -140,7 +145,7 @@ func (c *Conn) resolve() bool {
 			}
 			waited := len(c.ips) == 0
 			c.seal()
-			if c.ips, c.ip = ips, c.ip%len(ips); waited && c.active {
+			if c.useIPs(now, ips); waited && c.active {
 				c.pings = 0
 				c.ping(now)
 				c.release(now)
@@ -148,6 +153,17 @@ func (c *Conn) resolve() bool {
 		}
 	})
 	return c.hasEndpoint()
+}
+
+// useIPs stays at the IP address in use unless the name has left it.
+func (c *Conn) useIPs(now time.Time, ips []netip.AddrPort) {
+	kept := 0
+	if len(c.ips) > 0 {
+		kept = slices.Index(ips, c.ips[c.ip])
+	}
+	if c.ips, c.ip = ips, max(kept, 0); kept < 0 {
+		c.leaveStream(now)
+	}
 }
 
 // lookUp returns a host's addresses with the families in turn, so that one that is broken costs one ping (RFC 8305).

@@ -4,6 +4,7 @@
 package relayconn
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ type Options struct {
 type Need struct {
 	Relays []relay.Address
 	Count  int
+	// Spares asks for a spare reservation at each of the other relays.
+	Spares bool
 }
 
 // Set is all of a device's connections.
@@ -52,9 +55,13 @@ type Set struct {
 	began time.Time
 	conns map[ids.Device]*Conn
 	byID  map[hop.ConnID]*Conn
-	// tended are the connections that are active or wanted.
+	// tended are the connections that are active or kept.
 	tended []*Conn
 	due    time.Time
+	// doubled are the connections whose relay is needed at another address. compare says that there is news of some relay.
+	// relist says that some connection has changed its address.
+	doubled         []*Conn
+	compare, relist bool
 
 	needs     []Need
 	keepalive time.Duration
@@ -87,13 +94,17 @@ func (s *Set) Conn(a relay.Address) *Conn {
 		s.conns[a.Key] = c
 	}
 	c.learn(a)
+	if second := c.copyAt(a.HostPort); second != nil {
+		second.learn(a)
+		return second
+	}
 	return c
 }
 
 // IsDown reports whether a relay is known to be [Conn.Down].
 func (s *Set) IsDown(a relay.Address) bool {
 	c := s.conns[a.Key]
-	return c != nil && c.down
+	return c != nil && cmp.Or(c.copyAt(a.HostPort), c).down
 }
 
 // Conns returns the connections to some relays, in order. A retired relay's successor comes straight after it,
@@ -185,7 +196,7 @@ func (s *Set) Changed(now time.Time) {
 func (s *Set) Close(now time.Time) {
 	for _, c := range s.tended {
 		c.close(now)
-		c.wanted = false
+		c.wanted, c.spare = false, false
 	}
 	s.tended, s.rehome, s.due, s.phase = nil, true, time.Time{}, rand.Float64()
 }
@@ -201,16 +212,19 @@ func (s *Set) tend(c *Conn) {
 }
 
 // HasNews reports whether something has happened that [Set.Tend], or the owner, has yet to act on.
-func (s *Set) HasNews() bool { return s.rehome || len(s.Restarted) > 0 }
+func (s *Set) HasNews() bool { return s.rehome || s.compare || len(s.Restarted) > 0 }
 
 // Due is when [Set.Tend] has something to do next, or the zero time.
 func (s *Set) Due() time.Time { return s.due }
 
 // Tend sends the pings that are due, and moves reservations.
 func (s *Set) Tend(now time.Time) {
-	for s.rehome || !s.due.IsZero() && !now.Before(s.due) {
-		if s.rehome {
-			s.rehome = false
+	for s.rehome || s.compare || !s.due.IsZero() && !now.Before(s.due) {
+		rehome := s.rehome
+		if s.rehome = false; rehome || s.relist {
+			s.listAddresses()
+		}
+		if s.compareCopies(now); rehome || s.rehome {
 			s.chooseHomes(now)
 		}
 		// Keepalives leave together, so that a phone's radio wakes once for them all.
@@ -222,13 +236,13 @@ func (s *Set) Tend(now time.Time) {
 		if together {
 			s.phase = 1
 		}
-		s.tended = slices.DeleteFunc(s.tended, func(c *Conn) bool { return !c.active && !c.wanted })
+		s.tended = slices.DeleteFunc(s.tended, func(c *Conn) bool { return !c.active && !c.kept() })
 	}
 }
 
 func (c *Conn) keepaliveAt() time.Time {
 	since := timing.Earlier(c.sentAt, c.heardAt)
-	if c.wanted && c.standing != hop.Reserved {
+	if c.kept() && c.standing != hop.Reserved {
 		since = c.pingAt // only a ping asks for the reservation again, so other traffic can't stand in for one
 	}
 	return since.Add(max(timing.TryElsewhere, time.Duration(c.set.phase*float64(c.set.keepalive))))
@@ -256,9 +270,9 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	}
 	var pingAt time.Time
 	switch {
-	case c.down && c.wanted:
+	case c.down && c.kept():
 		pingAt = c.retryAt(c.needed)
-	case c.down || !c.active && !c.wanted:
+	case c.down || !c.active && !c.kept():
 		return closeAt
 	case !c.confirmed:
 		pingAt = now
@@ -289,7 +303,7 @@ func (c *Conn) closeAt() time.Time {
 	switch {
 	case c.active && c.leaving && !c.needed:
 		return c.usedAt.Add(timing.TryElsewhere)
-	case c.active && !c.wanted:
+	case c.active && !c.kept():
 		return c.usedAt.Add(timing.ConnIdle)
 	default:
 		return time.Time{}

@@ -169,7 +169,8 @@ func (p *Publisher[R]) take(relay R, now time.Time) (Secret, []Filing) {
 		delete(s.due, secret)
 		tag := secret.tag(p.keyOf(relay), now)
 		n := p.notes[secret]
-		if n == nil || !slices.Contains(n.relays, relay) {
+		// A relay that is now known by another address is still owed the record, which a withdrawal could overtake.
+		if n == nil || !slices.ContainsFunc(n.relays, func(r R) bool { return p.keyOf(r) == p.keyOf(relay) }) {
 			return secret, []Filing{{Tag: tag}, {Tag: secret.tag(p.keyOf(relay), now.Add(-period))}}
 		}
 		if n.signed == nil {

@@ -23,7 +23,7 @@ type circle struct {
 func newCircle(l *local.Strand, d *Device) *circle {
 	c := &circle{Strand: l, lock: task.NewLongLock()}
 	c.presence = discovery.New(discovery.Options{
-		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Now: d.Now, Logger: l.Log,
+		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
 		Changed: func(now link.Circle) {
 			c.markAt(now)

@@ -1,0 +1,18 @@
+# Spare reservations
+
+A member should commit if it shares one running relay with a majority. But a voter was at only two relays, so a phone that could use neither, or knew only a third, was cut off.
+And the voter didn't notice when a third relay restarted and lost its records.
+
+| Option | Why not |
+|---|---|
+| Relays save records on disk | It cures only the restart |
+| A lost phone leaves a note at its relay, and voters look for notes | To be quick they must look about as often as they would ping |
+| Storage reserves at every relay, as a hub does | 25,000 strands may have 75,000 storage devices, and every relay would be full, with no place for a latecomer's home |
+| A relay forwards to any device that is connected | It would empty `--max-reservations` of meaning |
+| **A spare reservation at every other relay, given only while half the places are free** | Chosen |
+
+The relay keeps no mark of which are spare. Each ping asks again, so they lapse within 15 s of the relay's being over half full, and come back by themselves.
+An earlier relay reads the new value as "don't reserve". The connection still shows its restarts.
+
+Callers are unchanged: they ask the likely relays, and the rest only when [the search widens](widening-searches.md).
+`status` goes on calling only the home and the standby reserved, since only those can be counted on.
