@@ -277,3 +277,17 @@ Every other check accepts `no_quorum` or `catching_up` at any time, since some f
 | `TestOnALossyLinkEverythingArrivesOnce` waits 5 s more | Stricter than before: all 600 messages must arrive, where half did |
 | The tests of a relay that forwards nothing accept any reason | They keep their deadlines. No code tells that case from silence any more |
 | `TestNewRelayTakesItsShare` no longer demands a slow move | That spreading went with the old transport. A relay now paces newcomers itself, which `TestStampedeOfHellosAllGetsInAndSparesThoseInside` holds it to |
+
+## Refusals that any fault explained
+
+Outside `calm`, the checker took every `no_quorum` and `catching_up`, because some fault is nearly always under way. Tying each refusal to a fault would have changed little, for the same reason.
+The record holds better evidence: what the same node did for its other users. If it reached a majority in every second from 2 s before a request until its end, `no_quorum` was false. The same goes for `catching_up` among fresh reads.
+On seven old records, with 7,000 such refusals, the first form flagged only nodes that were restored or had dropped their copies within one second, so those are left to the other checks.
+
+CI skipped the ten longest faults. They now run side by side, each on a small cluster of its own, in under two minutes.
+
+Three things in the rig were wrong, and were replaced:
+
+- `queueLarge` read a table that only the queued write made, which a restored disk may rightly lose. The table is now made first.
+- `evict` expected a host that is cut off to evict at once. An eviction now refuses while the host's own write has no verdict. The rig mends the link only if it gets that refusal and finds such a write in the outbox.
+- An optimistic transaction that begins on a fresh read, as when its copy is just arriving, is labelled fresh. That was a violation, and is now held to the promises of a fresh read.

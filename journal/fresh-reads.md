@@ -36,7 +36,7 @@ at two copies. A leader that is read now sends one round of heartbeats a minute.
 |---|---|
 | `read-without-quorum`: the leader's answer alone ends a read | 12 of 100 seeds of the simulation, as `fresh_read` and `no_quorum` |
 | `read-of-an-earlier-round`: a read uses a round that was already on its way | 34 of 100, as `fresh_read`, and as `stale_works` where the low index made a replica think that it had diverged |
-| A follower in a later term counts towards the old leader | **None of 100.** The simulation's deposed leaders are cut off from devices too. A transcript catches it, and `TestAFreshReadOutvotesALeaderThatWasReplacedInItsSleep` did in 3 runs of 10 |
+| `read-past-a-later-term`: a follower in a later term counts towards the old leader | 9 of 100, as `fresh_read`. At first it was none, since a reader that also hears the new leader believes that one. The simulation now hides one voter from the reader |
 
 ## Waiting for the feed
 

@@ -36,9 +36,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Tests
 
 - `TestANarrowLinkKeepsItsGoodputUnderOverload` failed about one run in six on a loaded machine, before these fixes too, with too many checks for 40 phones. Each overdue transaction of a burst drew its own message. They now share one, and the worst of 44 runs drew 0.17 for each transaction, against a limit of 0.2. At twice the capacity most of the rest come in a burst near the end, whose cause was not found.
-- `queueLarge` in `strandlab faults` reports a false breach of `durable` if the device's disk is restored before the write is sent. Two runs lost a volume to EIO after a power cut, probably because another mount namespace held it.
-- The fault `ex-admin` excuses all its queued writes if it can't read the outbox, and nothing asserts that a write rejected on the false history never commits on the true one.
-- The checker of `strandlab faults` still excuses any read in a transaction that ran on a voter, and its recoveries always name the lost voters, so they never wait for one.
+- Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
+- The recoveries of `strandlab faults` always name the lost voters, so they never wait for one.
 
 ## Wrong refusals and messages
 

@@ -94,4 +94,4 @@ Three more were waits that outlasted the simulation's patience:
 | Announcing verdicts without checking the term | **0** | |
 
 The last seems to need a goroutine that stands still for a whole election between two lines. Here code takes no time: only disks and the network do.
-That is the simulation's blind spot, along with time limits on SQL, and it is left to the pauses of `strandlab faults`.
+That is the simulation's blind spot, along with time limits on SQL, and the pauses of `strandlab faults` never hit it either. `TestABatchIsAnnouncedOnlyIfItsOwnTermFilledItsPlace` sets that moment up by hand, and always catches it.

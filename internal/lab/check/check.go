@@ -119,6 +119,7 @@ func Check(r *Record) *Report {
 	c.gatherWrites()
 	c.checkAnswers()
 	c.checkOutages()
+	c.checkExcuses()
 	c.checkMonotonic()
 	c.checkInvitations()
 	if !c.expect(len(r.Audit.Replicas) > 0, Converges, "no replica could be audited, so the order is unknown") {

@@ -92,6 +92,17 @@ func (s *story) fault(node string, e Effect, lasts time.Duration) {
 	s.Faults = append(s.Faults, Fault{Node: node, Effect: e, Start: s.now, End: s.now + lasts})
 }
 
+// refuseAmidReads refuses a payment among the same node's reads, which pause for it unless they are steady.
+func (s *story) refuseAmidReads(code failure.Code, level Level, steady bool) {
+	for i := range 16 {
+		if s.now += 400 * time.Millisecond; i == 8 {
+			s.now += pick(steady, 0, time.Second)
+			s.fail(code, 1)
+		}
+		s.read("a", level, 0)
+	}
+}
+
 func (s *story) invite() {
 	s.add(Op{Kind: Invite, Subject: "i", Lifetime: time.Minute})
 }
@@ -419,6 +430,13 @@ var stories = []struct {
 	{"commit without a majority", NoQuorum, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "a", "b"), NoMajority, time.Minute)
 		s.pay(1)
+	}},
+	{"no_quorum beside a majority", Answered, func(s *story, flawed bool) { s.refuseAmidReads(failure.NoQuorum, Remote, flawed) }},
+	{"catching_up on a current replica", Answered, func(s *story, flawed bool) { s.refuseAmidReads(failure.CatchingUp, Fresh, flawed) }},
+	{"a node with a copy asks a voter unbidden", Monotonic, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), NoCopy, time.Second)
+		op := s.look("a", 0)
+		op.Level, op.LabelledStale, op.Diverted = Remote, false, true
 	}},
 	{"late refusal", NoQuorum, func(s *story, flawed bool) {
 		s.fault("a", NoMajority, time.Minute)

@@ -131,6 +131,8 @@ type Op struct {
 	LabelledStale  bool `json:"stale,omitempty"`
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
 	Provisional    bool `json:"provisional,omitempty"`
+	// Diverted says that a Look's transaction ran on a voter unasked, which only a node with no copy may let it.
+	Diverted bool `json:"diverted,omitempty"`
 
 	// Subject is the invitation of an Invite, Revoke or Join, or the device of a Remove or Demote.
 	Subject string `json:"subject,omitempty"`

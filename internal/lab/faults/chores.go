@@ -103,8 +103,11 @@ func (f *fault) queueLarge() error {
 	u := f.newUser(oneOf(f.random, f.lasting(devnet.Device)...).node)
 	t, value := u.transfer(), f.noise(1<<20+f.random.IntN(3<<20))
 	t.Amount = 0
-	statements := append(t.Relative(),
-		check.Statement{SQL: `CREATE TABLE IF NOT EXISTS parcels(transfer INT, bytes BLOB)`}, check.Statement{SQL: `DELETE FROM parcels`},
+	// The table comes first, since a restored disk may lose the write itself.
+	if f.chore(client.SQL(`CREATE TABLE IF NOT EXISTS parcels(transfer INT, bytes BLOB)`)).Code != "" {
+		return nil
+	}
+	statements := append(t.Relative(), check.Statement{SQL: `DELETE FROM parcels`},
 		check.Statement{SQL: `INSERT INTO parcels VALUES(?, ?)`, Args: []any{t.ID, value}})
 	queued := u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
 		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(statements)})

@@ -78,11 +78,10 @@ func (u *user) driverRead() check.Op {
 }
 
 // driverPeek is peekCarelessly through database/sql, whose callers defer a rollback and never look at its error.
-// It may run on a voter, and SQL can't ask whether it did.
 func (u *user) driverPeek() check.Op {
 	db := u.node.embedded.DB()
 	defer db.Close()
-	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Remote}, func(ctx context.Context, op *check.Op) error {
+	return u.request(u.node, check.Op{Kind: check.Look, Level: check.Fresh}, func(ctx context.Context, op *check.Op) error {
 		tx, err := db.BeginTx(ctx, nil)
 		if err != nil {
 			return err

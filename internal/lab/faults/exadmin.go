@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -55,7 +57,7 @@ func (f *fault) recoverAsFormerAdmin() error {
 	})
 }
 
-// fork returns the record of the false history, and writes that the sleeper queued after it, whose verdicts nobody has seen.
+// fork returns the record of the false history, and writes that the sleeper queued after it, with the rejections among their verdicts.
 func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.Record, queued []check.Op) {
 	var lost []string
 	for _, m := range away {
@@ -79,13 +81,20 @@ func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.R
 	}
 	f.wait(0, time.Second)
 	// One that the false history rejects goes to the true one as a cancellation. One that it has committed must run again.
-	writes, _ := sleeper.strand.Outbox(f.ctx) // with no answer, any may have been rejected
-	committed := map[string]bool{}
-	for _, w := range writes {
-		committed[w.ID] = w.State == "committed"
-	}
+	states := map[string]strandline.WriteState{}
+	f.await(f.ctx, check.Converges, sleeper.name+"'s outbox", func(ctx context.Context) error {
+		writes, err := sleeper.strand.Outbox(ctx)
+		for _, w := range writes {
+			states[w.ID] = w.State
+		}
+		return err
+	})
 	for i, op := range queued {
-		queued[i].MayLapse = !committed[op.Ticket]
+		if queued[i].MayLapse = states[op.Ticket] != "committed"; states[op.Ticket] == "rejected" {
+			// Its payer may have acted on that, so it binds the true history too.
+			op.Kind, op.Code, op.Message, op.Start, op.End = check.Settle, failure.Rejected, "on the false history", f.now(), f.now()
+			queued = append(queued, op)
+		}
 	}
 	return forked, queued
 }

@@ -2,9 +2,12 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
@@ -73,6 +76,8 @@ func (f *fault) evict(host *machine) {
 		evictions, err := host.client.Evict(ctx, f.strand)
 		if f.note("%s: %+v, or %v", host.name, evictions, err); err == nil {
 			id = evictions[0].ID
+		} else if unheard && errors.Is(err, failure.Invalid) && host.awaitsVerdicts(ctx) {
+			f.bed.Host(host.process).Cut(0) // an eviction must not take a write that has no verdict, and a verdict needs a majority
 		}
 		return err
 	})
@@ -89,6 +94,11 @@ func (f *fault) evict(host *machine) {
 	if f.await(f.ctx, check.Converges, host.name+" to unbar", func(ctx context.Context) error { return host.client.Unbar(ctx, id) }) && f.enlist(host) {
 		f.awaitWhole(f.ctx, host)
 	}
+}
+
+func (n *node) awaitsVerdicts(ctx context.Context) bool {
+	writes, err := n.strand.Outbox(ctx)
+	return err == nil && slices.ContainsFunc(writes, func(w client.Write) bool { return w.State == strandline.Queued })
 }
 
 // hostQuota is the bytes that a full host allows. A strand may pass it by what was under way, but not by as much again.

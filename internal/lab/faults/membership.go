@@ -73,6 +73,9 @@ func (f *fault) hostGuest() (err error) {
 			return err
 		}
 		m.noCopy, racers = noCopy, append(racers, m)
+		if noCopy {
+			f.AddFault(check.Fault{Name: f.name, Node: m.name, Effect: check.NoCopy, Start: f.now(), End: check.Forever})
+		}
 	}
 	crashed := make(chan error)
 	go func() {

@@ -98,6 +98,10 @@ func (w *world) deposeInPublic() {
 	w.note(leader.name, "fault: leader deposed in public")
 	alone := []*machine{leader}
 	defer w.network.raise(&barrier{from: alone, to: others, lossOdds: 1}, &barrier{from: others, to: alone, lossOdds: 1})()
+	// If this one comes to lead, only its follower's term can tell the reader that the old leader is out of date.
+	if unheard := oneOf(w.dice, slices.DeleteFunc(slices.Clone(others), func(m *machine) bool { return !isStorage(m) })...); unheard != nil && !w.oneIn(3) {
+		defer w.network.raise(&barrier{from: []*machine{unheard}, to: []*machine{reader}, lossOdds: 1})()
+	}
 	for range 12 {
 		oneOf(w.dice, others...).request(client.pay)
 		reader.request(func(c client) { c.read(check.Fresh) })
