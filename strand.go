@@ -76,15 +76,15 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 	// All that such a member can run is queries, and migrations that have nothing to do. If those fail, the leader has the last
 	// word: it may know of a newer grant, or of an earlier outcome under the key.
 	if s.mayOnlyRead() {
-		if reply, err := s.readRemotely(ctx, statements); err == nil || errors.Is(err, ErrNoQuorum) {
+		if reply, err := s.read(ctx, statements, options{}); err == nil || errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrCatchingUp) {
 			return reply, err
 		}
 	}
-	reply, err := newReply(s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key}))
+	receipt, err := s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key})
 	if engine.IsReadersQuery(err) { // this device has yet to learn what its member may do
-		return s.readRemotely(ctx, statements)
+		return s.read(ctx, statements, options{})
 	}
-	return reply, err
+	return newReply(s.strand().Transactions().PlaceFailure(ctx, receipt, err), err)
 }
 
 // mayOnlyRead reports whether this device knows its member to be one that can change nothing.

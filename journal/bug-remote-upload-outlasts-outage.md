@@ -1,11 +1,13 @@
 # An outage during a large remote upload takes too long to report
 
-A model found this, in the part `connectors`, while testing other fixes. It is open.
+A model found this, in the part `connectors`, while testing other fixes.
 
 **How it showed.** All voters hung during the upload. `no_quorum` came after 14 to 24 s, and not 5.
 
-**Cause.** By reading, each promise renews the whole patience in `RemoteClient.ask`, the call is queued for each further voter, and a read index follows. It probably came with the fix that lets slow uploads finish, which stays: before it they always failed.
+**Cause.** The device looked for a majority once, half a second into the call. After that only the voters' silence could end the wait, and each of them was given its turn.
 
-**Towards a fix.** Judge all voters' silence from the last sign of any.
+**Fix.** It keeps asking for a read index for as long as the call lasts, as a step of an open session already did. The two now share that code.
 
-**Test.** `known-issues/connectors/remote-upload-outlasts-outage.py`, which is expected to fail.
+**Cost.** A round of probes every half second during a slow remote read.
+
+**Test.** `TestAnOutageAmidASlowCallIsReportedInTime`.

@@ -8,15 +8,11 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
-- Damage to a queued write's parts is not stored as the cause, so a later recheck may end the key of the write that replaced it.
 - An FTS5 search in the triggers of the statement that deletes a document may find a wrong row. With `tokendata=1` and a small `pgsz`, sound searches fail as corrupt, which looks like SQLite's fault.
-- `restore` takes a SQL dump of another strand's export.
 - An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
 - A node that salvages its records and then fails in the same start doesn't know at the next that they were salvaged.
-- On default settings a rejection, an `Update` that writes nothing or a reader's batch may give a position ahead of the replica, so that the next stale read is lower, with no label.
 - A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - A keyed repeat that was in flight when the lead passed to a new voter was told that its results were gone, though its key had them (seen once). `head.answer` looks for a resend's results only by position.
-- A large remote Hrana batch that loses its session may report a count of -1.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 
 ## Could stop a strand or a device

@@ -50,7 +50,12 @@ func (s *stream) runRemotely(ctx context.Context, c chain, steps []hrana.Step, o
 	results, err := s.tx.RunAll(engine.WithAllowance(ctx, room), c.statements)
 	for i, result := range results {
 		s.session.Observe(c.statements[i].SQL)
-		outcomes[c.steps[i]].Result = s.present(result, &steps[c.steps[i]].Stmt)
+		presented, untold := s.presentOpen(result, &steps[c.steps[i]].Stmt)
+		if untold != nil { // which has ended the transaction
+			results, err = results[:i], untold
+			break
+		}
+		outcomes[c.steps[i]].Result = presented
 	}
 	if err != nil {
 		outcomes[c.steps[min(len(results), len(c.steps)-1)]] = hrana.Outcome{Err: hrana.ErrorFrom(err)}

@@ -184,7 +184,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	if err != nil {
 		return nil, err
 	}
-	return s.present(result, q), nil
+	return s.presentOpen(result, q)
 }
 
 var (
@@ -225,6 +225,14 @@ func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
 	}
 	s.replyBytes += result.Size()
 	return result
+}
+
+// presentOpen is present for a transaction that may be open, and so may fail to tell its counts.
+func (s *stream) presentOpen(r *strandline.Result, q *hrana.Stmt) (*hrana.Result, error) {
+	if result := s.present(r, q); r.Err() == nil {
+		return result, nil
+	}
+	return nil, r.Err()
 }
 
 func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Description, error) {

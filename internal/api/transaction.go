@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -88,7 +89,9 @@ func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (s
 	if (err == nil || reply.Position != 0) && (s.optimistic || reply.Position != stamp.Position) { // the leader has judged what it read
 		stamp = reply.Stamp
 	}
-	s.note(stamp)
+	if reply.Position != 0 || stamp.Remote || !errors.Is(err, failure.Rejected) { // the snapshot is not the state that rejected it
+		s.note(stamp)
+	}
 	s.tx = nil
 	return reply, err
 }

@@ -61,11 +61,16 @@ func describeImportError(ctx context.Context, path string, err error) error {
 	return failure.New(code, "import %s: %v", path, err)
 }
 
-// importInto also reports whether the input is a strand's export, or a dump of one.
-func importInto(ctx context.Context, path, target string) (exported bool, err error) {
+// origin says whether a file is a strand's export, or a dump of one, and who that strand's members are.
+type origin struct {
+	exported bool
+	members  [][]any
+}
+
+func importInto(ctx context.Context, path, target string) (o origin, err error) {
 	input, err := os.Open(path)
 	if err != nil {
-		return false, err
+		return o, err
 	}
 	defer func() { _ = input.Close() }() // only read
 	script := bufio.NewReader(input)
@@ -84,13 +89,14 @@ func importInto(ctx context.Context, path, target string) (exported bool, err er
 	}
 	if err == nil {
 		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
-			if exported, err = f.isExport(); err != nil {
+			if o.exported, err = f.isExport(); err != nil {
 				return err
 			}
-			return f.becomeStrand(exported)
+			o.members, _ = f.query(`SELECT id FROM strand_members`) // an ordinary database has none
+			return f.becomeStrand(o.exported)
 		})
 	}
-	return exported, err
+	return o, err
 }
 
 // checkWhole refuses a file that ends within its last page, which SQLite would fill up with zeros.

@@ -52,10 +52,8 @@ func (c *conn) beginRestore() error {
 // Backup is a file that has been checked, and can be restored. Close it.
 type Backup struct {
 	path, dir string
-	// members are those of the strand that the file is an export of, if it is one.
-	members [][]any
-	// exported says that a strand has held what the file does, so that it is put back even if it breaks a foreign key.
-	exported bool
+	// What a strand has held is put back even if it breaks a foreign key.
+	origin
 }
 
 // OpenBackup takes whatever [Import] does. Its copies live in a folder under tmpDir.
@@ -65,14 +63,7 @@ func OpenBackup(ctx context.Context, path, tmpDir string) (*Backup, error) {
 		return nil, err
 	}
 	b := &Backup{path: path, dir: dir}
-	b.exported, err = importInto(ctx, path, b.wanted())
-	if info, _ := os.Stat(path); err == nil && info != nil && info.Mode().IsRegular() && isDatabase(path) {
-		err = withFile(ctx, path, "ro", func(f *plainFile) error {
-			b.members, _ = f.query(`SELECT id FROM strand_members`) // an ordinary database has none
-			return nil
-		})
-	}
-	if err != nil {
+	if b.origin, err = importInto(ctx, path, b.wanted()); err != nil {
 		return nil, errors.Join(describeImportError(ctx, path, err), b.Close())
 	}
 	return b, nil

@@ -111,7 +111,7 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 			return err
 		}
 	}
-	if err := o.record(line, ordinals, answers); err != nil {
+	if err := o.record(line, ordinals, m, answers); err != nil {
 		return err
 	}
 	// The next message tells the leader to forget these verdicts, so they must be safe here first.
@@ -220,7 +220,7 @@ func cancellationOf(w *wire.QueuedWrite) *wire.Transaction {
 	return c
 }
 
-func (o *Outbox) record(line *[]uint64, ordinals []uint64, answers []courier.Answer) error {
+func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, answers []courier.Answer) error {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	if o.outdated {
@@ -234,6 +234,10 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, answers []courier.Ans
 			w, err := o.load(ordinals[i])
 			if err != nil {
 				return err
+			}
+			// Damage to its parts shows only as they are read, and a recheck doesn't read them.
+			if v.GetFailure() != nil && sent.GetTransactions()[i].GetCause() == wire.Cause_CAUSE_DAMAGE {
+				w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
 			}
 			setVerdict(w, v)
 			settled, done = append(settled, w), append(done, ordinals[i])

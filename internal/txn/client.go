@@ -98,14 +98,8 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 		return nil, answered, err
 	}
 	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watch := time.AfterFunc(hedgeAfter/2-time.Since(began), func() {
-		if _, err := c.Courier.ReadIndex(ctx); err != nil {
-			cancel(err)
-		}
-	})
-	defer watch.Stop()
+	ctx, stop := whileAnswered(ctx, c.Strand, began, c.Courier.ReadIndex)
+	defer stop()
 	asked := c.targets()
 	reply, answered, err := c.ask(ctx, call, asked, remoteTimeout)
 	if passing(err) && ctx.Err() == nil { // they may all have handed over to others, whom a read index finds

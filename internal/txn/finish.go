@@ -34,8 +34,13 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 	}
 	m, began := t.manager, time.Now()
 	receipt, err := m.submitter.track(ctx, tx, write, func(ctx context.Context) (Receipt, error) { return t.deliver(ctx, tx, write) })
-	if write && err == nil {
+	switch {
+	case err != nil:
+		receipt = m.PlaceFailure(ctx, receipt, err)
+	case write:
 		err = t.learnEffects(receipt.Results)
+	case commit && receipt.Position != t.reading.Env.Position: // a rollback names no position
+		err = m.awaitShown(ctx, began, receipt)
 	}
 	conflict := errors.Is(err, failure.Conflict)
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -58,11 +59,16 @@ func (q *question) drop() {
 
 // whileQuorum returns a context that also ends, with the reason, if a long wait turns out to have no majority behind it.
 func (m *Manager) whileQuorum(ctx context.Context) (_ context.Context, stop func()) {
+	return whileAnswered(ctx, m.strand, time.Now(), m.reader.ReadIndex)
+}
+
+// whileAnswered is whileQuorum for a wait that began earlier, and any way of asking the voters.
+func whileAnswered[T any](ctx context.Context, s *local.Strand, began time.Time, ask func(context.Context) (T, error)) (_ context.Context, stop func()) {
 	const late = 500 * time.Millisecond // which leaves a search time to fail within five seconds
 	ctx, cancel := context.WithCancelCause(ctx)
-	m.strand.Go(func() {
-		for task.Sleep(ctx, late) {
-			if _, err := m.reader.ReadIndex(ctx); err != nil {
+	s.Go(func() {
+		for wait := late - time.Since(began); task.Sleep(ctx, wait); wait = late {
+			if _, err := ask(ctx); err != nil {
 				cancel(err)
 			}
 		}

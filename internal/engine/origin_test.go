@@ -1,0 +1,24 @@
+package engine
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func TestRestoreRefusesADumpOfAnotherStrand(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(x)`)
+	must(t, s.writer.System(func(sys System) error {
+		return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id); INSERT INTO strand_members(id) VALUES('ours')`)
+	}))
+	s.exec(`INSERT INTO t VALUES(1)`)
+	restore := func(member string) error {
+		path := filepath.Join(t.TempDir(), "dump.sql")
+		must(t, os.WriteFile(path, []byte(exportedMembers+`); INSERT INTO strand_members(id) VALUES('`+member+`'); CREATE TABLE t(x)`), 0o600))
+		return s.restoreFrom(t, path, false)
+	}
+	wantFailure(t, restore("theirs"), failure.Invalid, "another strand")
+	must(t, restore("ours"))
+}
