@@ -10,4 +10,4 @@ A model found this, in the part `network`.
 
 **Cost.** Such a device can't find new voters that have no reservation at any relay that it knows: those of an earlier release, or at relays that are over half full. It then needs a fresh link. A voter, or one that was a voter when the device last heard, can still name a relay.
 
-**Test.** `TestAHiddenDeviceCallsOnlyTheRelaysThatAVoterNames` in `discovery`.
+**Test.** `TestAHiddenDeviceCallsOnlyTheRelaysThatAVoterNames` in `discovery`, and `TestAFellowsTicketDoesNotUnmaskAnEmptiedDevice` in `node`.

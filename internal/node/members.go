@@ -223,16 +223,20 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 	if voters == nil || !roster.CheckConsent(n.device.Self, id, t.GetConsent()) {
 		return
 	}
+	relays := t.GetRelays()
+	if n.device.Hidden && !council.Has(voters, from) {
+		relays = n.inUse(relays)
+	}
 	n.recall(id)
 	if n.hasLeft(id) { // a former fellow could say that it has joined again
 		return
 	}
-	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: t.GetRelays(), Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
+	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: relays, Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
 	if err != nil {
 		n.device.Logger.Error("the strand could not be restored", "error", err)
 	}
 	if s != nil && !s.Status().Ready {
-		s.Hint(from, t.GetRelays()) // the ticket may hold only the oldest councils
+		s.Hint(from, relays) // the ticket may hold only the oldest councils
 	}
 }
 

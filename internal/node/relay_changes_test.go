@@ -3,6 +3,9 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // soon is how long a member may take to find voters that it can reach.
@@ -107,5 +110,60 @@ func TestAPhoneThatCanUseNeitherOfAVotersHomesFindsItAtAnotherRelay(t *testing.T
 		time.Sleep(10 * time.Minute)
 		w.restartWith(phone)
 		phone.commitsWithin(soon)
+	})
+}
+
+// The voter has forgotten its subscribers, and the old relay goes as soon as it is off the list.
+func TestARunningDeviceHearsOfEachChangeOfRelays(t *testing.T) {
+	joins := map[string]func(w *world, admin, phone *device){
+		"with a copy": func(w *world, admin, phone *device) { w.admit(admin, phone, "write") },
+		"with none": func(w *world, admin, phone *device) {
+			s, err := phone.node.JoinWithoutCopy(w.Context(), w.link(admin, "write"), "phone")
+			w.must(err)
+			w.must(s.WaitReady(w.Context()))
+		},
+	}
+	for name, join := range joins {
+		t.Run(name, func(t *testing.T) {
+			runWorld(t, 3, func(w *world) {
+				admin, phone := w.found(w.newNode(w.relays[0])), w.newNode()
+				join(w, admin, phone)
+				for i, old := range w.relays[:2] {
+					time.Sleep(time.Minute)
+					w.kill(admin)
+					w.restartWith(admin)
+					admin.commitsWithin(soon)
+					w.list(admin, w.relays[i+1], old)
+					time.Sleep(2 * time.Second)
+					old.kill()
+				}
+				phone.commitsWithin(soon)
+			})
+		})
+	}
+}
+
+// Every member has a copy of the proof that a ticket needs.
+func TestAFellowsTicketDoesNotUnmaskAnEmptiedDevice(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		listed, trap := w.relays[0], w.relays[1]
+		voter := w.found(w.newNode(listed))
+		hidden, nosy := w.admit(voter, w.newNode(), "write"), w.admit(voter, w.newNode(), "read")
+		r, err := nosy.strand().Roster()
+		w.must(err)
+		id := nosy.strand().ID()
+		ticket := &wire.Ticket{Name: "s", Relays: addressesOf(listed, trap), Consent: r.Devices[hidden.id].Consent, Councils: []*wire.Council{voter.strand().Membership().GetCouncil()}}
+		voter.stop()
+		hidden.empty()
+		w.restartWith(hidden, listed)
+		w.eventually("it takes the ticket", func() bool {
+			nosy.node.Network().Send(hidden.id, link.Message{Lane: link.Urgent, Data: wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Ticket{Ticket: ticket}})})
+			return len(hidden.node.Strands()) == 1
+		})
+		if _, err := hidden.exec(increment); err == nil || trap.server.Load().Connections > 0 {
+			w.Fatalf("with no voter it got %v, and the member's relay has %+v", err, trap.server.Load())
+		}
+		voter.start()
+		hidden.commitsWithin(soon)
 	})
 }

@@ -2,11 +2,14 @@ package node
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -15,6 +18,15 @@ const (
 	// maxMending bounds the strands that are woken at once to commit a replacement.
 	maxMending = 16
 )
+
+// inUse keeps those of some relays that know the node's address already.
+func (n *Node) inUse(relays []string) []string {
+	used := n.device.Network.Relays(ids.Strand{})
+	return slices.DeleteFunc(slices.Clone(relays), func(text string) bool {
+		a, err := relay.ParseAddress(text)
+		return err != nil || !slices.ContainsFunc(used, func(r link.RelayState) bool { return r.Address == a.Public() })
+	})
+}
 
 // mendRelays has the strands that this node stores follow a relay that has named a successor or changed its pass,
 // so that their admins needn't each act.

@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -15,13 +16,14 @@ import (
 type circle struct {
 	*local.Strand
 	presence *discovery.Presence
+	herald   *herald
 	// lock is held while the roster is passed on.
 	lock      task.LongLock
 	lookingUp atomic.Bool
 }
 
-func newCircle(l *local.Strand, d *Device) *circle {
-	c := &circle{Strand: l, lock: task.NewLongLock()}
+func newCircle(l *local.Strand, d *Device, seat *voting.Seat) *circle {
+	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, lock: task.NewLongLock()}
 	c.presence = discovery.New(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
@@ -47,6 +49,7 @@ func (c *circle) update() {
 	state, voters := c.Replica.State(), c.Courier.Voters()
 	r := state.Roster
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
+		c.herald.note(r.Relays)
 		me := r.Devices[c.Device.Self]
 		_ = c.Remember(func(m *wire.Membership) { // if this fails, the replica says it again after a restart
 			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may

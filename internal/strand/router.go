@@ -32,7 +32,7 @@ type Router struct {
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence
 
-	rechecking atomic.Bool
+	rechecking, relisting atomic.Bool
 }
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
@@ -64,7 +64,9 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Check:
 		r.seat.ReceiveCheck(from, body.Check)
 	case *wire.Envelope_Summons:
-		if r.Replica.State().Admits(from) {
+		if relays := body.Summons.GetRelays(); len(relays) > 0 && e.GetHistory() == r.History() {
+			r.heardOfRelays(from, relays)
+		} else if r.Replica.State().Admits(from) {
 			r.Courier.Introduce(from)
 		}
 	}

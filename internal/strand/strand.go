@@ -116,7 +116,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.queries = txn.NewServer(s.reader, d.Serving, s.seat.Occupied)
 	s.transactions = txn.New(s.reader, s.submitter)
 
-	s.circle = newCircle(l, d)
+	s.circle = newCircle(l, d, s.seat)
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
 		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID},

@@ -1069,9 +1069,11 @@ func (x *Upload) GetDigest() []byte {
 	return nil
 }
 
-// Summons tells a device that the sender has recovered the strand, and is worth probing.
+// Summons tells a device that the sender has recovered the strand, or leads it to other relays, and is worth probing.
 type Summons struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a leader: the strand's relays, which have just changed.
+	Relays        []string `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1106,13 @@ func (x *Summons) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Summons.ProtoReflect.Descriptor instead.
 func (*Summons) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Summons) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 // Submit carries transactions of one incarnation to the leader.
@@ -3448,8 +3457,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12/\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitR\x06submit\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"\t\n" +
-	"\aSummons\"\x8a\x02\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"!\n" +
+	"\aSummons\x12\x16\n" +
+	"\x06relays\x18\x01 \x03(\tR\x06relays\"\x8a\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +

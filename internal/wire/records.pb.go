@@ -533,7 +533,7 @@ type Membership struct {
 	MemberName string `protobuf:"bytes,9,opt,name=member_name,json=memberName,proto3" json:"member_name,omitempty"`
 	// The position at which the invitation was redeemed, or 0 until it has been.
 	JoinedAt uint64 `protobuf:"varint,10,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
-	// The strand was left. Only this mark remains, so that no Ticket brings it back.
+	// The strand was left. Only this mark and joined_at remain, so that no Ticket brings it back.
 	Forgotten bool `protobuf:"varint,11,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// A file with commits that a recovery left behind.
 	AbandonedCopy string `protobuf:"bytes,12,opt,name=abandoned_copy,json=abandonedCopy,proto3" json:"abandoned_copy,omitempty"`
@@ -558,13 +558,15 @@ type Membership struct {
 	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
 	// The latest recoveries that the device has confirmed as a voter, each with the history that it voted in.
 	Confirmed []*Appeal `protobuf:"bytes,32,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
-	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
+	// The relays of the last link that was brought to a strand already held, or those that a leader last named. They are tried if the listed ones fail.
 	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
 	// The device keeps no replica, and the one that it had may still have to be deleted.
 	NoCopy    bool `protobuf:"varint,50,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
 	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
 	// What such a device knows of the roster, as JSON. It is fetched again if it can't be read.
-	Outline       []byte `protobuf:"bytes,52,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline []byte `protobuf:"bytes,52,opt,name=outline,proto3" json:"outline,omitempty"`
+	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
+	MeteredBytes  int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *Membership) GetOutline() []byte {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *Membership) GetMeteredBytes() int64 {
+	if x != nil {
+		return x.MeteredBytes
+	}
+	return 0
 }
 
 // OpenAppeal is how to find the voters that a recovery went on without.
@@ -1298,7 +1307,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xa6\a\n" +
+	"\x04KEPT\x10\x02\"\xcb\a\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1336,7 +1345,8 @@ const file_records_proto_rawDesc = "" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
-	"\aoutline\x184 \x01(\fR\aoutline\"\xa9\x02\n" +
+	"\aoutline\x184 \x01(\fR\aoutline\x12#\n" +
+	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\xa9\x02\n" +
 	"\n" +
 	"OpenAppeal\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +
