@@ -106,11 +106,11 @@ func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Dev
 	return s.enlist(ctx, address, l)
 }
 
-// enlist tells a host how large the strand is, which a device with no copy must ask a voter.
+// enlist tells a host how large the strand is, with the free pages that a quota counts, which a device with no copy must ask a voter.
 func (s *Strand) enlist(ctx context.Context, address string, l invite.Link) error {
-	size := s.strand().Status().Bytes
+	size := s.strand().FileBytes()
 	if s.strand().KeepsNoCopy() {
-		result, err := s.Query(ctx, SQL("SELECT (page_count - freelist_count) * page_size FROM pragma_page_count, pragma_freelist_count, pragma_page_size"))
+		result, err := s.Query(ctx, SQL("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"))
 		if err != nil {
 			return err
 		}

@@ -59,8 +59,8 @@ type Options struct {
 	Replica Replica
 	// Await, which may be nil, is called before each attempt, and may hold it back.
 	Await func(context.Context)
-	// Reserve, which may be nil, can refuse a state for its size in bytes.
-	Reserve func(bytes int64) error
+	// Reserve, which may be nil, can refuse a state for its size in bytes, or for that of its pages that are in use.
+	Reserve func(bytes, used int64) error
 	// Progress, which may be nil, is called a few times a second from Fetch's goroutine.
 	Progress func(Progress)
 }
@@ -171,7 +171,8 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 // take acts on an offer.
 func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Offer) error {
 	if f.Reserve != nil {
-		if f.noRoom = f.Reserve(int64(offer.GetCount()) * pages.Size); f.noRoom != nil {
+		count := int64(offer.GetCount())
+		if f.noRoom = f.Reserve(count*pages.Size, (count-int64(offer.GetFree()))*pages.Size); f.noRoom != nil {
 			return &donorError{donor: anchor, err: f.noRoom} // so that it is asked less and less often
 		}
 	}

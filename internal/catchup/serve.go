@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/catchup/catchuppb"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/store"
@@ -247,7 +248,7 @@ func offer(s *store.Snapshot, log Log, open *catchuppb.Open) (o *catchuppb.Offer
 	m := s.Mark()
 	o = &catchuppb.Offer{
 		State: &catchuppb.State{Index: m.Index, Checksum: uint64(m.Checksum)},
-		Term:  m.Term, Position: m.Position, Meta: m.Meta, Count: s.Count(),
+		Term:  m.Term, Position: m.Position, Meta: m.Meta, Count: s.Count(), Free: engine.FreePages(s),
 	}
 	if log != nil && open.GetApplied() > 0 && open.GetApplied() <= m.Index {
 		if size, ok := log.SizeAfter(open.GetApplied()); ok {

@@ -61,6 +61,8 @@ type Host interface {
 
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
+	// Takes reports whether this member has room for a leader's entries.
+	Takes([]*raftpb.Entry) bool
 	// Cramped reports whether the strand has filled the room that a member has for it. Such a member would lead badly.
 	Cramped(ids.Device) bool
 	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
@@ -356,7 +358,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		return
 	case kind == raftpb.MsgPreVote && g.vetoes(m), kind == raftpb.MsgPreVoteResp && g.yielded && !m.GetReject():
 		return
-	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (g.Host.DiskFull() || len(g.toAppend) > maxQueuedAppends):
+	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (len(g.toAppend) > maxQueuedAppends || !g.Host.Takes(m.GetEntries())):
 		// The leader sends them again when it next calls.
 	case kind == raftpb.MsgVoteResp && m.GetTerm() == g.term:
 		// Raft would lead on the others' votes alone, before its own term is durable. After a crash it could then win that

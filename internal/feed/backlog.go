@@ -78,7 +78,7 @@ func raftEntry(e *wire.Entry) *raftpb.Entry {
 
 // advance stores and applies the next committed entries.
 func advance(r *replica.Replica, entries []*raftpb.Entry) error {
-	if r.Full() {
+	if !r.Takes(entries) {
 		return store.ErrFull
 	}
 	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.

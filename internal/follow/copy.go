@@ -164,10 +164,10 @@ func (c *Copier) donors() []ids.Device {
 }
 
 // reserveCopy refuses a copy that could never be finished, and would only fill the disk.
-func (c *Copier) reserveCopy(bytes int64) error {
+func (c *Copier) reserveCopy(bytes, used int64) error {
 	room := int64(c.Replica.Pages().Extent())*pages.Size + c.Device.Disk.SpareForCopy()
-	if bytes > room && bytes > store.SmallStrand {
-		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(bytes)/1e6, float64(room)/1e6)
+	if used > room && used > store.SmallStrand {
+		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(used)/1e6, float64(room)/1e6)
 	}
 	return c.Device.Quota.Reserve(c.ID, bytes)
 }

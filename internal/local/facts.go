@@ -88,7 +88,7 @@ func (s *Strand) ForgetIndexes() {
 // Room returns the size in pages to which this device's disk and quota let the strand grow, or 0 if that is no limit.
 func (s *Strand) Room() uint32 {
 	size := int64(s.Replica.Pages().Count()) * pages.Size
-	room := min(size+s.Device.Disk.Spare(size), s.Device.Quota.Room(s.ID)) / pages.Size
+	room := min(size+s.Device.Disk.Spare(s.Replica.UsedBytes()), s.Device.Quota.Room(s.ID)) / pages.Size
 	if room >= sequencer.MaxStrandPages {
 		return 0
 	}

@@ -50,11 +50,12 @@ func Compress(dst, src []byte) []byte {
 // Decompress reverses [Compress], appending to dst. It fails if src expands to more than limit bytes.
 func Decompress(dst, src []byte, limit int) ([]byte, error) {
 	for end := len(dst) + limit; len(src) > 0; {
-		if len(src) < 4 || uint64(binary.LittleEndian.Uint32(src)) > uint64(len(src)-4) {
+		length := firstFrame(src)
+		if length == 0 {
 			return nil, errors.New("truncated zstd frame")
 		}
-		frame := src[4:][:binary.LittleEndian.Uint32(src)]
-		src = src[4+len(frame):]
+		frame := src[4:length]
+		src = src[length:]
 
 		var header zstd.Header
 		if err := header.Decode(frame); err != nil {
@@ -72,4 +73,12 @@ func Decompress(dst, src []byte, limit int) ([]byte, error) {
 		dst = append(dst, block...)
 	}
 	return dst, nil
+}
+
+// firstFrame returns the length of the first frame that [Compress] wrote, with its prefix, or 0 if it is cut short.
+func firstFrame(src []byte) int {
+	if len(src) < 4 || uint64(binary.LittleEndian.Uint32(src)) > uint64(len(src)-4) {
+		return 0
+	}
+	return 4 + int(binary.LittleEndian.Uint32(src))
 }

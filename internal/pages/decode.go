@@ -50,6 +50,19 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 	return c, sum - removed, nil
 }
 
+// CountAfter returns the number of pages that a delta leaves, or 0 if it is damaged. It reads only the start.
+func CountAfter(delta []byte) uint32 {
+	_, delta, err := splitParcel(math.MaxUint32, delta)
+	if err != nil {
+		return 0
+	}
+	if len(delta) > 0 && delta[0] == formatCompressed {
+		delta = delta[:1+firstFrame(delta[1:])]
+	}
+	r, _ := openDelta(delta) // after an error it has nothing to read
+	return uint32(r.number(math.MaxUint32))
+}
+
 // neededPages keeps only the old pages that a delta copies from, so that a large deletion takes no memory.
 // After its first error it returns zeros.
 type neededPages struct {

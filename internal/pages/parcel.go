@@ -142,13 +142,22 @@ func (p *Parcel) header() []byte {
 
 // openParcel opens the parcel that a delta starts with, if it does, and returns the rest of the delta.
 func openParcel(base Source, delta []byte) (*Parcel, []byte, error) {
+	p, rest, err := splitParcel(base.Count(), delta)
+	if p == nil {
+		return nil, rest, err
+	}
+	return p, rest, p.open(base)
+}
+
+// splitParcel is openParcel for a base of so many pages, which it doesn't read.
+func splitParcel(count uint32, delta []byte) (*Parcel, []byte, error) {
 	const keyEnd = 1 + len(ParcelKey{})
 	if len(delta) < keyEnd || delta[0] != formatParcel {
 		return nil, delta, nil
 	}
 	p, r, last := &Parcel{key: ParcelKey(delta[1:])}, deltaReader{rest: delta[keyEnd:]}, int64(0)
 	for range r.number(int64(min(MaxChanged, len(r.rest)))) {
-		if last += r.signed(int64(base.Count())); r.err == nil && (last < 0 || last >= int64(base.Count())) {
+		if last += r.signed(int64(count)); r.err == nil && (last < 0 || last >= int64(count)) {
 			r.fail("a parcel's frame is out of range")
 		}
 		p.frames = append(p.frames, uint32(last))
@@ -156,5 +165,5 @@ func openParcel(base Source, delta []byte) (*Parcel, []byte, error) {
 	if r.err != nil {
 		return nil, nil, r.err
 	}
-	return p, r.rest, p.open(base)
+	return p, r.rest, nil
 }

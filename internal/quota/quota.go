@@ -2,6 +2,7 @@
 package quota
 
 import (
+	"cmp"
 	"math"
 	"sync"
 
@@ -44,6 +45,8 @@ type share struct {
 	ceiling int64
 	// curbed says that the strand's leader is keeping it from growing past this host's room.
 	curbed bool
+	// refused, unless zero, is the size for which the last entries were refused.
+	refused int64
 }
 
 // grace is how far a curbed strand may pass its room: by the writes that were under way when its leader learned of
@@ -123,7 +126,7 @@ func (q *Quota) reserve(id ids.Strand, bytes int64) error {
 	case bytes > q.creatorRoom(id):
 		return ErrShare
 	}
-	held.bytes, held.ceiling = bytes, 0
+	held.bytes, held.ceiling, held.refused = bytes, 0, 0
 	q.set(id, held)
 	return nil
 }
@@ -174,10 +177,43 @@ func (q *Quota) Over(id ids.Strand) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	held := q.shares[id]
+	return q.overdrawn(id) || held.refused != 0 && !q.allows(id, held.refused)
+}
+
+func (q *Quota) overdrawn(id ids.Strand) bool {
+	held := q.shares[id]
 	if held.ceiling == 0 || q.fits(id, held.bytes) {
 		return false
 	}
 	return !held.curbed || held.bytes > held.ceiling
+}
+
+// allows reports whether commits may bring a strand to a size. A leader that keeps to this host's room can't take them
+// back, and the room may have shrunk since it was told. But it was never more than the limits.
+func (q *Quota) allows(id ids.Strand, bytes int64) bool {
+	held, room := q.shares[id], q.room(id)
+	if held.curbed {
+		room = max(room, min(cmp.Or(q.Bytes, math.MaxInt64), cmp.Or(q.BytesEach, math.MaxInt64)))
+	}
+	return bytes-q.grace() <= max(room, held.bytes)
+}
+
+// Takes reports whether a strand may take commits that bring it to a size. If not, it is [Quota.Over] until it takes others.
+func (q *Quota) Takes(id ids.Strand, bytes int64) bool {
+	if q == nil {
+		return true
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	held, known := q.shares[id]
+	if !known {
+		return true
+	}
+	if held.refused = 0; !q.allows(id, bytes) {
+		held.refused = bytes
+	}
+	q.shares[id] = held
+	return held.refused == 0 && !q.overdrawn(id)
 }
 
 // Release gives a strand's room back.

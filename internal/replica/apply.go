@@ -114,6 +114,9 @@ func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (appli
 	if applied == 0 {
 		return 0, err
 	}
+	if s.Changes.Pages[0] != nil {
+		r.noteFreePages(&s.Overlay)
+	}
 	if s.Count() > head.Count() {
 		r.Quota.Grew(r.Strand, int64(s.Count())*pages.Size)
 	}

@@ -127,6 +127,7 @@ type Replica struct {
 	// logKept is the log's size in bytes when it was last trimmed.
 	logKept atomic.Uint64
 	habits
+	room
 }
 
 // Open loads a replica and replays its log. The replica of a strand that was never stored is empty.
@@ -160,6 +161,7 @@ func (r *Replica) reload() error {
 	r.Pool.Rest(r.Strand)
 	head := r.pages.Head()
 	defer head.Release()
+	r.noteFreePages(head)
 	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
 	next := &State{Mark: head.Mark(), Config: new(wire.Config), lineage: newLineage()}
 	divergence := r.log.State().GetDivergence()
@@ -287,11 +289,6 @@ func (r *Replica) withdraw(cause error) {
 
 // State returns what has been applied.
 func (r *Replica) State() *State { return r.state.Load() }
-
-// Full reports whether the replica must take no more entries for now, for want of disk or of a host's quota.
-func (r *Replica) Full() bool {
-	return r.Disk.FullFor(int64(r.pages.Count())*pages.Size) || r.Quota.Over(r.Strand)
-}
 
 // Log returns the replica's log.
 func (r *Replica) Log() *Log { return r.log }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -334,13 +335,18 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 		}
 	}
 	var verdict *wire.Verdict
-	var err error
+	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
+	unrun := tx.GetCancel() || expired || isWithdrawal(tx)
+	err := h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {
+	case err != nil:
+	case unrun && j.fullness == brimful:
+		return h.refuseForRoom(j)
 	case tx.GetCancel() && (!j.submit.GetOrdered() || tx.GetCause() != wire.Cause_CAUSE_UNWANTED):
 		return endUnrun(j), nil // nobody has given the write up, so it may be made again under its key
 	case tx.GetCancel():
 		verdict = endUnrun(j)
-	case tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs():
+	case expired:
 		verdict = rejection(failure.Rejected, "expired before it could be sent")
 	case isWithdrawal(tx):
 		verdict = rejection(failure.Rejected, "no transaction had committed under this key when it was withdrawn, and now none will")
@@ -352,7 +358,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 		}
 	}
 	if err == nil && tx.GetKey() != "" && !verdict.GetFailure().Is(failure.Conflict) {
-		err = h.memory.recordKey(env.Member, tx, verdict)
+		err = h.memory.recordKey(env.Member, j, verdict)
 	}
 	return verdict, err
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -281,10 +280,11 @@ func (m *memory) outcomeOf(uses []use) (verdict *wire.Verdict, err error) {
 }
 
 // recordKey stores the verdict of a transaction for which its key was free.
-func (m *memory) recordKey(member string, tx *wire.Transaction, v *wire.Verdict) error {
+func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
+	tx := j.tx
 	kept := &wire.Verdict{Position: v.GetPosition(), Failure: brief(v.GetFailure()), Results: v.GetResults()}
 	bare := &wire.Verdict{Position: kept.GetPosition(), Failure: kept.GetFailure(), ResultsLost: len(v.GetResults()) > 0}
-	if len(kept.GetResults()) > maxKeptResults || strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
+	if len(kept.GetResults()) > maxKeptResults || !keepsResults(tx) || j.tried != nil && j.tried.noKeptResults {
 		kept = bare
 	}
 	placed := tx.GetPart() != nil || wire.KeyNumber(tx.GetKey()) == 1

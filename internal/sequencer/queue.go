@@ -41,6 +41,7 @@ type job struct {
 	tried *trial
 	// maxPages is the size to which it may bring the strand.
 	maxPages uint32
+	fullness fullness
 	// committed says that the head holds its writes, so that it can no longer be refused.
 	committed bool
 	// chain is set while the job belongs to a round.

@@ -16,6 +16,10 @@ type Room interface {
 	MaxPages() uint32
 	// Refresh asks the voters again, and returns once it is known whether they have room for the wanted size.
 	Refresh(ctx context.Context, wanted uint32)
+	// OwnPages returns the size for which the leader last had room itself.
+	OwnPages() uint32
+	// MakeWay asks another voter to lead, and waits a moment for ctx, which is the tenure's, to end.
+	MakeWay(ctx context.Context)
 }
 
 // adminOverdraft is how many pages an admin may add past the voters' room, since a deletion may need a few before it
@@ -31,10 +35,13 @@ func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
 	return room
 }
 
+// ownRoom returns the size past which another voter must lead. The leader holds whatever it proposes, majority or not.
+func (s *Sequencer) ownRoom() uint32 { return min(s.Room.OwnPages(), MaxStrandPages) + adminOverdraft }
+
 // refuseForRoom gives no verdict, so a queued write waits until there is room.
 func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
-		"Delete something to make room, or have an admin replace them with larger hosts", float64(h.Room.MaxPages())*pages.Size/1e6), j)
+		"Delete something to make room, or have an admin replace them with larger hosts", float64(min(h.Room.MaxPages(), h.Room.OwnPages()))*pages.Size/1e6), j)
 	return nil, errNoVerdict
 }
 
@@ -52,7 +59,7 @@ func (h *head) lacksRoomToInvite(j *job) bool {
 // checkJoinersRoom undoes a redemption by a device that the strand doesn't fit. Only the holder of a good invitation
 // gets so far as to learn the size, and the repeat of a redemption that has committed changes nothing and still succeeds.
 func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {
-	room, size := j.tx.GetRoomPages(), h.writer.Size()
+	room, size := j.tx.GetRoomPages(), h.writer.Size()-h.writer.FreePages()
 	switch {
 	case len(done.Touched) == 0:
 		return nil

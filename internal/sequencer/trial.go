@@ -37,8 +37,8 @@ type trial struct {
 	position uint64 // of that state
 	// shortage is set instead if this machine lacked the means to run it.
 	shortage error
-	// noRoom says that it would succeed, if the voters had room for it.
-	noRoom bool
+	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
+	noRoom, noKeptResults bool
 	// seed gives the second run the same random bytes, which may have been staged.
 	seed  [32]byte
 	stage *stage
@@ -64,11 +64,13 @@ func (c *company) inline(from ids.Device, now time.Time) int {
 // runFirst runs a program in its place, unless it proves slow, large or short of room. Then it goes on trial.
 func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
 	inline := h.company.inline(j.from, h.open.opened)
-	if j.size() <= inline {
+	if j.size() <= inline && j.fullness != brimful {
 		budget := j.budget()
 		budget.Elapsed, budget.MaxDirtyPages = firstBudget, max(firstPages, inline/pages.Size)
-		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps))
-		budget.MaxResult = max(inline, maxKeptResults)
+		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps), h.ownRoom())
+		if budget.MaxResult = max(inline, maxKeptResults); j.fullness == tight {
+			budget.MaxResult = smallResults
+		}
 		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfTime && !outcome.OutOfPages && !outcome.OutOfResults {
 			return h.concludeProgram(j, outcome)
 		}
@@ -118,17 +120,16 @@ func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int)
 		result.failure = outcome.Err
 	}
 	if !outcome.Wrote {
+		changes = pages.Changes{Count: committed.Count()}
+	}
+	if result.noRoom = s.lacksRoom(j, env.Caps, committed, changes, outcome.Results); !outcome.Wrote {
 		return true
 	}
-	size, written := changes.Count, len(changes.Pages)
+	written := len(changes.Pages)
 	blocks, err := pages.Blocks(committed, changes)
 	if errors.Is(err, pages.ErrTooLarge) {
-		result.failure = errOversized
+		result.failure, result.noRoom = errOversized, false
 		return true
-	}
-	if size > committed.Count() {
-		s.Room.Refresh(s.ctx, size)
-		result.noRoom = size > s.roomFor(env.Caps)
 	}
 	if j.isLarge(outcome.Results) {
 		written += len(outcome.Results) / pages.Size
@@ -154,12 +155,12 @@ func totalBytes(blocks [][]byte) (n int) {
 // runTried takes a program that has been on trial a step towards its verdict.
 func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
+	case tried.noRoom:
+		return h.refuseForRoom(j)
 	case tried.failure != nil:
 		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position}, nil
 	case tried.shortage != nil:
 		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
-	case tried.noRoom:
-		return h.refuseForRoom(j)
 	}
 	budget, room := j.budget(), h.roomFor(env.Caps)
 	cramped := room < budget.MaxPages

@@ -116,6 +116,9 @@ func (h *health) Spare(strandBytes int64) int64 {
 	return max(large, min(small, SmallStrand-strandBytes))
 }
 
+// Holds reports whether so many more bytes would leave the last reserve alone.
+func (h *health) Holds(bytes int64) bool { return bytes <= max(h.beyond(lastReserve), 0) }
+
 // SpareForCopy returns how many bytes of pages may be copied from another device.
 func (h *health) SpareForCopy() int64 {
 	return max(h.beyond(largeReserve), min(h.beyond(smallReserve), SmallStrand), 0)

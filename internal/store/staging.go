@@ -27,7 +27,7 @@ func (p *Pages) Stage() (*Staging, error) {
 // Write stages a copy of page n. It refuses with [ErrFull] to use the last of the disk.
 func (g *Staging) Write(n uint32, page *pages.Page) error {
 	p, digest := g.p, pages.DigestOf(page[:])
-	if p.store.lacks(reserveFor(int64(n) * pages.Size)) {
+	if p.store.lacks(reserveFor(int64(min(n, p.slotsTaken())) * pages.Size)) {
 		return ErrFull
 	}
 	return p.writing("stage a page", func() error {
@@ -40,6 +40,13 @@ func (g *Staging) Write(n uint32, page *pages.Page) error {
 		p.stage.write(n, page, digest)
 		return p.stage.err
 	})
+}
+
+// slotsTaken is at most how many the file has in use. A strand with many free pages has far fewer than its page numbers say.
+func (p *Pages) slotsTaken() uint32 {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	return p.file.cursor
 }
 
 // Extent returns a page number from which on neither the head nor the flushed pages hold anything.

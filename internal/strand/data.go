@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/txn"
 )
@@ -66,6 +67,9 @@ func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 
 // Transactions returns what runs the device's interactive transactions.
 func (s *Strand) Transactions() *txn.Manager { return s.transactions }
+
+// FileBytes is the size of the replica with its free pages.
+func (s *Strand) FileBytes() int64 { return int64(s.local.Replica.Pages().Count()) * pages.Size }
 
 // Outbox returns the strand's queued writes.
 func (s *Strand) Outbox() *outbox.Outbox { return s.submitter.Outbox }

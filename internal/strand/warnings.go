@@ -44,7 +44,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"this device's folder was found restored, copied or emptied on %s. If that took it back in time, writes that were queued "+
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
-	warn(s.local.Device.Disk.FullFor(status.Bytes), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
+	warn(s.local.Replica.DiskFull(), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
 	warn(s.local.Device.Quota.Over(s.local.ID), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
 		"Raise --host-bytes, or have the strand use another host")
 	for _, warning := range append(s.circle.presence.Warnings(), s.histories.warnings()...) {

@@ -5,10 +5,13 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -58,3 +61,16 @@ func (v *voter) Refresh(ctx context.Context, wanted uint32) {
 	}
 	v.rooms.Await(ctx, voters, asked, wanted)
 }
+
+// OwnPages implements [sequencer.Room].
+func (v *voter) OwnPages() uint32 { return v.rooms.Of(v.Device.Self) }
+
+// MakeWay implements [sequencer.Room].
+func (v *voter) MakeWay(ctx context.Context) {
+	if v.group.Resign() {
+		task.Sleep(ctx, 2*roomPatience)
+	}
+}
+
+// Takes implements [consensus.Host].
+func (v *voter) Takes(entries []*raftpb.Entry) bool { return v.Replica.Takes(entries) }

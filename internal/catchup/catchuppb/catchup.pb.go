@@ -750,7 +750,9 @@ type Offer struct {
 	// Every page, compressed, if the strand is small and the receiver empty.
 	Contents []byte `protobuf:"bytes,6,opt,name=contents,proto3" json:"contents,omitempty"`
 	// About how much log follows Open.applied. Absent if the donor's log doesn't reach back that far.
-	LogBytes      *uint64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3,oneof" json:"log_bytes,omitempty"`
+	LogBytes *uint64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3,oneof" json:"log_bytes,omitempty"`
+	// How many of the pages are free, and so take no disk.
+	Free          uint32 `protobuf:"varint,8,opt,name=free,proto3" json:"free,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,13 @@ func (x *Offer) GetContents() []byte {
 func (x *Offer) GetLogBytes() uint64 {
 	if x != nil && x.LogBytes != nil {
 		return *x.LogBytes
+	}
+	return 0
+}
+
+func (x *Offer) GetFree() uint32 {
+	if x != nil {
+		return x.Free
 	}
 	return 0
 }
@@ -1051,7 +1060,7 @@ const file_catchup_proto_rawDesc = "" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
 	"\x04GONE\x10\x03\x12\v\n" +
 	"\aDAMAGED\x10\x04\x12\x11\n" +
-	"\rOTHER_VERSION\x10\x05\"\xde\x01\n" +
+	"\rOTHER_VERSION\x10\x05\"\xf2\x01\n" +
 	"\x05Offer\x12/\n" +
 	"\x05state\x18\x01 \x01(\v2\x19.strandline.catchup.StateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1059,7 +1068,8 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04meta\x18\x04 \x01(\fR\x04meta\x12\x14\n" +
 	"\x05count\x18\x05 \x01(\rR\x05count\x12\x1a\n" +
 	"\bcontents\x18\x06 \x01(\fR\bcontents\x12 \n" +
-	"\tlog_bytes\x18\a \x01(\x04H\x00R\blogBytes\x88\x01\x01B\f\n" +
+	"\tlog_bytes\x18\a \x01(\x04H\x00R\blogBytes\x88\x01\x01\x12\x12\n" +
+	"\x04free\x18\b \x01(\rR\x04freeB\f\n" +
 	"\n" +
 	"_log_bytes\"%\n" +
 	"\vDifferences\x12\x16\n" +

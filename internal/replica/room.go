@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/timing"
+)
+
+// room is what a replica knows of the disk that it takes and needs.
+type room struct {
+	freePages atomic.Uint32
+	// refusal is the last of entries for which the disk had no room.
+	refusal atomic.Pointer[refusal]
+}
+
+type refusal struct {
+	growth int64
+	at     time.Time
+}
+
+// UsedBytes is the size of the pages that are not free, which alone take disk.
+func (r *Replica) UsedBytes() int64 {
+	count := r.pages.Count()
+	return int64(count-min(r.freePages.Load(), count)) * pages.Size
+}
+
+func (r *Replica) noteFreePages(src pages.Source) { r.freePages.Store(engine.FreePages(src)) }
+
+// Full reports whether the replica must take no more entries for now, for want of disk or of a host's quota.
+func (r *Replica) Full() bool { return r.DiskFull() || r.Quota.Over(r.Strand) }
+
+// DiskFull is [Replica.Full] for the disk alone. A refusal lapses, since a copy of a later state may need less.
+func (r *Replica) DiskFull() bool {
+	last := r.refusal.Load()
+	return r.Disk.FullFor(r.UsedBytes()) || last != nil && time.Since(last.at) < timing.OutageRetry && !r.Disk.Holds(last.growth)
+}
+
+// Takes reports whether there is room for what entries would make of the replica. If not, it is Full.
+func (r *Replica) Takes(entries []*raftpb.Entry) bool {
+	if r.Disk.FullFor(r.UsedBytes()) {
+		return false
+	}
+	size := int64(r.pages.Count()) * pages.Size
+	next := size
+	if most := int64(len(entries)) * pages.MaxChanged * pages.Size; !r.Disk.Holds(most) || r.Quota.Room(r.Strand)-size < most {
+		next = max(size, largestSize(entries))
+	}
+	if !r.Disk.Holds(next - size) {
+		r.refusal.Store(&refusal{next - size, time.Now()})
+		return false
+	}
+	r.refusal.Store(nil)
+	return r.Quota.Takes(r.Strand, next)
+}
+
+// largestSize returns the most bytes that the pages have after any of the entries. It leaves damage to whoever applies them.
+func largestSize(entries []*raftpb.Entry) (bytes int64) {
+	for _, e := range entries {
+		if batch, err := batchOf(e); batch != nil && err == nil {
+			bytes = max(bytes, int64(pages.CountAfter(batch.GetDelta()))*pages.Size)
+		}
+	}
+	return bytes
+}
