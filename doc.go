@@ -1,8 +1,8 @@
 // Package strandline embeds a Strandline node in an application.
 //
 // A strand is a SQLite database that its members share across their own devices, with no central service.
-// Every device holds a full replica. Transactions commit into one order, agreed by a majority of the strand's
-// storage devices.
+// Every device holds a full replica, unless it chooses to keep none. Transactions commit into one order, agreed by a
+// majority of the strand's storage devices.
 //
 //	node, err := strandline.Open(strandline.Config{Dir: dir})
 //	...
@@ -20,7 +20,8 @@
 // # Choosing how to read
 //
 // [Strand.Query] and [Strand.View] are fresh: they reflect every commit acknowledged before they started.
-// With [Stale] they answer at once, with or without a network. [Strand.Watch] follows a query as it changes.
+// With [Stale] they need no network, and wait at most half a second, for the device's own commits.
+// [Strand.Watch] follows a query as it changes.
 //
 // # Errors
 //

@@ -78,7 +78,8 @@ func (t *Tx) Stamp() Stamp { return Stamp(t.inner.Stamp()) }
 // SetKey has the effect of [Key], for a caller that learns the key only after the transaction has begun.
 func (t *Tx) SetKey(key string) { t.inner.SetKey(key) }
 
-// Exec runs a statement. A statement that fails is undone, and the transaction goes on.
+// Exec runs a statement. One that fails is undone, and the transaction goes on, unless its conflict clause or a
+// trigger's RAISE says otherwise, as in SQLite.
 func (t *Tx) Exec(text string, args ...any) (*Result, error) {
 	return t.Run(t.ctx, SQL(text, args...))
 }

@@ -12,7 +12,7 @@ type Stamp struct {
 	// Stale is set if the snapshot was not confirmed to be current.
 	Stale bool
 	// LacksOwnWrites is set if it is older than a commit that this device has acknowledged, or may be,
-	// because the app was killed and has not reached a majority since.
+	// because the app was killed just after a write, and has not reached a majority since.
 	LacksOwnWrites bool
 	// Queued counts the queued writes that the answer includes. They may yet be rejected.
 	Queued int
