@@ -172,7 +172,9 @@ type Lineage struct {
 	// The disk that this folder was last copied from, and its count then.
 	Origin *Stamp `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The last run that may have filed a mark.
-	Marker        uint64 `protobuf:"fixed64,11,opt,name=marker,proto3" json:"marker,omitempty"`
+	Marker uint64 `protobuf:"fixed64,11,opt,name=marker,proto3" json:"marker,omitempty"`
+	// The folder is from the first release, which filed none.
+	PredatesMarks bool `protobuf:"varint,12,opt,name=predates_marks,json=predatesMarks,proto3" json:"predates_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *Lineage) GetMarker() uint64 {
 		return x.Marker
 	}
 	return 0
+}
+
+func (x *Lineage) GetPredatesMarks() bool {
+	if x != nil {
+		return x.PredatesMarks
+	}
+	return false
 }
 
 // Ending says why a node changed the salt of its disk id.
@@ -554,7 +563,7 @@ const file_witness_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xdf\x02\n" +
+	"generation\"\x86\x03\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -569,7 +578,8 @@ const file_witness_proto_rawDesc = "" +
 	"generation\x12.\n" +
 	"\x06origin\x18\n" +
 	" \x01(\v2\x16.strandline.wire.StampR\x06origin\x12\x16\n" +
-	"\x06marker\x18\v \x01(\x06R\x06marker\"\x96\x01\n" +
+	"\x06marker\x18\v \x01(\x06R\x06marker\x12%\n" +
+	"\x0epredates_marks\x18\f \x01(\bR\rpredatesMarks\"\x96\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +

@@ -64,6 +64,9 @@ func (w *Witness) FateOf(disk uint64) Fate {
 // begin starts this run's identity. What a copy of the folder must inherit is written before anything else that the run writes.
 func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 	migrate(lineage, w.disk.DiskID(), own.GetDisk())
+	if own.GetCounter() > 0 && len(lineage.GetRuns()) == 0 { // later releases save a run with each count
+		lineage.PredatesMarks = true
+	}
 	w.startedFrom, w.generation = own.GetCounter(), max(lineage.GetGeneration()+1, uint64(max(w.now().UnixMilli(), 0)))
 	lineage.Generation = w.generation
 	if original := w.disk.CopiedFrom(); original != 0 {

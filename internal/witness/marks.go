@@ -119,6 +119,9 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.network, m.awake = network, awake
+	if l := w.lineage(); l.GetPredatesMarks() && l.GetMarker() == 0 {
+		m.doubting.Do(func() {}) // no relay can have lost a mark that was never filed
+	}
 	if len(m.relays) == 0 {
 		m.doubting.Do(func() {}) // no seat rests on a mark
 		m.progress.Store(uint32(allTried | allAnswered))
