@@ -113,7 +113,7 @@ func Open(c Config) (*Node, error) {
 		c.Now = time.Now
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, Salvage: func(key []byte) bool {
+	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, SalvageNote: salvagedKey, Salvage: func(key []byte) bool {
 		return key[0] == local.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
 	}})
 	if err != nil {
@@ -174,12 +174,6 @@ func (n *Node) start() (err error) {
 	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {
 		d.OldSeats[s.membership.GetSeat()] = true
-		if d.Disk.Rebuilt() {
-			s.membership.SalvagedMs = n.salvagedMs
-			if err := local.SaveMembership(d.Disk, id, s.membership); err != nil {
-				return errors.Join(err, d.Network.Close())
-			}
-		}
 		d.Network.SetCircle(id, discovery.CircleOf(s.membership, d.Self))
 		if s.membership.GetSeat() != 0 && !s.membership.GetRemoved() {
 			d.Witness.UseRelays(id, s.membership.GetRelays())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 )
@@ -12,17 +13,27 @@ import (
 // The record is salvaged with the outboxes, and lies before them all.
 var salvagedKey = []byte{outbox.KeyPrefix}
 
-// loadSalvaged finds out when the node's records were last found damaged.
+// loadSalvaged finds out when the node's records were last found damaged. If the store has only noted that they were,
+// it dates that, in each membership too.
 func (n *Node) loadSalvaged() error {
-	if n.device.Disk.Rebuilt() {
-		n.salvagedMs = n.device.Now().UnixMilli()
-		return n.record(salvagedKey, binary.BigEndian.AppendUint64(nil, uint64(n.salvagedMs)))
-	}
 	saved, err := n.device.Disk.Get(salvagedKey)
 	if len(saved) == 8 {
 		n.salvagedMs = int64(binary.BigEndian.Uint64(saved))
 	}
-	return err
+	if err != nil || saved == nil || len(saved) == 8 {
+		return err
+	}
+	n.salvagedMs = n.device.Now().UnixMilli()
+	batch := n.device.Disk.NewBatch()
+	batch.Set(salvagedKey, binary.BigEndian.AppendUint64(nil, uint64(n.salvagedMs)))
+	for id, s := range n.slots {
+		s.membership.SalvagedMs = n.salvagedMs
+		local.PutMembership(batch, id, s.membership)
+	}
+	if n.device.Disk.Exhausted() { // the note stays for the next start
+		return nil
+	}
+	return batch.Commit(true)
 }
 
 // Salvaged returns when the node's records were found damaged, if that is recent enough to be told.

@@ -53,7 +53,7 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	}
 	if errors.Is(err, ErrDamaged) {
 		kv.log.Error("the key-value space is damaged; setting it aside", "error", err, "kept", f.path(damagedFolder))
-		if err = kv.rebuild(o.Salvage); err == nil {
+		if err = kv.rebuild(o); err == nil {
 			err = kv.open()
 		}
 	}

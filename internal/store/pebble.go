@@ -109,11 +109,14 @@ func (kv *keyValues) flagDamage(cause error) {
 func (kv *keyValues) Damaged() <-chan struct{} { return kv.damaged }
 
 // rebuild replaces a damaged key-value space. The flag makes the next start finish the job after a crash.
-func (kv *keyValues) rebuild(keep func(key []byte) bool) error {
+func (kv *keyValues) rebuild(o Options) error {
 	if err := kv.setAside(); err != nil {
 		return err
 	}
-	saved, err := salvageKeys(folder{checkedFS{kv.folder.fs}, kv.folder.path(damagedFolder)}, keep)
+	saved, err := salvageKeys(folder{checkedFS{kv.folder.fs}, kv.folder.path(damagedFolder)}, o.Salvage)
+	if err == nil && o.SalvageNote != nil {
+		err = saved.Set(o.SalvageNote, []byte{1}, nil)
+	}
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	// Salvage picks the keys to rescue from a damaged key-value space. Any of them may be missing afterwards,
 	// or come back with an earlier value even if it was deleted.
 	Salvage func(key []byte) bool
+	// SalvageNote, if set, is a key that is saved with the rescued ones, with a value of one byte. It outlasts a start that fails.
+	SalvageNote []byte
 }
 
 // Store is an open data folder. Its methods are safe for concurrent use.
