@@ -30,6 +30,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Tests
 
+- `TestHubsOvertakeACrowdOnASlowLeg` took 1.08 s against its 1 s in one run of 500. Its link drops packets from a full queue in an order that goroutines decide, and this is the tail that [congestion.md](congestion.md) measured. `FuzzFrames` (20,000 runs) and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` (84, on a loaded machine) did not repeat their one failure each.
 - `TestANarrowLinkKeepsItsGoodputUnderOverload` failed about one run in six on a loaded machine, before these fixes too, with too many checks for 40 phones. Each overdue transaction of a burst drew its own message. They now share one, and the worst of 44 runs drew 0.17 for each transaction, against a limit of 0.2. At twice the capacity most of the rest come in a burst near the end, whose cause was not found.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 - The recoveries of `strandlab faults` always name the lost voters, so they never wait for one.
