@@ -3,6 +3,7 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,9 @@ func (n *Node) node() *node.Node {
 // mend replaces the node inside whenever it is damaged, until ctx ends.
 func (n *Node) mend(ctx context.Context, reopen func() (*node.Node, error)) {
 	defer n.replaced.Broadcast()
+	var replacing sync.WaitGroup
+	defer replacing.Wait()
+	replacing.Go(func() { n.keepReplacing(ctx) }) // which must outlast each inner node too
 	for failures := 0; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():

@@ -3,11 +3,15 @@ package strandline
 import (
 	"context"
 	"crypto/ed25519"
+	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // RecoveryKey lets an admin replace a lost device. See [Strand.NewRecoveryKey].
@@ -61,27 +65,64 @@ func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string)
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm,
 // even if that device has turned up and been invited back.
 func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
-	var lost string
-	var usedHere, returned bool
-	// Nobody added the founder's device, and it is dated by its own clock, which may have been ahead of the strand's time.
-	result, err := s.Query(ctx, SQL(`SELECT issuer_device, device IS strand_device(), added_by NOT NULL AND joined_at > issued_at
-		FROM strand_invitations v JOIN strand_devices d ON d.id = issuer_device WHERE v.id = ?`, invite.IDOf(key)), Remote())
-	if err == nil {
-		err = result.Scan(&lost, &usedHere, &returned)
-	}
-	if err == nil && !usedHere {
+	switch usedHere, err := s.finishReplacing(ctx, invite.IDOf(key)); {
+	case err != nil:
+		return failure.New(failure.From(err).Code, "this device has joined, but the lost one may not be removed yet: %v; the node keeps trying", err)
+	case !usedHere:
 		return failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused")
 	}
-	if err == nil && !returned { // the strand's time may have stood still
-		returned, err = s.joinedLater(ctx, lost)
-	}
-	if err == nil && !returned {
-		_, err = s.Remove(ctx, lost)
+	return nil
+}
+
+// finishReplacing is removeLost for the key with an id. It goes by positions, since a clock may have been wrong at any of the dates.
+func (s *Strand) finishReplacing(ctx context.Context, key string) (usedHere bool, _ error) {
+	unfinished := s.strand().Membership().GetReplacing() == key
+	var lost string
+	var admissions int
+	result, err := s.Query(ctx, SQL(`SELECT coalesce(max(issuer_device) FILTER (WHERE id = ?), ''), count(*)
+		FROM strand_invitations WHERE device = strand_device()`, key), Remote())
+	if err == nil {
+		err = result.Scan(&lost, &admissions)
 	}
 	if err != nil {
-		return failure.New(failure.From(err).Code, "this device has joined, but the lost one may not be removed yet: %v; join again with the same key", err)
+		return false, err
 	}
-	return nil
+	// A device that has been admitted again since no longer knows the position at which it used the key.
+	if lost != "" && (unfinished || admissions == 1) {
+		returned, err := s.joinedLater(ctx, lost)
+		if err == nil && !returned {
+			_, err = s.Remove(ctx, lost)
+		}
+		if err != nil {
+			return true, err
+		}
+	}
+	return lost != "", s.strand().Admission().Remember(func(m *wire.Membership) {
+		if m.GetReplacing() == key {
+			m.Replacing = ""
+		}
+	})
+}
+
+// keepReplacing finishes each join with a recovery key that its caller has not, until ctx ends.
+func (n *Node) keepReplacing(ctx context.Context) {
+	for tries := 1; task.Sleep(ctx, task.Backoff(tries, time.Second, timing.BackgroundRetry)); tries++ {
+		replaced, inner := n.replaced.Next(), n.node()
+		strands, more := inner.Replacing()
+		for _, s := range strands {
+			if key := s.Membership().GetReplacing(); s.Admission().Joined() {
+				_, _ = n.wrap(inner, s).finishReplacing(ctx, key) // the status warns until it has worked
+			}
+		}
+		if len(strands) == 0 {
+			select {
+			case <-more:
+			case <-replaced:
+			case <-ctx.Done():
+			}
+			tries = 0
+		}
+	}
 }
 
 // joinedLater reports whether another device is a member, and has joined since this one did.

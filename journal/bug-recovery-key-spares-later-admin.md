@@ -1,9 +1,15 @@
-# A recovery key can leave the lost device an admin
+# A recovery key could leave the lost device an admin
 
-A model found this, in the part `fixes`, while testing other fixes. It is open.
+A model found this, in the part `fixes`, while testing other fixes. Another had seen the interrupted form, in the part `ops`.
 
-**How it showed.** The only voter's clock was ahead while an admin joined, and was corrected at a restart. That admin's recovery key then removed nothing, without a word. The last release removed the device.
+**How it showed.** The only voter's clock was ahead while an admin joined, and was corrected at a restart. That admin's recovery key then removed nothing, without a word.
+And after an interrupted `join --recovery-key` the node finished joining by itself, but never removed the lost device.
 
-**Cause,** by reading. `removeLost` takes a device that joined after the key was made for one that was invited back, and compares dates. But the strand's time can go back, since `memory.save` doesn't store it for a batch that holds only a redemption. It should compare positions, and the time should be stored.
+**Cause.** `removeLost` took a device that joined after the key was made for one that had been invited back, and compared dates. The strand's time could go back, since a batch that held only a redemption didn't store it. The removal was also the caller's work alone.
 
-**Test.** `known-issues/fixes/recovery-key-spares-later-admin.py`, which is expected to fail.
+**Fix.** It compares positions, and such a batch stores the time. The membership records the key before it is redeemed, and the node keeps trying the removal until it has committed, across restarts, with a warning in `status`.
+Removing the device in the redemption itself would be simpler, but a voter must first hand over to its replacement, which has no copy yet.
+
+**Cost.** A field in the membership, which earlier releases ignore.
+
+**Tests.** `TestARecoveryKeyRemovesAnAdminThatJoinedWhileTheClockWasAhead`, `TestAnInterruptedJoinWithARecoveryKeyStillRemovesTheLostDevice` and `TestTheStrandsTimeDoesNotFallBelowAJoining`.

@@ -9,7 +9,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
 - An FTS5 search in the triggers of the statement that deletes a document may find a wrong row. With `tokendata=1` and a small `pgsz`, sound searches fail as corrupt, which looks like SQLite's fault.
-- An interrupted `join --recovery-key` leaves the lost device an admin, with no warning.
 - A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - A keyed repeat that was in flight when the lead passed to a new voter was told that its results were gone, though its key had them (seen once). `head.answer` looks for a resend's results only by position.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.

@@ -38,6 +38,8 @@ type Link struct {
 	View []byte
 	// Admin is the device that made the link, if it could recover the strand. Otherwise it is zero.
 	Admin ids.Device
+	// Replaces says that Key is a recovery key's. It is not part of the link's text.
+	Replaces bool
 }
 
 // PublicKey is what the strand knows of the link.

@@ -92,6 +92,7 @@ func Recover(key, address string) (Link, error) {
 	if l == nil {
 		return Link{}, invalid("a recovery key goes with the strand's address, which starts with %s: any member can print it", addressPrefix)
 	}
+	l.Replaces = true
 	l.Key, err = k.Private(l.Strand)
 	return *l, err
 }

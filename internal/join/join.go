@@ -70,7 +70,15 @@ func Invited(l invite.Link, name, memberName string) (*wire.Membership, error) {
 	if wire.Unmarshal(l.View, voters) != nil || len(council.Devices(voters)) == 0 {
 		return nil, failure.New(failure.InviteInvalid, "the link names no storage members")
 	}
-	return &wire.Membership{Name: name, Relays: l.Relays, Council: voters, Link: l.String(), MemberName: wire.Text(memberName)}, nil
+	m := &wire.Membership{Name: name, Relays: l.Relays, Council: voters}
+	noteLink(m, l, memberName)
+	return m, nil
+}
+
+func noteLink(m *wire.Membership, l invite.Link, memberName string) {
+	if m.Link, m.MemberName = l.String(), wire.Text(memberName); l.Replaces {
+		m.Replacing = l.ID()
+	}
 }
 
 // Anyone can claim a recovery, so this only explains a join that has failed anyway.
@@ -83,7 +91,7 @@ func (j *Joiner) Redeem(ctx context.Context, l invite.Link, memberName string) e
 	j.callers.Add(1)
 	defer j.callers.Add(-1)
 	if m := j.Membership(); m.GetJoinedAt() == 0 && (m.GetLink() != l.String() || m.GetMemberName() != wire.Text(memberName)) {
-		if err := j.Remember(func(m *wire.Membership) { m.Link, m.MemberName = l.String(), wire.Text(memberName) }); err != nil {
+		if err := j.Remember(func(m *wire.Membership) { noteLink(m, l, memberName) }); err != nil {
 			return err
 		}
 	}

@@ -107,6 +107,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer n.joins.Broadcast()
 	m.NoCopy = j.noCopy
 	n.recall(j.link.Strand)
 	readmitted := false

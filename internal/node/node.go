@@ -85,6 +85,8 @@ type Node struct {
 	backlog atomic.Int64
 	// rerouted says that the node's own tickets may be out of date.
 	rerouted chan struct{}
+	// joins is broadcast as each call of join returns.
+	joins task.Signal
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
 	displacements atomic.Int64
 	// recalled says that the node has tried to read its own tickets ahead of another's word. recalling guards it.

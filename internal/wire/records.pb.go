@@ -565,6 +565,8 @@ type Membership struct {
 	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
 	// What such a device knows of the roster, as JSON. It is fetched again if it can't be read.
 	Outline []byte `protobuf:"bytes,52,opt,name=outline,proto3" json:"outline,omitempty"`
+	// The id of the recovery key by which the device joins, until the device that made that has been removed.
+	Replacing string `protobuf:"bytes,70,opt,name=replacing,proto3" json:"replacing,omitempty"`
 	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
 	MeteredBytes  int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -795,6 +797,13 @@ func (x *Membership) GetOutline() []byte {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *Membership) GetReplacing() string {
+	if x != nil {
+		return x.Replacing
+	}
+	return ""
 }
 
 func (x *Membership) GetMeteredBytes() int64 {
@@ -1307,7 +1316,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xcb\a\n" +
+	"\x04KEPT\x10\x02\"\xe9\a\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1345,7 +1354,8 @@ const file_records_proto_rawDesc = "" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
-	"\aoutline\x184 \x01(\fR\aoutline\x12#\n" +
+	"\aoutline\x184 \x01(\fR\aoutline\x12\x1c\n" +
+	"\treplacing\x18F \x01(\tR\treplacing\x12#\n" +
 	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\xa9\x02\n" +
 	"\n" +
 	"OpenAppeal\x120\n" +
