@@ -20,12 +20,8 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-const (
-	// meteredAllowance is how much of one copy may be fetched on a metered network.
-	meteredAllowance = 8 << 20
-	// meteredCalls may be in flight there. Replies count as they arrive, so a full pipeline would carry on far past the allowance.
-	meteredCalls = 2
-)
+// meteredCalls may be in flight on a metered network. Replies count as they arrive, so a full pipeline would carry on far past the allowance.
+const meteredCalls = 2
 
 // Copier replaces a replica's pages with another device's. One copy runs at a time, while nothing else changes the replica.
 type Copier struct {
@@ -115,7 +111,8 @@ func (c *Copier) lowestAcceptable() uint64 {
 
 // fetch catches up over the bulk lane, and shows its progress.
 func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
-	var metered, direct, all atomic.Int64 // bytes of replies
+	var direct, all atomic.Int64 // bytes of replies
+	metered := openAllowance(c.Strand)
 	peers := &peerDonors{strand: c.Strand}
 	callOwn := sync.OnceFunc(func() { peers.consider(ctx, peers.otherOwnDevices()) })
 	o.Untrusted, o.Referred = peers.list, func(devices []ids.Device) { peers.consider(ctx, devices) }
@@ -135,7 +132,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 			defer turns.Release(1)
 		}
 		err := c.Device.NetworkChanged.Until(ctx, func() bool {
-			return !c.Device.Suspended.Load() && (!c.Device.Metered.Load() || metered.Load() < meteredAllowance)
+			return !c.Device.Suspended.Load() && (!c.Device.Metered.Load() || !metered.isSpent())
 		})
 		if err != nil {
 			return nil, err
@@ -146,11 +143,12 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 			direct.Add(size)
 		}
 		if c.Device.Metered.Load() {
-			metered.Add(size)
+			metered.spend(size)
 		}
 		return reply.GetBody(), err
 	}
 	_, err := catchup.Fetch(ctx, c.Replica.Pages(), o)
+	metered.close(err == nil)
 	return err
 }
 

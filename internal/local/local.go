@@ -106,7 +106,7 @@ func (s *Strand) prepareWithoutCopy(m *wire.Membership) error {
 	if err := replica.Erase(s.Device.Disk, s.ID); err != nil {
 		return err
 	}
-	m.EraseCopy = false
+	m.EraseCopy, m.MeteredBytes = false, 0
 	return SaveMembership(s.Device.Disk, s.ID, m)
 }
 
