@@ -53,6 +53,8 @@ type upheaval struct {
 	*rand.Rand
 	// storage and phones are the devices that have been invited as such. Each of the former is an admin.
 	storage, phones []*device
+	// emptied has only its key, and its tickets at the first relay.
+	emptied *device
 	// troubled is when a relay was first stopped or blocked, by the key that its copies share.
 	troubled map[string]time.Time
 }
@@ -66,6 +68,9 @@ func beginUpheaval(w *world, seed uint64) *upheaval {
 	w.must(err)
 	w.must(s.WaitReady(w.Context()))
 	h.phones[0].stop()
+	h.emptied = w.admit(founder, w.newNode(w.relays[0]), "write")
+	time.Sleep(time.Minute) // for its tickets
+	h.emptied.empty()
 	return h
 }
 
@@ -81,7 +86,7 @@ func (h *upheaval) trouble(r *worldRelay) {
 
 func (h *upheaval) step() {
 	r, voter, phone := pick(h, h.relays), pick(h, h.storage), pick(h, h.phones)
-	switch kind := h.IntN(12); kind {
+	switch kind := h.IntN(13); kind {
 	case 0, 1:
 		h.Log("relay", r.host, "stops or starts")
 		if h.trouble(r); r.server == nil {
@@ -116,6 +121,14 @@ func (h *upheaval) step() {
 		h.Log(d.name, "is cut off from relay", r.host)
 		h.trouble(r)
 		h.block(h.hosts[d], r.host, true)
+	case 11:
+		if heir := pick(h, h.relays); keyOf(heir.address) != keyOf(r.address) {
+			h.Log("relay", r.host, "retires for", heir.host)
+			h.trouble(r)
+			r.kill()
+			r.successor = heir.address
+			r.start()
+		}
 	default:
 		time.Sleep(time.Duration(h.IntN(5)) * time.Minute)
 	}
@@ -189,11 +202,17 @@ func (h *upheaval) check() {
 	for _, d := range h.phones {
 		h.share(d, shared)
 	}
-	deadline := time.Now().Add(findingTime(trouble))
+	began := time.Now()
 	for _, d := range h.phones {
-		d.commitsWithin(time.Until(deadline) + time.Second)
+		d.commitsWithin(findingTime(trouble) - time.Since(began))
 	}
-	h.Log("they had", time.Until(deadline), "to spare of", findingTime(trouble))
+	h.Log("they took", time.Since(began), "of", findingTime(trouble))
+
+	h.relays[0].revive()
+	h.block(h.hosts[h.emptied], h.relays[0].host, false)
+	h.block(h.hosts[h.emptied], shared.host, false)
+	h.restartWith(h.emptied, h.relays[0], shared)
+	h.emptied.commitsWithin(findingTime(trouble))
 }
 
 // settle lets the storage devices finish any change of voters or relays, with no phone listening.
@@ -210,9 +229,8 @@ func (h *upheaval) settle() (voters []*device, shared *worldRelay) {
 	}
 	for shared == nil || !slices.Contains(h.newest().GetRelays(), shared.address) {
 		address := pick(h, h.newest().GetRelays())
-		if shared = h.relays[slices.Index(addressesOf(h.relays...), address)]; shared.server == nil {
-			shared.start()
-		}
+		shared = h.relays[slices.Index(addressesOf(h.relays...), address)]
+		shared.revive()
 		for _, d := range h.storage {
 			h.share(d, shared)
 		}
@@ -230,6 +248,15 @@ func (h *upheaval) settle() (voters []*device, shared *worldRelay) {
 		}
 	}
 	return voters, shared
+}
+
+// revive has a relay running, and not retired.
+func (r *worldRelay) revive() {
+	if r.server == nil || r.successor != "" {
+		r.kill()
+		r.successor = ""
+		r.start()
+	}
 }
 
 // newest returns the membership of the storage device that has applied the most.

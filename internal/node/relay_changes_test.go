@@ -60,6 +60,27 @@ func TestAStrandStaysWholeWhileTwoCopiesOfItsRelayRun(t *testing.T) {
 	})
 }
 
+// The old copy still answers, so nothing makes the phone's connection fail.
+func TestADeviceLeavesARetiredCopyOfARelayForOneThatServes(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		old, unreached := w.relays[0], w.relays[1]
+		admin := w.found(w.newNode(old))
+		phone := w.admit(admin, w.newNode(), "write")
+		moved := old.copy()
+		w.block(w.hosts[phone], moved.host, true)
+		w.list(admin, moved, nil)
+		time.Sleep(time.Minute)
+		w.restartWith(admin)
+		unreached.kill()
+		old.kill()
+		old.successor = unreached.address
+		old.start()
+		time.Sleep(time.Minute)
+		w.block(w.hosts[phone], moved.host, false)
+		phone.commitsWithin(findingTime(time.Minute))
+	})
+}
+
 // The voter withdraws its records at the old address and files them at the new, and both lead to one relay.
 func TestARecordOutlastsAChangeOfItsRelaysAddress(t *testing.T) {
 	runWorld(t, 1, func(w *world) {

@@ -44,6 +44,8 @@ type worldRelay struct {
 	dir     string
 	host    netip.Addr
 	address string
+	// successor, if set, retires the relay at its next start.
+	successor string
 }
 
 // runWorld gives a test some relays and no device.
@@ -100,7 +102,7 @@ func (w *world) newRelay(dir string) *worldRelay {
 func (r *worldRelay) start() {
 	r.Helper()
 	var err error
-	r.server, err = relay.Start(relay.Config{Dir: r.dir, Listen: r.host.String() + ":4710", Sockets: r.packets.Listen})
+	r.server, err = relay.Start(relay.Config{Dir: r.dir, Listen: r.host.String() + ":4710", Successor: r.successor, Sockets: r.packets.Listen})
 	r.must(err)
 	r.address = r.server.Address()
 }

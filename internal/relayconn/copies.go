@@ -111,7 +111,7 @@ func (s *Set) compareCopies(now time.Time) {
 
 // review starts, judges or ends the connection to a site.
 func (c *Conn) review(now time.Time, at *site) {
-	works := c.active && !c.down && !c.answeredAt.IsZero()
+	works := c.active && (!c.down || c.leaving) && !c.answeredAt.IsZero()
 	switch other := at.conn; {
 	case other == nil:
 		// An address that led to a known copy is tried again only rarely, since that costs the relay public-key work.
@@ -193,6 +193,13 @@ func (c *Conn) discard(now time.Time) {
 	c.forgetKey()
 	c.wanted, c.spare, c.down = false, false, true
 	c.failures++
+	for _, first := range c.set.conns {
+		for _, retired := range first.connections() {
+			if retired.successor == c {
+				retired.successor = c.set.conns[c.Address().Key]
+			}
+		}
+	}
 }
 
 // rerouted says that a connection has taken over an address, and so may lack the records that were filed there.

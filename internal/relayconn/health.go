@@ -224,6 +224,7 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 		c.fail(now, "the relay's operator has banned this device")
 	case hop.OverQuota:
 		c.fail(now, "the relay has carried all that it may this month")
+		c.nextAddress() // which may be why it was moved
 	default:
 		c.failAddress(now, fmt.Sprintf("the relay speaks version %d of the protocol and this device %d; upgrade the older", version, hop.Version))
 	}
