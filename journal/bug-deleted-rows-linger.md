@@ -14,7 +14,6 @@ A third place was the free list. SQLite doesn't journal a page that it takes fro
 
 **Cost.** A few hundred bytes are cleared for each page written. A commit that changes a large FTS5 segment reads its keys.
 
-**Still open.** A page that was last written by an earlier release keeps its old copies until it is next written, or its table is rebuilt. A donor can't clear it for a joiner, since copies are proved by checksums.
-The leader would have to sweep every old strand, over many commits, with a stored mark of how far it has got, and every replica would fetch those pages. That is not built. `TestOldPagesAreClearedOfDeletedRows` shows the fault.
+Pages that an earlier release wrote are cleared by [the scrub](scrub.md).
 
 **Test.** `TestRowsThatHaveMovedLeaveNoTrace`, `TestUndoneRowsLeaveNoTrace` and `TestADeletedWordIsNoKeyOfTheIndex`.

@@ -14,7 +14,6 @@ Other options: without `secure-delete`, deleted words reach later members. Hidin
 
 **Cost.** One more read for each leaf written, and a flush after each statement that deletes or updates a document. Neither was measured. A word that loses its list is read in full until its segment is merged.
 
-**Still open.** A list that an earlier release left stays wrong until its last leaf is written or merged, and a restore puts it back as it was. The changelog says to run FTS5's `rebuild`, and `TestOldSkipListsAreTrimmed` is expected to fail.
-By reading, a search can also still go wrong before the commit: in the very statement that deleted, through its triggers, or in a later write if the table has `columnsize=0` and no content of its own.
+Lists that an earlier release left are mended by [the scrub](scrub.md). Two more ways to a wrong row [were closed later](bug-search-amid-deletes.md).
 
 **Test.** `TestASearchFindsNoRowOfTheNextWord` and `TestSkipListsSurviveAnyDeletes`.

@@ -52,11 +52,20 @@ func clearUnused(n uint32, page *pages.Page) {
 // clearFreePages zeroes the free pages that a transaction has written. SQLite doesn't journal a page that it takes from
 // the free list, so undoing a statement or savepoint frees it again with its rows still in it.
 func (c *conn) clearFreePages() error {
-	const maxLeaves = pages.Size/4 - 2
 	f := c.file
 	if len(f.written) == 0 {
 		return nil
 	}
+	return f.eachFreePage(func(n uint32) {
+		if f.written[n] != nil {
+			f.written[n] = pages.Blank // SQLite zeroes its cached copy when it next takes the page
+		}
+	})
+}
+
+// eachFreePage visits the free pages, but for the trunks that list them.
+func (f *file) eachFreePage(visit func(n uint32)) error {
+	const maxLeaves = pages.Size/4 - 2
 	var page pages.Page
 	field := func(at uint32) uint32 { return binary.BigEndian.Uint32(page[at:]) }
 	if _, err := f.ReadAt(page[:], 0); err != nil {
@@ -68,9 +77,7 @@ func (c *conn) clearFreePages() error {
 			return err
 		}
 		for i := range min(field(4), maxLeaves) {
-			if n := field(8+4*i) - 1; f.written[n] != nil && f.written[n] != pages.Blank {
-				f.written[n] = pages.Blank // SQLite zeroes its cached copy when it next takes the page
-			}
+			visit(field(8+4*i) - 1)
 		}
 	}
 	return nil

@@ -25,27 +25,46 @@ func writtenByPlainSQLite(t *testing.T, script string) *testStrand {
 	return openStrand(t, head)
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// Earlier releases wrote pages as plain SQLite does, and nothing clears one until it is written again.
+func (s *testStrand) scrub() {
+	for at := (Scrub{}); !at.Done(); {
+		var err error
+		at, err = s.writer.Scrub(at)
+		must(s.t, err)
+		s.exec(`CREATE TABLE IF NOT EXISTS other(v); INSERT INTO other VALUES(1)`)
+	}
+}
+
 func TestOldPagesAreClearedOfDeletedRows(t *testing.T) {
-	s := writtenByPlainSQLite(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, body, note);
-		INSERT INTO t(body) SELECT printf('secret%d%.*c', value % 2, value * 37 % 100, '.') FROM generate_series(1, 3000);
-		UPDATE t SET note = 'ada, ben' WHERE id % 3 = 0; DELETE FROM t WHERE id % 2 = 1`)
-	holdsDeleted := func() bool {
-		for _, page := range s.head.Changes.Pages {
-			if bytes.Contains(page[:], []byte("secret1")) {
-				return true
+	for name, script := range map[string]string{
+		"moved": `CREATE TABLE t(id INTEGER PRIMARY KEY, body, note);
+			INSERT INTO t(body) SELECT printf('secret%d%.*c', value % 2, value * 37 % 100, '.') FROM generate_series(1, 18000);
+			UPDATE t SET note = 'ada, ben' WHERE id % 3 = 0; DELETE FROM t WHERE id % 2 = 1`,
+		"undone": `CREATE TABLE t(body); INSERT INTO t VALUES(zeroblob(90000)); DELETE FROM t;
+			BEGIN; SAVEPOINT a; INSERT INTO t SELECT group_concat('secret1') FROM generate_series(1, 9000); ROLLBACK TO a; INSERT INTO t VALUES(1); COMMIT`,
+		"a key": `CREATE VIRTUAL TABLE t USING fts5(body); INSERT INTO t(t, rank) VALUES('secure-delete', 1), ('pgsz', 200);
+			INSERT INTO t(rowid, body) SELECT value, printf('w%04dsecret%d', value / 3, value % 3) FROM generate_series(1, 3000); DELETE FROM t WHERE rowid % 3 = 1`,
+		"a node": `CREATE VIRTUAL TABLE t USING rtree(id, a, b); INSERT INTO t VALUES(1, 0, 1), (0x7365637265743131, 0, 1); DELETE FROM t WHERE id > 1`,
+	} {
+		s := writtenByPlainSQLite(t, `PRAGMA secure_delete = ON; `+script)
+		holdsDeleted := func() bool {
+			for _, page := range s.head.Changes.Pages {
+				if bytes.Contains(page[:], []byte("secret1")) {
+					return true
+				}
 			}
+			return false
 		}
-		return false
+		before, rows := holdsDeleted(), show(s.query(`SELECT * FROM t`))
+		if s.scrub(); !before || holdsDeleted() {
+			t.Errorf("%s: the pages held a deleted row before: %v, and after: %v", name, before, holdsDeleted())
+		}
+		s.want(`SELECT * FROM t`, rows)
+		s.want(`PRAGMA integrity_check`, "ok")
 	}
-	s.exec(`CREATE TABLE other(v)`)
-	if !holdsDeleted() {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-	// The remedy that the changelog gives must work meanwhile.
-	s.exec(`CREATE TABLE next(id INTEGER PRIMARY KEY, body, note); INSERT INTO next SELECT * FROM t; DROP TABLE t; ALTER TABLE next RENAME TO t`)
-	if holdsDeleted() {
-		t.Error("a rebuild left a deleted row")
-	}
+}
+
+func TestAScrubPassesOverATableThatItCannotRead(t *testing.T) {
+	s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE odd USING fts5(v); DROP TABLE odd_idx; `+oldNotes)
+	s.scrub()
+	s.want(searchNotes, "12")
 }

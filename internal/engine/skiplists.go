@@ -23,15 +23,70 @@ func (c *conn) noteDeletedDocument(table string) {
 }
 
 // settleDeletes follows each statement. FTS5 puts its deletes off until a savepoint, which may be the one that starts a later search.
-func (c *conn) settleDeletes() error {
-	if !c.deletedDocument || c.restoring {
+func (c *conn) settleDeletes(p *prepared) error {
+	if c.restoring {
 		return nil
 	}
-	err := c.exec("SAVEPOINT strand_deletes; RELEASE strand_deletes")
+	if unseen, err := c.mayDeleteUnseen(p); err != nil || !unseen && !c.deletedDocument {
+		return err
+	}
+	// These leaves were written while the statement ran.
+	c.trimmed = false
+	err := c.eachSearchIndex(c.recentLeaves, c.trimSkipLists)
+	if err == nil && c.trimmed {
+		err = c.refuseSearchingTriggers(p)
+	}
+	if c.recentLeaves = nil; err == nil {
+		err = c.exec("SAVEPOINT strand_deletes; RELEASE strand_deletes")
+	}
 	if err == nil {
 		err = c.eachSearchIndex(c.recentLeaves, c.trimSkipLists)
 	}
 	c.deletedDocument, c.recentLeaves = false, nil
+	return err
+}
+
+// mayDeleteUnseen reports whether a statement writes an FTS5 table that keeps no row for each document.
+func (c *conn) mayDeleteUnseen(p *prepared) (bool, error) {
+	if p.class != classChange {
+		return false, nil
+	}
+	for _, name := range p.writes {
+		t, err := c.describeTable(name)
+		if err != nil || t.listsNoDocuments {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// describeSearchTable fills in what mayDeleteUnseen needs.
+func (c *conn) describeSearchTable(t *table) error {
+	module, err := c.moduleOf(t.name)
+	if module != "fts5" {
+		return err
+	}
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE lower(name) IN (?1 || '_docsize', ?1 || '_content')`, t.name)
+	t.listsNoDocuments = len(found) == 0
+	return err
+}
+
+// refuseSearchingTriggers is for a statement during which a skip list was wrong. No list can be trimmed while a statement runs.
+func (c *conn) refuseSearchingTriggers(p *prepared) error {
+	const address, plan = 0, 5
+	if p.class != classChange {
+		return nil
+	}
+	code, err := c.codeOf(p)
+	inTrigger := false
+	for i, op := range code {
+		inTrigger = inTrigger || i > 0 && op[address] == int64(0) // their programs follow the statement's
+		// FTS5's plan has these letters for MATCH, LIKE and GLOB.
+		if inTrigger && op[opcode] == "VFilter" && strings.ContainsAny(text(op[plan]), "MLG") {
+			return unsupported("a full-text search in the triggers of a statement that deletes so much from the index",
+				"it could find wrong rows; delete and search in separate statements")
+		}
+	}
 	return err
 }
 
@@ -71,11 +126,14 @@ func (c *conn) trimSkipList(index string, id int64, page []byte) error {
 		case err != nil, !exists, !lacks && entry.end == len(page): // a merge that is under way may have taken the word
 			return err
 		case !lacks:
+			c.trimmed = true
 			return c.editShadow("UPDATE "+shadowTable(index, leavesSuffix)+" SET block = ? WHERE id = ?", page[:entry.end], id)
 		}
 	}
 	// The lowest bit beside a leaf's key says that its last word has a list.
 	keys := shadowTable(index, keysSuffix)
+	before := c.db.TotalChanges()
+	defer func() { c.trimmed = c.trimmed || c.db.TotalChanges() != before }()
 	return c.editShadow("UPDATE "+keys+" SET pgno = pgno - 1 WHERE segid = ?1 AND pgno & 1 AND "+
 		"pgno = (SELECT max(pgno) FROM "+keys+" WHERE segid = ?1 AND pgno >> 1 <= ?2)", segment, id&(1<<leafBits-1))
 }

@@ -3,7 +3,10 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
 )
 
 const (
@@ -44,15 +47,44 @@ func TestSkipListsSurviveAnyDeletes(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// Earlier releases left the lists as SQLite does, and nothing trims one until FTS5 writes its last leaf again.
+const oldNotes = `CREATE VIRTUAL TABLE notes USING fts5(body); INSERT INTO notes(notes, rank) VALUES('secure-delete', 1); ` + fillNotes + `; ` + removeNotes
+
 func TestOldSkipListsAreTrimmed(t *testing.T) {
-	s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE notes USING fts5(body); INSERT INTO notes(notes, rank) VALUES('secure-delete', 1); `+
-		fillNotes+`; `+removeNotes)
-	if s.query(searchNotes)[0][0] == int64(12) {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-	// The remedy that the changelog gives must work meanwhile.
-	s.exec(`INSERT INTO notes(notes) VALUES('rebuild')`)
+	s := writtenByPlainSQLite(t, oldNotes)
+	s.want(searchNotes, "28")
+	s.scrub()
 	s.want(searchNotes, "12")
+}
+
+func TestARestoreTrimsOldSkipLists(t *testing.T) {
+	path := writeFile(t, oldNotes)
+	for _, patch := range []bool{false, true} {
+		s := newStrand(t, `CREATE VIRTUAL TABLE notes USING fts5(body)`)
+		must(t, s.restoreFrom(t, path, patch))
+		s.want(searchNotes, "12")
+	}
+}
+
+func TestASearchFollowsDeletesThatLeaveNoOtherTrace(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE docs(body); CREATE VIRTUAL TABLE notes USING fts5(body, content = docs, columnsize = 0); CREATE TABLE found(n NOT NULL); `+
+		strings.Replace(fillNotes, "notes", "docs", 1)+`; INSERT INTO notes(notes) VALUES('rebuild')`)
+	s.exec(removeNotes + `; INSERT INTO found ` + searchNotes)
+	s.want(`SELECT n FROM found`, "12")
+}
+
+func TestATriggerKeepsNoWrongResultOfASearch(t *testing.T) {
+	const flush = `; DELETE FROM notes WHERE rowid = 1` // as any row id out of order does
+	for body, want := range map[string]string{
+		removeNotes + flush + `; INSERT INTO found ` + searchNotes:                         "",
+		removeNotes + flush + `; INSERT INTO found SELECT count(*) FROM notes`:             "13999",
+		removeNotes + `; INSERT INTO found ` + searchNotes:                                 "12",
+		`DELETE FROM notes WHERE rowid = 2` + flush + `; INSERT INTO found ` + searchNotes: "16",
+	} {
+		s := newStrand(t, `CREATE VIRTUAL TABLE notes USING fts5(body); CREATE TABLE found(n NOT NULL); CREATE TABLE go(x);
+			CREATE TRIGGER g AFTER INSERT ON go BEGIN `+body+`; END; `+fillNotes)
+		if err := s.try(admin, `INSERT INTO go SELECT count(*) FROM notes('rent')`); want == "" {
+			wantFailure(t, err, failure.SQL, "separate statements")
+		}
+		s.want(`SELECT n FROM found`, want)
+	}
 }

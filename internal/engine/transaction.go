@@ -22,6 +22,7 @@ type transaction struct {
 	leaves          rowSet // see noteLeaf
 	recentLeaves    rowSet // those since the last settleDeletes
 	deletedDocument bool
+	trimmed         bool // a skip list has been cut short
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
@@ -77,6 +78,11 @@ func (c *conn) commit() error {
 	}
 	if c.checkForeignKeys && !c.restoring {
 		if err := c.verifyForeignKeys(); err != nil {
+			return err
+		}
+	}
+	if c.restoring {
+		if err := c.scrubVirtualTables(); err != nil {
 			return err
 		}
 	}
@@ -198,7 +204,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 		c.forgetSchemaAfter(p)
 		c.undid = c.undid || err != nil || p.kind == Savepoint
 		if err == nil {
-			err = c.settleDeletes()
+			err = c.settleDeletes(p)
 			c.ended = c.ended || err != nil
 		}
 	}

@@ -133,10 +133,10 @@ func (c *cluster) send(from *device, voters int, m *wire.Submit) {
 	}
 }
 
-// resultsSurviveTheLog reports whether a write with no key gets its results again from a leader that has no log of it.
-func (c *cluster) resultsSurviveTheLog(sql string) bool {
+// resultsSurviveTheLog reports whether a write that is sent again gets its results from a leader that has no log of it.
+func (c *cluster) resultsSurviveTheLog(sql, key string) bool {
 	voter, phone := c.devices[0], c.devices[1]
-	m := &wire.Submit{Incarnation: 7, Floor: 1, JoinedAt: 1 << 40, Transactions: []*wire.Transaction{{Sequence: 1, Program: phone.program(sql)}}}
+	m := &wire.Submit{Incarnation: 7, Floor: 1, JoinedAt: 1 << 40, Transactions: []*wire.Transaction{{Sequence: 1, Program: phone.program(sql), Key: key}}}
 	ask := func() (verdict *wire.Verdict) {
 		for _, e := range c.overhear(nil, func() { c.send(phone, 1, m); time.Sleep(time.Second) }) {
 			for _, v := range e.GetVerdicts().GetVerdicts() {
@@ -161,7 +161,15 @@ func (c *cluster) resultsSurviveTheLog(sql string) bool {
 
 func TestCountsSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
-		if !c.resultsSurviveTheLog(increment) {
+		if !c.resultsSurviveTheLog(increment, "") {
+			c.Fatal("they were lost")
+		}
+	})
+}
+
+func TestAKeysRowsSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		if !c.resultsSurviveTheLog(increment+" RETURNING n", "k") {
 			c.Fatal("they were lost")
 		}
 	})
@@ -170,7 +178,7 @@ func TestCountsSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestRowsDoNotYetSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
-		if c.resultsSurviveTheLog(increment + " RETURNING n") {
+		if c.resultsSurviveTheLog(increment+" RETURNING n", "") {
 			c.Fatal("they survive now, so make this test expect that")
 		}
 	})

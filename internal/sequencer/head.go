@@ -283,7 +283,7 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if j.submit.GetOrdered() && j.tx.GetCancel() {
 		verdict.Results = nil
 	} else if verdict.GetResultsLost() && !j.submit.GetOrdered() {
-		if verdict.Results, err = h.memory.results(verdict.GetPosition()); isDiskFault(err) {
+		if verdict.Results, err = h.findResults(j, verdict.GetPosition()); isDiskFault(err) {
 			return err
 		}
 		verdict.ResultsLost = verdict.GetResults() == nil

@@ -34,7 +34,8 @@ const (
 
 // CreateTables adds the tables in which a new strand remembers its verdicts.
 func CreateTables(s engine.System) error {
-	return errors.Join(
+	scrub, err := engine.NewStrandsScrub(s)
+	return errors.Join(err,
 		s.Exec(`CREATE TABLE strand_private_sessions(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, state BLOB NOT NULL)`),
 		s.Exec(`CREATE TABLE strand_private_outcomes(session INT, sequence INT, outcome BLOB NOT NULL,
 			PRIMARY KEY(session, sequence)) WITHOUT ROWID`),
@@ -42,6 +43,7 @@ func CreateTables(s engine.System) error {
 			digest INT NOT NULL, at INT NOT NULL, verdict BLOB NOT NULL)`),
 		// Row 0 is the strand's clock. It shares a page with the sessions, which every batch changes anyway.
 		s.Exec(`INSERT INTO strand_private_sessions VALUES(0, x'', ?)`, make([]byte, 8)),
+		storeScrub(s, scrub),
 	)
 }
 
@@ -85,12 +87,15 @@ type memory struct {
 	// latest is the voters' upper bound on the real time, as of the open batch.
 	latest time.Time
 	recentResults
+	scrub scrubbing
 }
 
 func openMemory(w *engine.Writer, log *replica.Log) (*memory, error) {
 	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{log: log}}
 	err := w.System(func(s engine.System) (err error) {
-		m.clock, err = storedTime(s)
+		if m.clock, err = storedTime(s); err == nil {
+			m.scrub.Scrub, err = storedScrub(s)
+		}
 		return err
 	})
 	m.saved = m.clock

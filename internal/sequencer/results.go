@@ -39,6 +39,19 @@ func (r *recentResults) remember(position uint64, results []byte) {
 	r.bytes += overhead + len(results)
 }
 
+// findResults returns nil if neither the log nor the transaction's key has the results of its commit.
+func (h *head) findResults(j *job, position uint64) ([]byte, error) {
+	results, err := h.memory.results(position)
+	if results != nil || err != nil || j.tx.GetKey() == "" {
+		return results, err
+	}
+	first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, j.tx)
+	if first.GetPosition() != position {
+		return nil, err
+	}
+	return first.GetResults(), err
+}
+
 // results returns nil if they are no longer kept.
 func (m *memory) results(position uint64) ([]byte, error) {
 	r := &m.recentResults

@@ -21,6 +21,9 @@ func (h *head) sweep(running *job, maxPages int) error {
 	if err := h.findLeftovers(running); err != nil {
 		return err
 	}
+	if err := h.scrub(0); err != nil {
+		return err
+	}
 	for h.unswept = true; h.unswept && h.writer.Dirty() < maxPages; {
 		deleted, err := h.sweepResult(0)
 		if err == nil && !deleted {
@@ -36,7 +39,7 @@ func (h *head) sweep(running *job, maxPages int) error {
 
 // resumeSweep takes an unfinished sweep a step further between batches, and reports whether there was one.
 func (h *head) resumeSweep() (bool, error) {
-	if !h.unswept || h.open != nil {
+	if !h.unswept && h.memory.scrub.Done() || h.open != nil {
 		return false, nil
 	}
 	if h.turn.take(h.ctx); h.ctx.Err() != nil {
@@ -49,8 +52,11 @@ func (h *head) resumeSweep() (bool, error) {
 }
 
 // sweepForJoiner keeps a new device from copying the results of calls that have ended, which may hold deleted rows,
-// and the bytes of writes that will never run.
+// the bytes of writes that will never run, and what an earlier release has left of deleted rows.
 func (h *head) sweepForJoiner(j *job) error {
 	h.large.endedBy = h.open.now.Add(-awaitedFor)
-	return h.sweep(j, joinSweepPages)
+	if err := h.sweep(j, joinSweepPages); err != nil {
+		return err
+	}
+	return h.scrub(joinSweepPages)
 }

@@ -10,8 +10,10 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -55,8 +57,27 @@ func (c *RemoteClient) askSession(ctx context.Context, voter ids.Device, step *w
 		return nil, err
 	}
 	defer done()
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	if step.GetProgram() != nil {
+		c.Go(func() { c.keepSession(ctx, voter, step) })
+	}
 	reply, _, err := c.ask(ctx, c.stepCall(step), []ids.Device{voter}, 0)
 	return reply, err
+}
+
+// keepSession tells a voter that a session isn't idle, for as long as a step takes. The voter knows nothing of a call until it is whole.
+func (c *RemoteClient) keepSession(ctx context.Context, voter ids.Device, step *wire.Step) {
+	const every = sessionIdle / 4
+	wait := every
+	if wire.LaneFor(proto.Size(step)) != link.Urgent {
+		wait = 0 // it may have been idle for nearly too long already
+	}
+	for ; task.Sleep(ctx, wait); wait = every {
+		asking, cancel := context.WithTimeout(ctx, every)
+		_, _ = c.Device.Call(asking, voter, link.Urgent, c.ID, &wire.Call{Request: &wire.Call_Step{Step: &wire.Step{Keep: step.GetSession()}}}, nil) // the step itself tells of a loss
+		cancel()
+	}
 }
 
 // stepCall gives a read index only to the leader. An index alone doesn't prove that any other voter is current.

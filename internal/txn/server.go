@@ -64,6 +64,10 @@ func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promi
 // Step answers one step of a device's transaction.
 func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, promise local.Promise) (_ *wire.Reply, err error) {
 	owner := caller{Strand: s.ID, Device: from}
+	if step.GetKeep() != 0 {
+		s.shared.sessions.Renew(owner, step.GetKeep())
+		return new(wire.Reply), nil
+	}
 	if step.GetProgram() == nil {
 		s.shared.sessions.End(owner, step.GetSession())
 		return new(wire.Reply), nil

@@ -85,6 +85,15 @@ func (t *sessions) Serve(ctx context.Context, pool *engine.Pool, from caller, st
 // End closes a session, if it is still there.
 func (t *sessions) End(from caller, id uint64) { t.drop(named(from, id)) }
 
+// Renew starts a session's idle time again.
+func (t *sessions) Renew(from caller, id uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.IndexFunc(t.idle, named(from, id)); i >= 0 {
+		t.idle[i].expiry.Reset(sessionIdle)
+	}
+}
+
 func named(from caller, id uint64) func(*session) bool {
 	return func(s *session) bool { return s.caller == from && s.id == id }
 }

@@ -2834,8 +2834,10 @@ type Step struct {
 	Open     bool `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
 	ReadOnly bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// A read index, and the history that it belongs to. Without one the voter gets its own.
-	Needs         uint64 `protobuf:"varint,6,opt,name=needs,proto3" json:"needs,omitempty"`
-	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	Needs   uint64 `protobuf:"varint,6,opt,name=needs,proto3" json:"needs,omitempty"`
+	History uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	// A session that is not idle, since its next step or its last reply is still on the way. No other field is then set.
+	Keep          uint64 `protobuf:"fixed64,8,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2915,6 +2917,13 @@ func (x *Step) GetNeeds() uint64 {
 func (x *Step) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Step) GetKeep() uint64 {
+	if x != nil {
+		return x.Keep
 	}
 	return 0
 }
@@ -3608,7 +3617,7 @@ const file_messages_proto_rawDesc = "" +
 	"\afounder\x18\x03 \x01(\fR\afounder\x124\n" +
 	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\x1f\n" +
 	"\aOutline\x12\x14\n" +
-	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xb7\x01\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xcb\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x1a\n" +
@@ -3616,7 +3625,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x1b\n" +
 	"\tread_only\x18\x05 \x01(\bR\breadOnly\x12\x14\n" +
 	"\x05needs\x18\x06 \x01(\x04R\x05needs\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"j\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x12\n" +
+	"\x04keep\x18\b \x01(\x06R\x04keep\"j\n" +
 	"\bLogAfter\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x124\n" +
