@@ -17,10 +17,12 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	if p.KeepsNoCopy() {
 		return nil
 	}
-	if err := p.DropCopy(ctx); err != nil {
-		return err
-	}
-	return p.node.Reopen(p.Strand)
+	return changeOnDisk(ctx, p.node, false, func() error {
+		if err := p.DropCopy(ctx); err != nil {
+			return err
+		}
+		return p.node.Reopen(p.Strand)
+	})
 }
 
 // acrossDrop calls run, and calls it again on the reopened strand if dropping the copy has cut it short.
@@ -34,7 +36,10 @@ func acrossDrop[T any](s *Strand, run func(*txn.Manager) (T, error)) (T, error) 
 }
 
 // FetchCopy undoes [Strand.DropCopy] or [JoinOptions.NoCopy]. The copy goes on in the background: see [Strand.WaitReady].
-func (s *Strand) FetchCopy() error { return s.strand().FetchCopy() }
+func (s *Strand) FetchCopy() error {
+	p := s.strand()
+	return changeOnDisk(context.Background(), p.node, p.KeepsNoCopy(), p.FetchCopy)
+}
 
 // roster is as of a read with the given options.
 func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, error) {

@@ -69,7 +69,7 @@ func (n *Node) Evict(ctx context.Context, what string) ([]Eviction, error) {
 	creator, err := ids.ParseDevice(what)
 	var named ids.Strand
 	if err == nil { // an id comes first, since a guest chooses its own name
-		err = inner.Bar(creator[:], true)
+		err = changeOnDisk(ctx, inner, true, func() error { return inner.Bar(creator[:], true) })
 	} else if s, missing := inner.Strand(what); missing != nil {
 		err = missing
 	} else {
@@ -88,7 +88,7 @@ func (n *Node) Evict(ctx context.Context, what string) ([]Eviction, error) {
 		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {
 			return outcome{}
 		}
-		told, err := inner.Evict(ctx, part)
+		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part) })
 		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told}}, err}
 	}) {
 		if o.err != nil {
@@ -110,7 +110,8 @@ func (n *Node) Unbar(id string) error {
 	if err != nil || !slices.Contains(barred, id) {
 		return failure.New(ErrNotFound, "this host has barred nothing with the id %.64q", id)
 	}
-	return n.node().Bar(raw, false)
+	inner := n.node()
+	return changeOnDisk(context.Background(), inner, true, func() error { return inner.Bar(raw, false) })
 }
 
 // RenewHostAddress gives the host a new address, and returns it. The old one can bring no more strands. Guests stay.
@@ -118,7 +119,8 @@ func (n *Node) RenewHostAddress() (string, error) {
 	if n.HostAddress() == "" {
 		return "", failure.New(ErrInvalid, "this node is not a host")
 	}
-	if err := n.node().RenewHostAddress(); err != nil {
+	inner := n.node()
+	if err := changeOnDisk(context.Background(), inner, true, inner.RenewHostAddress); err != nil {
 		return "", err
 	}
 	return n.HostAddress(), nil

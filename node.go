@@ -190,16 +190,18 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 			return nil, err
 		}
 	}
-	options := node.CreateOptions{DefaultCaps: defaults, MemberName: o.As}
-	if o.From != "" {
-		var cleanUp func() error
-		if options.From, cleanUp, err = engine.Import(ctx, o.From, n.imports); err != nil {
-			return nil, err
-		}
-		defer cleanUp() //nolint:errcheck // it only deletes a temporary copy
-	}
 	inner := n.node()
-	created, err := inner.Create(ctx, name, options)
+	created, err := onDisk(ctx, inner, true, func() (_ *strand.Strand, err error) {
+		options := node.CreateOptions{DefaultCaps: defaults, MemberName: o.As}
+		if o.From != "" {
+			var cleanUp func() error
+			if options.From, cleanUp, err = engine.Import(ctx, o.From, n.imports); err != nil {
+				return nil, err
+			}
+			defer cleanUp() //nolint:errcheck // it only deletes a temporary copy
+		}
+		return inner.Create(ctx, name, options)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -263,7 +265,7 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 		}
 		join = inner.JoinWithoutCopy
 	}
-	joined, err := join(ctx, l, o.As)
+	joined, err := onDisk(ctx, inner, !n.hasJoined(l.Strand.String()), func() (*strand.Strand, error) { return join(ctx, l, o.As) })
 	if err != nil {
 		return nil, err
 	}
@@ -295,7 +297,7 @@ func (n *Node) Forget(name string) error {
 	if !s.Removed() {
 		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", s.Name())
 	}
-	return inner.Forget(s)
+	return changeOnDisk(context.Background(), inner, false, func() error { return inner.Forget(s) })
 }
 
 // eachStrand visits the strands concurrently, since a visit may wait seconds for one that can't be reached.

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 // Relays lists the addresses of the strand's relays.
@@ -186,7 +187,8 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, lost []str
 	if err != nil {
 		return Recovery{}, err
 	}
-	r, err := s.strand().RecoverWith(ctx, key, devices...)
+	p := s.strand()
+	r, err := onDisk(ctx, p.node, true, func() (strand.Recovery, error) { return p.RecoverWith(ctx, key, devices...) })
 	if err != nil {
 		return Recovery{}, err
 	}

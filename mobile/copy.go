@@ -21,4 +21,4 @@ func (s *Strand) DropCopy() error {
 }
 
 // FetchCopy has a phone that keeps no replica start on one. [Strand.WaitReady] waits for it.
-func (s *Strand) FetchCopy() error { return coded(s.strand.FetchCopy()) }
+func (s *Strand) FetchCopy() error { return s.node.bounded(s.strand.FetchCopy) }

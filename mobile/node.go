@@ -15,6 +15,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/collector"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -85,6 +86,18 @@ func within[T any](n *Node, timeout time.Duration, fn func(context.Context) (T, 
 	defer cancel()
 	v, err := fn(ctx)
 	return v, coded(err)
+}
+
+// bounded holds a call that takes no context, and that waits only for the disk, to the node's timeout.
+func (n *Node) bounded(fn func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- fn() }()
+	select {
+	case err := <-done:
+		return coded(err)
+	case <-time.After(n.timeout):
+		return coded(store.ErrUnfinished)
+	}
 }
 
 // Close stops the node and releases its data folder.
@@ -168,7 +181,9 @@ func (n *Node) wrap(s *strandline.Strand, err error) (*Strand, error) {
 }
 
 // Forget deletes the local replica of a strand that this device has left or was removed from.
-func (n *Node) Forget(name string) error { return coded(n.node.Forget(name)) }
+func (n *Node) Forget(name string) error {
+	return n.bounded(func() error { return n.node.Forget(name) })
+}
 
 // StatusJSON reports on the node and lists its strands.
 func (n *Node) StatusJSON() (string, error) {

@@ -83,4 +83,6 @@ func (s *Strand) Cancel(id string) error {
 }
 
 // Dismiss drops a settled write from the outbox.
-func (s *Strand) Dismiss(id string) error { return coded(s.strand.Dismiss(id)) }
+func (s *Strand) Dismiss(id string) error {
+	return s.node.bounded(func() error { return s.strand.Dismiss(id) })
+}

@@ -1,9 +1,11 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,8 +41,9 @@ func MembershipKey(id ids.Strand) []byte { return append([]byte{MembershipPrefix
 
 // record is the membership as it is on disk.
 type record struct {
-	saving  sync.Mutex
-	current atomic.Pointer[wire.Membership]
+	saving       sync.Mutex
+	current      atomic.Pointer[wire.Membership]
+	awaitingRoom atomic.Bool
 }
 
 // Membership returns what the device has recorded of the strand. The caller must not change it.
@@ -77,6 +80,46 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 	return nil
 }
 
+// RememberWithin is Remember for an application's call, which can't wait for ever. The change may still be made after an error.
+func (s *Strand) RememberWithin(ctx context.Context, change func(*wire.Membership)) error {
+	if !s.differs(change) {
+		return nil
+	}
+	return s.Device.Disk.Attend(ctx, func(begin func() error) error {
+		_, done, err := s.Bind(context.Background()) // or it could outlast the strand, and bring back its record
+		if err != nil {
+			return err
+		}
+		defer done()
+		if err := begin(); err != nil {
+			return err
+		}
+		return s.Remember(change)
+	})
+}
+
+func (s *Strand) differs(change func(*wire.Membership)) bool {
+	before := s.Membership()
+	next := proto.CloneOf(before)
+	change(next)
+	return !proto.Equal(before, next)
+}
+
+// RememberIfRoom is Remember for a change that is made again at each Changed. It doesn't wait for a full disk.
+func (s *Strand) RememberIfRoom(change func(*wire.Membership)) {
+	switch {
+	case !s.differs(change):
+	case !errors.Is(s.Device.Disk.Writable(), store.ErrFull):
+		_ = s.Remember(change) // which has logged a failure
+	default:
+		s.Once(&s.record.awaitingRoom, func(ctx context.Context) {
+			if s.Device.Disk.AwaitRoom(ctx) == nil {
+				s.Changed()
+			}
+		})
+	}
+}
+
 // HeedRemoval records the device's removal if err is the voters' word of it, in answer to a request that was made with
 // the given membership. One that was made before the device had joined may have been told of an earlier removal.
 func (s *Strand) HeedRemoval(asked *wire.Membership, err error) {
@@ -98,7 +141,9 @@ func (s *Strand) JoinedAgain() (me roster.Device, ok bool) {
 
 // NoteRemoval records that the device's removal has committed.
 func (s *Strand) NoteRemoval() {
-	_ = s.Remember(func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = s.RememberWithin(ctx, func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
 }
 
 // learned records voters that the replica doesn't know of yet.

@@ -56,9 +56,23 @@ func (n *Node) Forget(s *strand.Strand) error {
 	if err := s.Preserve(nil); err != nil {
 		return err
 	}
+	if err := n.readyToErase(s); err != nil {
+		return err
+	}
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	return n.erase(s, erasure{next: forgotten})
+}
+
+// readyToErase fails if a strand can't be erased. On a full disk it deletes the pages at once, to make room for the records.
+func (n *Node) readyToErase(s *strand.Strand) error {
+	if slot := n.slotOf(s.ID()); slot == nil || slot.strand.Load() != s {
+		return strand.ErrClosed
+	}
+	if err := (erasure{}).check(s); err != nil {
+		return err
+	}
+	return s.MakeRoom()
 }
 
 // erase deletes a strand's replica, or changes nothing. The caller holds n.changing.

@@ -112,7 +112,7 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 	if err := s.Preserve(nil); err != nil {
 		return false, err
 	}
-	if err := (erasure{}).check(s); err != nil { // before the bar and the farewell, which would stand
+	if err := n.readyToErase(s); err != nil { // before the bar and the farewell, which would stand
 		return false, err
 	}
 	id := s.ID()

@@ -7,9 +7,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/collector"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -26,6 +28,8 @@ type slot struct {
 
 	strand  atomic.Pointer[strand.Strand]
 	opening task.LongLock
+	// closingSince is set while the strand is being closed, and then erased or opened again.
+	closingSince atomic.Pointer[time.Time]
 	// These are guarded by opening.
 	err      error
 	failedAt time.Time
@@ -41,8 +45,11 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	if open := s.strand.Load(); open != nil {
 		return open, nil
 	}
-	s.opening.Lock()
+	if err := n.lockToOpen(s); err != nil {
+		return nil, err
+	}
 	defer s.opening.Unlock()
+	defer s.closingSince.Store(nil)
 	switch open := s.strand.Load(); {
 	case open != nil:
 		return open, nil
@@ -69,10 +76,28 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	return open, nil
 }
 
+// lockToOpen takes s.opening, unless the disk is holding up the strand's closing. Whatever lists the strands would wait too.
+func (n *Node) lockToOpen(s *slot) error {
+	for locked := s.opening.TryLock(); !locked; locked = s.opening.LockWithin(timing.FirstRetry) {
+		if since := s.closingSince.Load(); since != nil {
+			if took := time.Since(*since); min(took, n.device.Disk.Stalled()) > time.Second || took > timing.Patience {
+				return errClosing
+			}
+		}
+	}
+	return nil
+}
+
+var errClosing = failure.New(failure.Overloaded, "the strand is being deleted or reopened, and this device's disk is full or slow; try again")
+
 // closeSlot closes a slot's strand, and calls meanwhile before anything can open it again.
 func (n *Node) closeSlot(s *slot, meanwhile func() error) error {
 	s.opening.Lock()
 	defer s.opening.Unlock()
+	if s.closed { // the node is closing it
+		return strand.ErrClosed
+	}
+	s.closingSince.Store(new(time.Now()))
 	if open := s.strand.Swap(nil); open != nil {
 		_ = open.Close() // the log makes up for its last checkpoint
 		n.mu.Lock()

@@ -359,10 +359,16 @@ func (r *Replica) Close() error {
 	return nil // the log keeps the commits
 }
 
-// Erase deletes a closed replica from the disk.
+// Erase deletes a closed replica from the disk. The caller has recorded that it is to go, and tries again after a failure.
 func Erase(disk *store.Store, strand ids.Strand) error {
+	if err := disk.DropPages(strand); err != nil { // first, since that needs no room
+		return err
+	}
+	if err := disk.Writable(); err != nil {
+		return err
+	}
 	batch := disk.NewBatch()
 	batch.Delete(logStateKey(strand))
 	batch.DeleteRange(entryKey(strand, 0), entryKey(strand, math.MaxUint64))
-	return errors.Join(batch.Commit(true), disk.DropPages(strand))
+	return batch.Commit(true)
 }

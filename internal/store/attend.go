@@ -30,13 +30,22 @@ var (
 )
 
 // Writable returns [ErrFull] if a commit would wait for space.
-func (kv *keyValues) Writable() error { return kv.note(kv.writable()) }
+func (kv *keyValues) Writable() error {
+	if err := kv.note(kv.writable()); err != nil || !kv.Exhausted() {
+		return err
+	}
+	// The last reserve is there to be used, so only a write can tell whether anything is left of it.
+	if err := kv.note(kv.folder.probe(64 << 10)); errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil
+}
 
 // Await waits for what the disk is doing, and reports false if it gave up first: because ctx ended, or the disk has hung.
 func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
 	ended, look := ctx.Done(), time.NewTimer(slowAfter)
 	defer look.Stop()
-	var endedAt time.Time
+	began, endedAt := time.Now(), time.Time{}
 	for {
 		select {
 		case <-done:
@@ -48,6 +57,9 @@ func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
 		case <-look.C:
 		}
 		stalled := h.Stalled()
+		if stalled >= hungAfter && h.Exhausted() { // others wait for space, which this work may not need, or may free
+			stalled = time.Since(began)
+		}
 		switch {
 		case stalled >= hungAfter:
 			return false
@@ -62,7 +74,7 @@ func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
 }
 
 // Attend runs work, and waits for it as Await does. Work must call begin before it changes anything, and stop if that
-// fails, as it does if the disk is full or the caller has gone. So only [ErrUnfinished] leaves a doubt.
+// says that the caller has gone. It gives [ErrFull] if a commit would wait for space. So only [ErrUnfinished] leaves a doubt.
 func (kv *keyValues) Attend(ctx context.Context, work func(begin func() error) error) error {
 	const waiting, begun, abandoned = 0, 1, 2
 	if kv.Stalled() >= hungAfter && (!kv.Exhausted() || kv.attending.Load() >= maxAttending) {
@@ -76,13 +88,11 @@ func (kv *keyValues) Attend(ctx context.Context, work func(begin func() error) e
 		defer kv.attending.Add(-1)
 		defer close(done)
 		err = work(func() error {
-			if err := kv.Writable(); err != nil {
-				return err
-			}
+			err := kv.Writable()
 			if state.CompareAndSwap(waiting, begun); state.Load() == abandoned {
 				return ErrHung
 			}
-			return nil
+			return err
 		})
 	}()
 	switch {

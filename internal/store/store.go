@@ -163,6 +163,7 @@ func (s *Store) DropPages(strand ids.Strand) error {
 		return err
 	}
 	err = errors.Join(p.close(), s.folder.sub(pagesFolder).remove(strand.String()))
+	s.measureSoon()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.strands[strand] == p {

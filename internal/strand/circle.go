@@ -51,7 +51,7 @@ func (c *circle) update() {
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
 		c.herald.note(r.Relays)
 		me := r.Devices[c.Device.Self]
-		_ = c.Remember(func(m *wire.Membership) { // if this fails, the replica says it again after a restart
+		c.RememberIfRoom(func(m *wire.Membership) { // a strand must open on a full disk, and the replica will say it again
 			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may
 			// not even know that it has, so only the voters can tell it.
 			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()

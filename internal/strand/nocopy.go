@@ -27,6 +27,9 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	case s.local.Replica.MustAbandon():
 		return failure.New(failure.CatchingUp, "this device holds commits that the strand lacks, and has yet to save them to a file")
 	}
+	if err := s.MakeRoom(); err != nil {
+		return err
+	}
 	return s.local.Remember(func(m *wire.Membership) {
 		m.NoCopy, m.EraseCopy, m.Outline, m.Link = true, true, encoded, ""
 	})

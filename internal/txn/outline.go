@@ -36,7 +36,7 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = c.Remember(func(m *wire.Membership) { m.Outline, m.Relays, m.Link = encoded, r.Relays, "" })
+	err = c.RememberWithin(ctx, func(m *wire.Membership) { m.Outline, m.Relays, m.Link = encoded, r.Relays, "" })
 	c.renewed.Store(time.Now().Unix())
 	c.outlined.Store(history)
 	c.SetOutline(r)

@@ -177,7 +177,7 @@ func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
 		err = r.finishWaiting(ctx, began, index)
 	}
 	if err == nil && !r.Verified() && !r.KeepsNoCopy() {
-		err = r.Remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
+		err = r.RememberWithin(ctx, func(m *wire.Membership) { m.VerifiedDisk = disk })
 	}
 	return index, err
 }

@@ -1,0 +1,33 @@
+package strandline
+
+import (
+	"context"
+	"errors"
+
+	"github.com/strandline/strandline/internal/node"
+)
+
+// onDisk runs a call that writes to the device's own disk, and ends by its deadline even if that is full or hung.
+// The work may then go on. Unless needsRoom is false, it doesn't start on a full disk.
+func onDisk[T any](ctx context.Context, n *node.Node, needsRoom bool, work func() (T, error)) (value T, _ error) {
+	done := make(chan T, 1)
+	err := n.Disk().Attend(ctx, func(begin func() error) error {
+		if err := begin(); err != nil && (needsRoom || !errors.Is(err, ErrDiskFull)) {
+			return err
+		}
+		value, err := work()
+		done <- value
+		return err
+	})
+	select {
+	case value = <-done:
+	default:
+	}
+	return value, err
+}
+
+// changeOnDisk is onDisk for work that gives only an error.
+func changeOnDisk(ctx context.Context, n *node.Node, needsRoom bool, work func() error) error {
+	_, err := onDisk(ctx, n, needsRoom, func() (struct{}, error) { return struct{}{}, work() })
+	return err
+}

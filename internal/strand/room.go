@@ -1,0 +1,6 @@
+package strand
+
+// MakeRoom comes before recording that the replica is to go. See [store.Store.MakeRoom].
+func (s *Strand) MakeRoom() error {
+	return s.local.Device.Disk.MakeRoom(s.local.ID, s.local.Replica.UsedBytes())
+}
