@@ -2,7 +2,9 @@ package strandline_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -43,9 +45,11 @@ func inSmallWorld(t *testing.T, test func(*smallWorld)) {
 	})
 }
 
-func (w *smallWorld) open() *strandline.Node {
+func (w *smallWorld) open() *strandline.Node { return w.openOn(w.net.Connect) }
+
+func (w *smallWorld) openOn(connect func(ed25519.PrivateKey, link.Handler) (link.Network, error)) *strandline.Node {
 	relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
-	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: w.net.Connect, Relays: relays}))
+	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: connect, Relays: relays, Logger: slog.New(slog.NewTextHandler(w.Output(), nil))}))
 	w.Cleanup(func() { n.Close() })
 	return strandline.Wrap(n)
 }

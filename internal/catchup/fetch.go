@@ -217,6 +217,9 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 	return err
 }
 
+// maxOfferedPages is twice the largest strand. Pages that hold nothing don't travel, so a few bytes can offer any number.
+const maxOfferedPages = 16 << 30 / pages.Size
+
 // open returns the first offer from a storage member. It doesn't wait long for one that may be dead.
 func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchuppb.Request) (anchor ids.Device, offer *catchuppb.Offer, err error) {
 	type answer struct {
@@ -241,7 +244,7 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 			next = time.After(askNextAfter + slack)
 			calls.Go(func() {
 				reply, err := f.call(ctx, donor, request, patience)
-				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast) {
+				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast || reply.GetOffer().GetCount() > maxOfferedPages) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
 				answers <- answer{donor, reply.GetOffer(), err}

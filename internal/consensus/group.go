@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -325,12 +326,26 @@ func acceptable(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
 		return len(m.GetContext()) == 0
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
+	case raftpb.MsgApp:
+		return consecutive(m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		return true
 	default:
 		return false
 	}
+}
+
+// consecutive reports whether an append's entries follow one another. Raft assumes so, and can loop for ever if not.
+func consecutive(m *raftpb.Message) bool {
+	last := Position{m.GetLogTerm(), m.GetIndex()}
+	for _, e := range m.GetEntries() {
+		if e.GetIndex() != last.Index+1 || e.GetIndex() == 0 || e.GetTerm() < last.Term {
+			return false
+		}
+		last = Position{e.GetTerm(), e.GetIndex()}
+	}
+	return last.Term <= m.GetTerm() && last.Index < math.MaxUint64
 }
 
 func (g *Group) step(from ids.Device, m *raftpb.Message) {

@@ -2,10 +2,12 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,6 +70,9 @@ func Redeem(l invite.Link, key ed25519.PrivateKey, memberName string) []byte {
 func Redeemed(result []byte) (member, formerName string, err error) {
 	if len(result) < memberIDLength {
 		return "", "", fmt.Errorf("decode redemption: %d bytes are no member id", len(result))
+	}
+	if !utf8.Valid(result[:memberIDLength]) || !utf8.Valid(result[memberIDLength:]) {
+		return "", "", errors.New("decode redemption: it is not text")
 	}
 	return string(result[:memberIDLength]), string(result[memberIDLength:]), nil
 }
