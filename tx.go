@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/txn"
@@ -50,6 +51,7 @@ func (t *Tx) configure(ctx context.Context, o options) (err error) {
 // manage calls fn in one transaction after another, until one has no conflict. It returns the last, which has ended.
 // If fn fails, its work is not committed, and its error stands once what it saw is known to be current.
 func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *Tx, _ Position, _ error) {
+	ctx = courier.WithOneSearch(ctx)
 	var refusal error
 	attempt := func(inner *txn.Tx) (txn.Receipt, error) {
 		t = &Tx{inner: inner, ctx: ctx, managed: true}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -96,7 +97,7 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		s.streams.put(stream)
 		return err
 	}
-	reply := s.runPipeline(r.Context(), stream, r.Header, pipeline.Requests, w.Header())
+	reply := s.runPipeline(courier.WithOneSearch(r.Context()), stream, r.Header, pipeline.Requests, w.Header())
 	if strings.HasPrefix(r.Header.Get(clientHeader), goClient) {
 		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
 	}

@@ -125,17 +125,19 @@ func (c *Courier) await(ctx context.Context, r *request, giveUp func(m *machine,
 	case <-ctx.Done():
 		c.step(func(m *machine, now time.Time) { giveUp(m, now, context.Cause(ctx)) })
 	}
-	if c.options.Advice != nil && errors.Is(r.err, failure.NoQuorum) {
+	err := r.err
+	if c.options.Advice != nil && errors.Is(err, failure.NoQuorum) {
 		if advice := c.options.Advice(); advice != "" {
-			return failure.New(failure.NoQuorum, "%v; %s", r.err, advice)
+			err = failure.New(failure.NoQuorum, "%v; %s", err, advice)
 		}
 	}
-	return r.err
+	c.noteOutage(ctx, err)
+	return err
 }
 
 func (c *Courier) query(ctx context.Context, kind queryKind) (*wire.Standing, error) {
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	if err := c.futility(ctx); err != nil {
+		return nil, err
 	}
 	q := &query{kind: kind, request: request{finished: make(chan struct{})}}
 	c.step(func(m *machine, now time.Time) { m.ask(now, q) })
@@ -209,8 +211,8 @@ func (d *Delivery) Run(ctx context.Context) error {
 		c.chaining.Lock()
 		c.chaining.Unlock() //nolint:staticcheck // it only waits
 	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err := c.futility(ctx); err != nil {
+		return err
 	}
 	deadline, _ := ctx.Deadline()
 	c.step(func(m *machine, now time.Time) { m.begin(now, d.delivery, deadline) })

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/wire"
@@ -65,6 +66,7 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 // If there are any, an error's Statement counts only among them.
 func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results []*engine.Result, _ Receipt, err error) {
 	defer t.Close()
+	ctx = courier.WithOneSearch(ctx)
 	if before := t.record().Statements(); len(last) > 0 {
 		defer func() { err = renumber(err, before) }()
 	}
