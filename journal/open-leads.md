@@ -14,9 +14,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
-- A phone's transaction once got `no_quorum` after 10 s, and not 5. A conflict that is sent again names no statement.
+- A conflict that is sent again names no statement.
 - A slow server keeps the lead though the other voters are idle, and an overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
-- On a link of 200 kB/s, a payment waits about 37 s behind a lone writer's entry of 3.5 MB. Staging smaller writes should cure it.
 - A write of 490 MB kills a follower that is capped at 300 MB of memory. What all members may stage together is bounded only by the strand's room.
 - An index build or a migration holds up all payments, for up to two minutes.
 - A voter that lags may never catch up with a busy strand, since its copy pins the donor's log and not the leader's.

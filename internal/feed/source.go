@@ -39,6 +39,7 @@ const (
 // Paths is the part of [link.Network] by which a source judges its subscribers' links.
 type Paths interface {
 	Unsent(to ids.Device, lane link.Lane) int
+	UnsentOf(to ids.Device, strand ids.Strand) int
 	Heard(peer ids.Device) time.Time
 	Path(peer ids.Device) link.Path
 }
@@ -280,7 +281,7 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 		delete(s.subscribers, device)
 		return t.now
 	}
-	if s.Paths.Unsent(device, link.Steady) >= messageBytes {
+	if s.Paths.UnsentOf(device, s.Replica.Strand) >= messageBytes {
 		return nextSlot(s.born, t.now, readerPace)
 	}
 	if sub.newsOnly {

@@ -4,6 +4,7 @@ package link
 
 import (
 	"context"
+	"hash/maphash"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
@@ -12,7 +13,7 @@ import (
 // MaxMessage is the size of the largest message in bytes.
 const MaxMessage = 72 << 20
 
-// Lane says how a message travels. Steady and Bulk each keep their order. A small Early or Urgent message doesn't wait
+// Lane says how a message travels. Steady and Bulk each keep the order of each flow. A small Early or Urgent message doesn't wait
 // for one that was lost.
 type Lane uint8
 
@@ -36,6 +37,8 @@ type Message struct {
 	Deadline time.Time
 	// Key, unless zero, makes the message replace one with the same key, peer and lane that has yet to leave.
 	Key uint64
+	// Flow is [FlowOf] a strand, or zero. The flows that wait for one peer get equal shares of the lane.
+	Flow uint64
 	// Unhurried says that nobody is waiting for the message. It leaves at once, but its acknowledgement may wait
 	// some seconds to share a packet, and so may its resending.
 	Unhurried bool
@@ -43,6 +46,16 @@ type Message struct {
 	// the peer's own resend shows that, so its acknowledgement may wait some seconds to share a packet.
 	Reply bool
 }
+
+// FlowOf returns the flow for a strand's messages in a lane. Only Steady has queues long enough to need any.
+func FlowOf(strand ids.Strand, lane Lane) uint64 {
+	if lane != Steady {
+		return 0
+	}
+	return maphash.Comparable(flowSeed, strand) | 1
+}
+
+var flowSeed = maphash.MakeSeed()
 
 // Circle is the part of the network that one strand uses.
 type Circle struct {
@@ -113,6 +126,8 @@ type Network interface {
 	Send(to ids.Device, m Message)
 	// Unsent returns how many bytes of a lane's messages to a peer have yet to leave.
 	Unsent(to ids.Device, lane Lane) int
+	// UnsentOf is Unsent for one strand's messages in the Steady lane.
+	UnsentOf(to ids.Device, strand ids.Strand) int
 	// Delivering reports whether any message of a lane to a peer has neither been acknowledged nor given up.
 	Delivering(to ids.Device, lane Lane) bool
 	// Delay returns the smoothed round trip to a peer, or zero if it is not known. It outlasts sleep.

@@ -56,7 +56,7 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 	}
 	e.Strand = s.ID[:]
 	s.Device.Metrics.Sent(e)
-	m.Data = wire.Marshal(e)
+	m.Data, m.Flow = wire.Marshal(e), link.FlowOf(s.ID, m.Lane)
 	s.Device.Network.Send(to, m)
 }
 
@@ -67,7 +67,7 @@ func (s *Strand) Encode(e *wire.Envelope) func(to ids.Device, m link.Message) {
 	data := wire.Marshal(e)
 	return func(to ids.Device, m link.Message) {
 		s.Device.Metrics.Sent(e)
-		m.Data = data
+		m.Data, m.Flow = data, link.FlowOf(s.ID, m.Lane)
 		s.Device.Network.Send(to, m)
 	}
 }

@@ -149,6 +149,18 @@ func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
 	})
 }
 
+// UnsentOf implements [link.Network].
+func (m *Mesh) UnsentOf(to ids.Device, strand ids.Strand) int {
+	flow := link.FlowOf(strand, link.Steady)
+	return aboutPeer(m, to, func(p *peer) int {
+		bytes := p.queue.FlowBytes(flow)
+		for _, c := range p.circuits {
+			bytes += c.UnsentOf(flow)
+		}
+		return bytes
+	})
+}
+
 // Delivering implements [link.Network].
 func (m *Mesh) Delivering(to ids.Device, lane link.Lane) bool {
 	return aboutPeer(m, to, func(p *peer) bool {

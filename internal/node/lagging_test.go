@@ -65,6 +65,8 @@ func TestNodeClosesCleanlyOnAFullDisk(t *testing.T) {
 func TestALargeEntryReachesACurrentFollowerByTheFeed(t *testing.T) {
 	const size = 2_000_000
 	run(t, 3, 1, func(c *cluster) {
+		// An entry is this large only once a staged write has shown that the voters' links are fast.
+		c.leader().mustExec(fmt.Sprintf("UPDATE t SET pad = randomblob(%d)", size))
 		for lost := range 3 {
 			phone, copies, bytes := c.devices[3], 0, 0
 			phone.wantCount(strand.Fresh, int64(lost))

@@ -102,7 +102,7 @@ func replayable(e *wire.Envelope) bool {
 func (n *Node) send(to ids.Device, lane link.Lane, id ids.Strand, e *wire.Envelope) {
 	e.Strand = id[:]
 	n.device.Metrics.Sent(e)
-	n.device.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e)})
+	n.device.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e), Flow: link.FlowOf(id, lane)})
 }
 
 // sendTickets helps a device that has lost one strand, and so probably all that it shares with this one.

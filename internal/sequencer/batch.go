@@ -19,6 +19,9 @@ import (
 const (
 	maxBatchVerdicts = 512
 	maxBatchPages    = 512
+	// A batch also ends once it has bulkyPages more than pagesPerVerdict for each, as payments never do. Those pages are
+	// likely to be new bytes, and other strands' entries can't overtake one that has begun to cross a link.
+	bulkyPages, pagesPerVerdict = 32, 4
 	// maxKeptResults bounds the results of one write that a batch carries for the next leader. So many end the batch.
 	maxKeptResults = 256 << 10
 
@@ -96,7 +99,8 @@ func (b *batch) keepResults(position uint64, results []byte) {
 
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.count >= maxBatchVerdicts || w.Dirty() >= maxBatchPages || b.answerBytes > maxKeptResults
+	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.count >= maxBatchVerdicts ||
+		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*b.count) || b.answerBytes > maxKeptResults
 }
 
 // untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.

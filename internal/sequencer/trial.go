@@ -21,9 +21,10 @@ import (
 
 const (
 	// A write's bytes go in its own log entry up to inlineShared, or up to inlineAlone if no other device has written
-	// within sharedFor, and so nobody is likely to wait behind it.
-	inlineShared, inlineAlone = 64 << 10, 4 << 20
-	sharedFor                 = 10 * time.Second
+	// within sharedFor. Someone may still come to wait behind it, also from another strand, so it is inlineFast only
+	// for fastFor after a staged write has shown that the way to the voters carries that in a moment.
+	inlineShared, inlineAlone, inlineFast = 64 << 10, 256 << 10, 4 << 20
+	sharedFor, fastFor                    = 10 * time.Second, time.Minute
 	// firstPages is how many pages a program may always change without a trial. Most that it changes cost a few bytes.
 	firstPages = 256
 )
@@ -44,10 +45,10 @@ type trial struct {
 	stage *stage
 }
 
-// company knows whether more than one device is writing.
+// company knows whether more than one device is writing, and whether the way to the voters is fast.
 type company struct {
-	last           ids.Device
-	lastAt, others time.Time
+	last                   ids.Device
+	lastAt, others, fastAt time.Time
 }
 
 // inline notes a device's write, and returns how many bytes of it may go in its own log entry.
@@ -57,6 +58,9 @@ func (c *company) inline(from ids.Device, now time.Time) int {
 	}
 	if c.lastAt = now; now.Sub(c.others) < sharedFor {
 		return inlineShared
+	}
+	if now.Sub(c.fastAt) < fastFor {
+		return inlineFast
 	}
 	return inlineAlone
 }
@@ -175,7 +179,9 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 		if err := h.unstage(st); err != nil {
 			return nil, err
 		}
-		parcel = h.parcelOf(st)
+		if parcel = h.parcelOf(st); st.size == maxChunk {
+			h.company.fastAt = time.Now()
+		}
 	}
 	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)

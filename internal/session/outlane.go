@@ -131,7 +131,7 @@ func (l *outLane) take(now time.Time, waiting *fifo, room int) *chunk {
 		if !waiting.ready(now) {
 			return nil
 		}
-		c.message, c.first = waiting.messages[0], true
+		c.message, c.first = waiting.messages[0].Message, true
 		c.data = c.message.Data
 	}
 	// A small message stays whole, so that one packet delivers it.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/strandline/strandline/internal/link"
@@ -13,11 +14,29 @@ const messageOverhead = 96
 // Queue holds the messages for one peer that no session has begun to send. The zero value is empty.
 type Queue struct{ lanes [lanes]fifo }
 
+// fifo is one lane's messages. Each flow's keep their order, and the flows get equal shares of the bytes, by
+// self-clocked fair queueing: a message is due when the lane would have sent it, if it served all the flows at once.
 type fifo struct {
-	messages []*link.Message
+	messages []queued // by due
 	keyed    map[uint64]*link.Message
-	bytes    int
-	held     bool
+	// flows has those with messages, but for flow 0, which is plain. Most lanes have no other.
+	flows map[uint64]*flow
+	plain flow
+	// clock is when the last message to leave was due.
+	clock uint64
+	bytes int
+	held  bool
+}
+
+type queued struct {
+	*link.Message
+	due uint64
+}
+
+// flow is the messages that wait in a lane, and have one [link.Message.Flow].
+type flow struct {
+	messages, bytes int
+	lastDue         uint64
 }
 
 func expired(m *link.Message, now time.Time) bool {
@@ -39,12 +58,14 @@ func (q *Queue) Push(now time.Time, m link.Message, limit int) bool {
 	if f.bytes+growth+len(f.messages)*messageOverhead > limit {
 		return false
 	}
-	f.bytes += growth
 	if old != nil {
+		m.Flow = old.Flow // whose place it takes
+		f.count(&m, 1)
+		f.count(old, -1)
 		*old = m
 		return true
 	}
-	f.messages = append(f.messages, &m)
+	f.insert(&m)
 	if m.Key != 0 {
 		if f.keyed == nil {
 			f.keyed = map[uint64]*link.Message{}
@@ -52,6 +73,39 @@ func (q *Queue) Push(now time.Time, m link.Message, limit int) bool {
 		f.keyed[m.Key] = &m
 	}
 	return true
+}
+
+func (f *fifo) insert(m *link.Message) {
+	own := f.count(m, 1)
+	own.lastDue = max(f.clock, own.lastDue) + uint64(len(m.Data)) + messageOverhead
+	at := sort.Search(len(f.messages), func(i int) bool { return f.messages[i].due > own.lastDue })
+	f.messages = slices.Insert(f.messages, at, queued{m, own.lastDue})
+}
+
+// count notes that a message has come or gone, and returns its flow.
+func (f *fifo) count(m *link.Message, change int) *flow {
+	own := &f.plain
+	if m.Flow != 0 {
+		if own = f.flows[m.Flow]; own == nil {
+			if own = new(flow); f.flows == nil {
+				f.flows = map[uint64]*flow{}
+			}
+			f.flows[m.Flow] = own
+		}
+	}
+	own.bytes, f.bytes = own.bytes+change*len(m.Data), f.bytes+change*len(m.Data)
+	if own.messages += change; own.messages == 0 {
+		delete(f.flows, m.Flow)
+	}
+	return own
+}
+
+// FlowBytes is how much of a flow other than 0 waits in the Steady lane.
+func (q *Queue) FlowBytes(flow uint64) int {
+	if own := q.lanes[link.Steady].flows[flow]; own != nil {
+		return own.bytes
+	}
+	return 0
 }
 
 // Bytes is how much waits in a lane.
@@ -80,7 +134,7 @@ func (f *fifo) ready(now time.Time) bool { return f != nil && !f.held && f.peek(
 // peek returns the first message that has not expired, or nil.
 func (f *fifo) peek(now time.Time) *link.Message {
 	for len(f.messages) > 0 {
-		if m := f.messages[0]; !expired(m, now) {
+		if m := f.messages[0].Message; !expired(m, now) {
 			return m
 		}
 		f.pop()
@@ -89,19 +143,20 @@ func (f *fifo) peek(now time.Time) *link.Message {
 }
 
 func (f *fifo) pop() {
-	m := f.messages[0]
+	m := f.messages[0].Message
 	if f.keyed[m.Key] == m {
 		delete(f.keyed, m.Key)
 	}
-	f.bytes -= len(m.Data)
+	f.count(m, -1)
+	f.clock = f.messages[0].due
 	f.messages = dropFront(f.messages, 1)
 }
 
 func (f *fifo) prepend(messages []*link.Message) {
-	for _, m := range messages {
-		f.bytes += len(m.Data)
+	for _, m := range slices.Backward(messages) {
+		f.count(m, 1)
+		f.messages = slices.Insert(f.messages, 0, queued{m, f.clock})
 	}
-	f.messages = slices.Concat(messages, f.messages)
 }
 
 // dropFront removes a slice's first elements. An emptied slice keeps a small array for reuse, and frees a large one.

@@ -155,6 +155,14 @@ func (s *Session) Busy() bool {
 // Unsent is how much of the message that a lane is cutting up has yet to leave.
 func (s *Session) Unsent(lane link.Lane) int { return len(s.out[lane].rest) }
 
+// UnsentOf is Unsent for one flow of the Steady lane.
+func (s *Session) UnsentOf(flow uint64) int {
+	if out := &s.out[link.Steady]; out.cutting != nil && out.cutting.Flow == flow {
+		return len(out.rest)
+	}
+	return 0
+}
+
 // Delivering reports whether a lane has begun a message that is not yet settled.
 func (s *Session) Delivering(lane link.Lane) bool {
 	return len(s.out[lane].open) > 0 || s.out[lane].cutting != nil

@@ -157,6 +157,9 @@ func (p *port) Unsent(to ids.Device, lane link.Lane) int {
 	return int(float64(len(through.leaving.message)) * float64(time.Until(through.leaving.due)) / float64(through.leaving.due.Sub(through.began)))
 }
 
+// UnsentOf tells no strands apart.
+func (p *port) UnsentOf(to ids.Device, _ ids.Strand) int { return p.Unsent(to, link.Steady) }
+
 // Delivering knows of a loss at once, since nothing here is resent.
 func (p *port) Delivering(to ids.Device, lane link.Lane) bool {
 	p.net.mu.Lock()
