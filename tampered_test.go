@@ -68,12 +68,12 @@ func tamper(r *rand.Rand, b []byte) (out []byte) {
 	for try := 0; try < 3 && fieldsOf(payload(fields[i])) == nil; try++ { // most fields are deep down
 		i = r.IntN(len(fields))
 	}
-	switch f := &fields[i]; {
-	case r.IntN(12) == 0:
+	switch f, roll := &fields[i], r.IntN(12); {
+	case roll == 0:
 		fields = slices.Delete(fields, i, i+1)
-	case r.IntN(12) == 0:
+	case roll == 1:
 		fields = append(fields, *f)
-	case r.IntN(8) == 0:
+	case roll == 2:
 		fields = append(fields, field{protowire.Number(1 + r.IntN(16)), protowire.VarintType, protowire.AppendVarint(nil, extreme(r, 0))})
 	case f.kind == protowire.BytesType:
 		f.value = protowire.AppendBytes(nil, tamper(r, payload(*f)))
