@@ -66,6 +66,7 @@ func (n *Node) add(batch *store.Batch, id ids.Strand, m *wire.Membership, creato
 		return nil, strand.ErrClosed
 	}
 	putRecords(batch, id, m, creator)
+	n.device.Witness.PutDisk(batch)
 	if err := batch.Commit(true); err != nil {
 		return nil, err
 	}

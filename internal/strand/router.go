@@ -32,7 +32,7 @@ type Router struct {
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence
 
-	rechecking, relisting atomic.Bool
+	doubting, rechecking, relisting atomic.Bool
 }
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
@@ -46,6 +46,7 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 	switch body := e.GetBody().(type) {
 	case *wire.Envelope_Peer:
 		r.seat.ReceivePeer(from, body.Peer)
+		r.doubtRemoval() // the leader may be calling on a seat that this folder has forgotten
 	case *wire.Envelope_Submit:
 		r.seat.ReceiveSubmit(from, body.Submit)
 	case *wire.Envelope_Upload:

@@ -170,6 +170,9 @@ func (s *Strand) Start() {
 	if s.seat.Occupied() {
 		s.local.Courier.Probe(wire.Probe_CURIOUS)
 	}
+	if s.local.Membership().GetVerifiedDisk() != 0 && !s.local.Verified() {
+		s.router.doubtRemoval()
+	}
 	s.submitter.Outbox.Kick()
 	s.histories.arbiter.Start()
 }

@@ -175,6 +175,11 @@ type Lineage struct {
 	Marker uint64 `protobuf:"fixed64,11,opt,name=marker,proto3" json:"marker,omitempty"`
 	// The folder is from the first release, which filed none.
 	PredatesMarks bool `protobuf:"varint,12,opt,name=predates_marks,json=predatesMarks,proto3" json:"predates_marks,omitempty"`
+	// The latest run has stopped in good order, and the origin had when it was copied.
+	Stopped       bool `protobuf:"varint,13,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	OriginStopped bool `protobuf:"varint,14,opt,name=origin_stopped,json=originStopped,proto3" json:"origin_stopped,omitempty"`
+	// Only in the copy that is saved ahead of the counter: the salt that these endings lead to.
+	Salt          uint64 `protobuf:"fixed64,15,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +296,27 @@ func (x *Lineage) GetPredatesMarks() bool {
 		return x.PredatesMarks
 	}
 	return false
+}
+
+func (x *Lineage) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *Lineage) GetOriginStopped() bool {
+	if x != nil {
+		return x.OriginStopped
+	}
+	return false
+}
+
+func (x *Lineage) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
 }
 
 // Ending says why a node changed the salt of its disk id.
@@ -563,7 +589,7 @@ const file_witness_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x86\x03\n" +
+	"generation\"\xdb\x03\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -579,7 +605,10 @@ const file_witness_proto_rawDesc = "" +
 	"\x06origin\x18\n" +
 	" \x01(\v2\x16.strandline.wire.StampR\x06origin\x12\x16\n" +
 	"\x06marker\x18\v \x01(\x06R\x06marker\x12%\n" +
-	"\x0epredates_marks\x18\f \x01(\bR\rpredatesMarks\"\x96\x01\n" +
+	"\x0epredates_marks\x18\f \x01(\bR\rpredatesMarks\x12\x18\n" +
+	"\astopped\x18\r \x01(\bR\astopped\x12%\n" +
+	"\x0eorigin_stopped\x18\x0e \x01(\bR\roriginStopped\x12\x12\n" +
+	"\x04salt\x18\x0f \x01(\x06R\x04salt\"\x96\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +

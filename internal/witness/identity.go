@@ -24,6 +24,16 @@ func (w *Witness) lineage() *wire.Lineage { return w.self.Load().lineage }
 // Disk identifies this node's history. It changes whenever the node may have forgotten something.
 func (w *Witness) Disk() uint64 { return w.disk.DiskID() ^ w.self.Load().salt }
 
+// PutDisk adds to a batch whatever is unsaved of [Witness.Disk]. A record that names the id must be saved with that,
+// or a crash would leave it naming one that the disk has never had.
+func (w *Witness) PutDisk(batch *store.Batch) {
+	if self := w.self.Load(); self.salt != w.saved.Load().salt {
+		ahead := proto.CloneOf(self.lineage)
+		ahead.Salt = self.salt
+		batch.Set(aheadKey, wire.Marshal(ahead))
+	}
+}
+
 // Fate is all that a node concludes of a disk id that it has had. docs/formats/protocol.md has it as a table.
 type Fate struct {
 	// Change says how much the node may have forgotten since.
@@ -71,7 +81,9 @@ func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 	lineage.Generation = w.generation
 	if original := w.disk.CopiedFrom(); original != 0 {
 		lineage.Origin = &wire.Stamp{Disk: original ^ own.GetDisk(), Counter: own.GetCounter()}
+		lineage.OriginStopped = lineage.GetStopped()
 	}
+	lineage.Stopped = false
 	if w.inherited = !w.disk.Exhausted(); w.inherited {
 		batch := w.disk.NewBatch()
 		batch.Set(lineageKey, wire.Marshal(lineage))

@@ -38,6 +38,9 @@ func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
 		case original == nil:
 		case own && (mark.GetCounter() > original.GetCounter() || l.GetMoved() == original.GetDisk()):
 			// The copy has left this mark itself, or has seen the original's last one.
+		case own && l.GetOriginStopped() && l.GetRival() != original.GetDisk():
+			// The original stopped out of this relay's reach, and has left no mark there since.
+			l.Moved = original.GetDisk()
 		case !own || !mark.GetStopped():
 			// The original may still be running. It keeps its marks, which this copy's would prove old.
 			l.Id, l.Rival, l.Moved = w.disk.DiskID(), original.GetDisk(), 0

@@ -34,6 +34,9 @@ var ownKey = []byte{'w'}
 // lineageKey holds this node's Lineage.
 var lineageKey = []byte{'w', 'l'}
 
+// aheadKey holds a Lineage, with its salt, that another record has relied on before the counter's turn came.
+var aheadKey = []byte{'w', 'a'}
+
 func peerKey(d ids.Device, disk uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{'w'}, d[:]...), disk)
 }
@@ -96,9 +99,12 @@ func Open(o Options) (*Witness, error) {
 		peers: map[ids.Device]*peer{}, unsaved: map[ids.Device]*wire.Stamp{},
 	}
 	own, lineage := new(wire.Stamp), &wire.Lineage{Id: o.Disk.DiskID()}
-	clock := new(wire.Stamp)
-	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage), w.load(clockKey, clock)); err != nil {
+	clock, ahead := new(wire.Stamp), new(wire.Lineage)
+	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage), w.load(clockKey, clock), w.load(aheadKey, ahead)); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(ahead.GetEndings(), func(e *wire.Ending) bool { return e.GetSalt() == own.GetDisk() }) {
+		own.Disk, ahead.Salt, lineage = ahead.GetSalt(), 0, ahead
 	}
 	w.clock = &steadyClock{wall: o.Now, reached: task.Later(o.Now().Round(0), time.UnixMilli(clock.GetTimeMs())), at: time.Now(), timed: map[ids.Strand]struct{}{}}
 	if err := w.begin(own, lineage); err != nil {
@@ -116,6 +122,9 @@ func Open(o Options) (*Witness, error) {
 func (w *Witness) Close() {
 	w.counter.Close()
 	if !w.disk.Full() {
+		w.mu.Lock()
+		w.amend(func(l *wire.Lineage) { l.Stopped = true })
+		w.mu.Unlock()
 		w.save(0) // what happened since the counter's last turn
 	}
 	w.marks.close()

@@ -1,0 +1,81 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/node"
+)
+
+func TestAnOnlyVoterThatStoppedOutOfItsRelaysReachCanBeMoved(t *testing.T) {
+	for name, test := range map[string]struct{ crashes, runsAgain bool }{
+		"it stopped in good order":   {},
+		"it crashed":                 {crashes: true},
+		"the original has run since": {runsAgain: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				c.join("write")
+				d.stop()
+				d.start() // so that an earlier stop is on record
+				d.mustExec(increment)
+				time.Sleep(5 * time.Second)
+				for i := range r.addresses {
+					r.setDown(i, true)
+				}
+				if test.crashes {
+					d.crash()
+				}
+				d.stop()
+				copied := d.snapshot()
+				for i := range r.addresses {
+					r.setDown(i, false)
+				}
+				if test.runsAgain {
+					d.start()
+					d.awaitCount(1)
+					d.mustExec(increment)
+					time.Sleep(5 * time.Second)
+				}
+				if d.restore(copied); test.crashes || test.runsAgain {
+					time.Sleep(time.Minute)
+					d.wantNoQuorum()
+				} else {
+					d.awaitCount(1)
+				}
+			})
+		})
+	}
+}
+
+func TestAHostRestoredFromWhileItWasRemovedVotes(t *testing.T) {
+	for name, addedAgain := range map[string]bool{"it has been added again": true, "it has not": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, 0, func(c *cluster) {
+				admin, host := c.devices[0], c.newHost(node.HostQuota{})
+				add := func() {
+					c.must(admin.node.Enlist(c.Context(), host.node.HostAddress(), admin.hostLink(), 0))
+					c.awaitVoters(3, host)
+				}
+				add()
+				admin.remove(host)
+				c.eventually("the host hears", host.strand().Removed)
+				backup := host.image()
+				if addedAgain {
+					add()
+				}
+				host.restore(backup)
+				time.Sleep(time.Minute)
+				if host.strand().Removed() == addedAgain {
+					c.Fatal("the host is removed:", addedAgain)
+				} else if addedAgain {
+					c.awaitVoters(3, host)
+					c.devices[1].crash()
+					admin.awaitCount(0)
+					admin.mustExec(increment)
+				}
+			})
+		})
+	}
+}
