@@ -3,6 +3,7 @@ package strandline
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 )
@@ -28,11 +30,17 @@ func (s *Strand) Relays() ([]string, error) {
 
 // AddRelay adds a relay, or replaces the entry of one that the strand already has.
 // It refuses to replace an address that works with one that doesn't.
+// If it finds no majority, this device looks for one at that relay from then on, even if the call fails.
 func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error) {
 	if err := s.checkReplacement(ctx, address); err != nil {
 		return 0, err
 	}
-	return positionOf(s.change(ctx, roster.AddRelay(address)))
+	receipt, err := s.change(ctx, roster.AddRelay(address))
+	if _, malformed := relay.ParseAddress(address); errors.Is(err, ErrNoQuorum) && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
+		err = failure.New(ErrNoQuorum, "%v. This device now looks for the strand at that relay too: "+
+			"do the same on most of the storage devices, and then again on an admin's", err)
+	}
+	return positionOf(receipt, err)
 }
 
 // RemoveRelay takes a relay off the strand's list. It refuses to take the last that works.

@@ -4,7 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-- `recover` neither asks nor names a member who joined after the admin's replica last caught up, and loses that member's commits (seen once).
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
@@ -19,7 +18,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A write of 490 MB kills a follower that is capped at 300 MB of memory. What all members may stage together is bounded only by the strand's room.
 - An index build or a migration holds up all payments, for up to two minutes.
 - A voter that lags may never catch up with a busy strand, since its copy pins the donor's log and not the leader's.
-- A thief who runs an old majority and disputes a recovery keeps the members who have not yet followed it from doing so.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
 - A salvage fails for good if a file has a sector that can never be read.
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.

@@ -70,7 +70,10 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 	if was := before.GetVerifiedDisk(); was != 0 && was != next.GetVerifiedDisk() && s.Device.Witness.FateOf(was).Change >= store.Copied {
 		next.RestoredMs = s.Device.Now().UnixMilli()
 	}
-	if err := SaveMembership(s.Device.Disk, s.ID, next); err != nil {
+	batch := s.Device.Disk.NewBatch()
+	PutMembership(batch, s.ID, next)
+	s.Device.Witness.PutDisk(batch)
+	if err := batch.Commit(true); err != nil {
 		s.Log.Error("the strand's membership was not saved", "error", err)
 		return err
 	}

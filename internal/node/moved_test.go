@@ -79,3 +79,30 @@ func TestAHostRestoredFromWhileItWasRemovedVotes(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOnlyVoterThatCrashesAsItTakesItsSeatAgainKeepsIt(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		c.join("write")
+		d.stop()
+		for i := range r.addresses {
+			r.restart(i, true)
+		}
+		d.start()
+		d.awaitCount(0)
+		before := d.strand().Membership().GetSeatDisk()
+		for i := range r.addresses {
+			r.setDown(i, false)
+		}
+		// The work keeps the counter waiting for its next turn.
+		for deadline := time.Now().Add(5 * time.Minute); d.strand().Membership().GetSeatDisk() == before; time.Sleep(5 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				c.Fatal("the lack of a mark went unnoticed")
+			}
+			_, _ = d.exec("UPDATE t SET pad = random()")
+		}
+		d.crash()
+		d.start()
+		d.awaitCount(0)
+	})
+}

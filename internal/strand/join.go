@@ -152,6 +152,16 @@ func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, vo
 	return a.histories.arbiter.Follow(ctx, invited.GetCouncil(), vouch)
 }
 
+// HintRelay has the device look for the strand at another relay too, whenever those that it lists lead to no majority.
+func (a *Admission) HintRelay(address string) error {
+	const maxHints = 8
+	defer a.circle.update()
+	return a.Remember(func(m *wire.Membership) {
+		others := slices.DeleteFunc(m.GetRelayHints(), func(hint string) bool { return hint == address })
+		m.RelayHints = append(others[max(len(others)+1-maxHints, 0):], address)
+	})
+}
+
 // redemption has the leader check that the strand fits on this device before the invitation is used up.
 func (a *Admission) redemption(op []byte, noCopy bool) *wire.Transaction {
 	tx := &wire.Transaction{Op: op, Clock: a.Device.Now().Unix()}
