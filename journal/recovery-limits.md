@@ -1,0 +1,38 @@
+# What a recovery or a restore can't know
+
+Each fault here is open, and has a test that is expected to fail. In each, the device that must decide sees the same as in a harmless case.
+
+## A running voter that its relays call gone
+
+A voter that is cut off from its relays sends nobody anything, and neither does one that has been destroyed. Its relays time both out alike. No survey can keep what it can't reach, so the only choice is when to refuse.
+
+The attempt was to refuse always: no relay's word would do, and the admin would name each lost voter with `--lost`. That turned the test's loss into a refusal, and was not kept:
+
+- The refusal names the destroyed voters beside the running one, with nothing to tell them apart. An admin who takes the majority for lost, as `recover` has just asked, passes all the flags, and the same commits are lost.
+- Every true recovery would meet that refusal, so it would teach admins to pass `--lost` unread. Today it comes only for a voter that its relays still see, where it is news.
+- Every script and program that calls `recover` as the released manual says would fail in a disaster. So did 37 of the node's own tests.
+
+The voter is named in the result. Its commits are not destroyed: it saves them in `abandoned-*` files once it follows the recovery.
+
+## A member that the admin has never heard of
+
+The survey asks every device that the admin's replica lists, and every one that a copy from those lists. A member who joined later than all of them is a stranger.
+
+It could be made to call on the admins when it misses the voters. But its claim to be a member rests on a log entry that only it holds, and entries aren't signed. Anyone who knows the strand's id, as a former member does, could offer a replica with the same claim and any balances, and would have it adopted, since it would be the furthest.
+An invitation that the admin knows to be open would narrow that to its holder, but covers neither links made later nor a member that is idle during the survey. So the member is left out, and saves its commits when it joins again.
+
+## A thief who keeps the old majority running
+
+A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.
+The member can leave the thief's strand, forget it, and join with a new link.
+
+## A queued write that only a lost disk held
+
+Take two phones, each with a backup. One then queues a write offline, and the other does nothing. Both are restored. They are now the same byte for byte, and so is every other device, since neither sent anything.
+Whatever the first says of that write the second says too, of a write that never was. So neither can list it, and all that is true of both is the warning that the folder was restored.
+Sending each write elsewhere before queueing returns would end offline queueing.
+
+## An only voter of the first release that is moved before its upgrade
+
+That release filed no mark and recorded no stop, so its moved folder is byte for byte a backup of it, whose original may have gone on to acknowledge more. Members that aren't ahead prove nothing, since those commits needn't have reached any.
+Going on would use their positions again without a word. `recover` loses nothing if the folder was only moved, and starting the new release once before the move avoids it.
