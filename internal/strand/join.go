@@ -157,8 +157,8 @@ func (a *Admission) HintRelay(address string) error {
 	const maxHints = 8
 	defer a.circle.update()
 	return a.Remember(func(m *wire.Membership) {
-		others := slices.DeleteFunc(m.GetRelayHints(), func(hint string) bool { return hint == address })
-		m.RelayHints = append(others[max(len(others)+1-maxHints, 0):], address)
+		hints := append(slices.DeleteFunc(m.GetRelayHints(), func(hint string) bool { return hint == address }), address)
+		m.RelayHints = hints[max(len(hints)-maxHints, 0):]
 	})
 }
 
