@@ -8,6 +8,8 @@ Models found this in the parts `network` and `offline` (`half-copied-phone-stran
 
 **Fix.** Storage devices also file a record under a secret that follows from the strand's id, and a device that stays lost looks there. [last-resort.md](last-resort.md) says why that secret.
 
+It also lets a link that was cancelled or has expired reach later voters, who say so. It used to get `no_quorum`.
+
 **Cost.** One more record for each strand and storage device at each relay. Whoever has had a link, and a pass that still works, can learn the keys of the storage devices. The voters must run this release.
 
-**Test.** `TestAJoinerThatSleepsAtAnyMomentFindsLaterVoters` and `TestAnEmptiedSleeperFindsLaterVoters` in `node`.
+**Test.** `TestAJoinerThatSleepsAtAnyMomentFindsLaterVoters`, `TestADeadLinkWhoseVotersHaveGoneSaysWhatIsWrongWithIt` and `TestAnEmptiedSleeperFindsLaterVoters` in `node`.

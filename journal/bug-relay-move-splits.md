@@ -13,7 +13,7 @@ Nor can each address simply have its own connection: two that lead to one relay 
 
 Reading the code showed another fault. A record was withdrawn at the old address and filed at the new, and when both led to one relay the withdrawal could come last.
 
-The seeded test then found three faults in the fix: a hint at the second copy was never searched, a device stayed at a copy that had retired, and a retired relay went on naming a connection that had been replaced, which raised a false alarm of a clone.
+The seeded test then found four faults in the fix: a hint at the second copy was never searched, records that were being filed as a device changed copies went to the old one, a device stayed at a copy that had retired, and a retired relay went on naming a connection that had been replaced, which raised a false alarm of a clone.
 
 **Cost.** A dead address that is still listed, or given by `--relay`, is tried once a minute. Two copies behind one name can split a strand for five minutes after its DNS has changed.
 

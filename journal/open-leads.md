@@ -37,6 +37,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
 - Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
-- An expired or revoked link whose voters have changed says that it is not used up. A strand's only member can't delete it.
+- A strand's only member can't delete it.
 - Against an earlier release's node, `export`, `restore` and `create --from` say only that the API has no such route.
 - `export` to a full disk is `internal`. `--monthly-traffic 1,5TB` is 15 TB. The `libsql` package sends no named arguments.

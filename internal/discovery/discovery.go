@@ -276,6 +276,13 @@ func (p *Presence) Lost() {
 	}
 }
 
+// IsLost reports whether the voters have been missed, and [Presence.Reached] has yet to end that.
+func (p *Presence) IsLost() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lost
+}
+
 // Reached says that a leader has answered, and gives its log index and the replica's. The hints are dropped once the
 // replica is as current as the first such answer, and so has the present list of relays, if one of those works.
 func (p *Presence) Reached(leader, own uint64) {
@@ -344,18 +351,28 @@ func (p *Presence) LookUp(ctx context.Context) {
 	} else if l, err := invite.Parse(view.Membership.GetLink()); err == nil {
 		secrets = append(secrets, l.Secret())
 	}
-	if again || len(secrets) == 0 {
+	if again || view.Roster == nil {
 		secrets = append(secrets, lastResort(p.Strand))
 	}
+	var following sync.Mutex
+	found := func(publisher ids.Device, record []byte) {
+		following.Lock()
+		defer following.Unlock()
+		p.follow(publisher, record)
+	}
+	var asking sync.WaitGroup // together, since each may wait for a dead relay
 	for _, secret := range secrets {
 		for _, relays := range lists {
-			ctx, cancel := context.WithTimeout(ctx, timing.Answer)
-			if err := p.Network.Lookup(ctx, secret, relays, p.follow); err != nil {
-				p.Logger.Debug("rendezvous failed", "error", err)
-			}
-			cancel()
+			asking.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+				defer cancel()
+				if err := p.Network.Lookup(ctx, secret, relays, found); err != nil {
+					p.Logger.Debug("rendezvous failed", "error", err)
+				}
+			})
 		}
 	}
+	asking.Wait()
 	task.Sleep(ctx, lookUpPause)
 }
 

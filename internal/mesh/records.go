@@ -155,6 +155,7 @@ func (m *Mesh) file(now time.Time, address relay.Address, f *filing) {
 			return err
 		})
 		return func(now time.Time) {
+			m.publisher.Met(address, at.Run(), now) // the address may have come to lead to another copy meanwhile
 			failures := f.failures + 1
 			if *f, m.records.changed = (filing{}), true; err != nil && ctx.Err() == nil {
 				*f = filing{failures: failures, notBefore: now.Add(task.Backoff(failures, timing.MaxResendGap, timing.MaxRelayRest))}

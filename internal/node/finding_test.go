@@ -34,9 +34,14 @@ func TestAMemberThatSharesARelayWithAMajorityCommits(t *testing.T) {
 	if err != nil {
 		seeds = 16
 	}
-	for seed := 0; seed < seeds; seed += sweepStride * sweepStride { // one history is slow enough under the race detector
+	// In the first of these, a voter changes copies of a relay while it files its records.
+	all := []int{594}
+	for seed := 0; seed < seeds && sweepStride == 1; seed++ { // one history is slow enough under the race detector
+		all = append(all, seed)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runWorld(t, 5, func(w *world) {
+			runWorld(t, 6, func(w *world) {
 				h := beginUpheaval(w, uint64(seed))
 				for range 30 {
 					h.step()
@@ -61,7 +66,7 @@ type upheaval struct {
 
 func beginUpheaval(w *world, seed uint64) *upheaval {
 	h := &upheaval{world: w, Rand: rand.New(rand.NewPCG(seed, 0)), troubled: map[string]time.Time{}}
-	founder := w.found(w.newNode(w.relays[:1+h.IntN(4)]...))
+	founder := w.found(w.newNode(w.relays[:1+h.IntN(len(w.relays))]...))
 	h.storage = []*device{founder}
 	h.phones = []*device{w.admit(founder, w.newNode(), "write"), w.admit(founder, w.newNode(), "write"), w.newNode()}
 	s, err := h.phones[2].node.JoinWithoutCopy(w.Context(), w.link(founder, "write"), "")
@@ -190,7 +195,7 @@ func (h *upheaval) check() {
 		}
 	}
 	for _, r := range h.relays {
-		if r != shared && h.IntN(3) == 0 {
+		if r != shared && h.IntN(5) == 0 {
 			r.kill()
 		}
 	}
@@ -200,6 +205,12 @@ func (h *upheaval) check() {
 	}
 	h.Log("the phones share", shared.host, "with", len(majority), "of", len(voters), "voters")
 	for _, d := range h.phones {
+		if h.IntN(2) == 0 {
+			h.Log(d.name, "can use no other relay")
+			for _, r := range h.relays {
+				h.block(h.hosts[d], r.host, true)
+			}
+		}
 		h.share(d, shared)
 	}
 	began := time.Now()

@@ -57,3 +57,34 @@ func TestARemovedSleeperLearnsOfItFromLaterVoters(t *testing.T) {
 		w.eventually("it is told", func() bool { _, err := phone.exec(increment); return errors.Is(err, failure.Removed) })
 	})
 }
+
+func TestADeadLinkWhoseVotersHaveGoneSaysWhatIsWrongWithIt(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		founder := w.found(w.newNode(w.relays...))
+		l := w.link(founder, "write")
+		w.handOver(founder) // which cancels its links
+		if _, err := w.newNode().node.Join(w.Context(), l, "late"); !errors.Is(err, failure.InviteInvalid) {
+			w.Fatal(err)
+		}
+	})
+}
+
+// It has no replica by which to tell that it has caught up.
+func TestADeviceWithNoCopyLearnsTheListAndDropsItsHints(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		old, fresh := w.relays[0], w.relays[1]
+		admin, phone := w.found(w.newNode(old)), w.newNode(fresh)
+		s, err := phone.node.JoinWithoutCopy(w.Context(), w.link(admin, "write"), "phone")
+		w.must(err)
+		w.must(s.WaitReady(w.Context()))
+		phone.node.Suspend()
+		w.list(admin, fresh, old)
+		w.restartWith(admin)
+		time.Sleep(2 * time.Minute)
+		phone.node.Resume()
+		phone.commitsWithin(soon)
+		if time.Sleep(2 * time.Minute); old.server.Load().Connections > 0 {
+			w.Fatal("it still lists", s.Membership().GetRelays())
+		}
+	})
+}

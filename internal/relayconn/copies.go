@@ -27,8 +27,8 @@ type copies struct {
 
 // site is one such address.
 type site struct {
-	address relay.Address
-	listed  bool
+	hostPort string
+	listed   bool
 	// conn is nil between trials. separate says that it has been shown to lead to a copy of its own.
 	conn     *Conn
 	separate bool
@@ -53,7 +53,7 @@ func (c *Conn) copyAt(hostPort string) *Conn {
 }
 
 func (c *Conn) siteAt(hostPort string) *site {
-	if i := slices.IndexFunc(c.sites, func(at *site) bool { return at.address.HostPort == hostPort }); i >= 0 {
+	if i := slices.IndexFunc(c.sites, func(at *site) bool { return at.hostPort == hostPort }); i >= 0 {
 		return c.sites[i]
 	}
 	return nil
@@ -90,9 +90,9 @@ func (c *Conn) list(a relay.Address) {
 	case a.HostPort == c.Address().HostPort:
 		c.listed = true
 	case at == nil:
-		c.sites = append(c.sites, &site{address: a, listed: true})
+		c.sites = append(c.sites, &site{hostPort: a.HostPort, listed: true})
 	default:
-		at.address, at.listed = a, true
+		at.listed = true
 	}
 }
 
@@ -119,7 +119,11 @@ func (c *Conn) review(now time.Time, at *site) {
 			at.trials++
 			at.conn, at.askedAt, at.run = &Conn{set: c.set}, time.Time{}, 0
 			at.due = now.Add(task.Backoff(at.trials, timing.MinRelayRest, maxTrialGap))
-			at.conn.learn(at.address)
+			for _, a := range c.addresses {
+				if a.HostPort == at.hostPort { // strands may differ on the pass
+					at.conn.learn(a)
+				}
+			}
 			at.conn.Check(now)
 		}
 	case !at.listed || other.down || !at.separate && (!works || !other.active):

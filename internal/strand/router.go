@@ -14,6 +14,8 @@ import (
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/recovery"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
@@ -32,7 +34,7 @@ type Router struct {
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence
 
-	doubting, rechecking, relisting atomic.Bool
+	doubting, rechecking, relisting, reoutlining atomic.Bool
 }
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
@@ -139,11 +141,21 @@ func (r *Router) heard(_ ids.Device, standing *wire.Standing) {
 	if standing.GetLeading() {
 		if state := r.Replica.State(); state.Usable() && standing.GetApplied() > 0 {
 			r.presence.Reached(standing.GetApplied(), state.Index)
+		} else if r.KeepsNoCopy() && r.Outline() != nil && r.presence.IsLost() {
+			r.Once(&r.reoutlining, r.endSearchByOutline)
 		}
 		r.outbox.Retry()
 		r.remote.RenewOutlineIfOld()
 	}
 	r.seat.Heard(standing)
+}
+
+// endSearchByOutline has a device with no copy learn the present relays, after which it needs no hints.
+func (r *Router) endSearchByOutline(ctx context.Context) {
+	if r.remote.RenewOutline(ctx) == nil && task.Sleep(ctx, timing.Answer) { // the device takes a place at those relays
+		r.presence.Reached(0, 0)
+	}
+	task.Sleep(ctx, timing.ConnIdle)
 }
 
 // Knows reports whether a device is a member or a voter, as far as this one knows.
