@@ -96,3 +96,13 @@ func (g *Group) warm(writing bool) {
 		}
 	})
 }
+
+// Recall wakes a member that knows of no leader, and holds entries that it doesn't know to be committed. A crash loses
+// the news of the last commit, and only a leader can tell it again.
+func (g *Group) Recall() {
+	g.do(func() {
+		if g.role.Lead == none && g.commit < g.last && !g.waiting() && !g.Host.DiskFull() {
+			g.want()
+		}
+	})
+}

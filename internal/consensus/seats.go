@@ -76,8 +76,9 @@ func (g *Group) present(seat uint64) bool {
 	return seat == g.Seat || time.Since(g.heard[seat]) < g.overdueFrom(seat)
 }
 
-func (g *Group) presentVoters(except uint64) int {
-	return g.countVoters(func(seat uint64) bool { return seat != except && g.present(seat) })
+// workingVoters counts those that take the leader's entries. One that has no room for them still answers.
+func (g *Group) workingVoters(except uint64) int {
+	return g.countVoters(func(seat uint64) bool { return seat != except && (seat == g.Seat || g.caughtUp(seat)) })
 }
 
 // unsettled reports whether the seats are not yet those that are wanted.
@@ -96,7 +97,7 @@ func (g *Group) unsettled() bool {
 	})
 }
 
-// caughtUp reports whether a learner is here and within a second or two of the leader.
+// caughtUp reports whether a member is here and within a second or two of the leader.
 func (g *Group) caughtUp(seat uint64) (is bool) {
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		is = is || id == seat && g.present(id) && p.State == tracker.StateReplicate && p.Match >= max(g.lastCommit, g.changeIndex)
@@ -111,7 +112,7 @@ type seatChange struct {
 	voters []ids.Device // afterwards, if they change
 }
 
-// nextChange picks the next step towards the wanted seats. No step leaves the group without a majority that is here.
+// nextChange picks the next step towards the wanted seats. No step leaves the group without a majority that works.
 // A device with a new seat keeps its old one until the new has caught up, so the voters never shrink by themselves.
 func (g *Group) nextChange() *seatChange {
 	voters := council.Devices(g.council())
@@ -127,7 +128,7 @@ func (g *Group) nextChange() *seatChange {
 			}
 		case !seat.GetVoting():
 			return &seatChange{raftpb.ConfChangeRemoveNode, id, device, nil}
-		case (!storage || g.caughtUp(wanted)) && g.presentVoters(id) > (len(voters)-1)/2:
+		case (!storage || g.caughtUp(wanted)) && g.workingVoters(id) > (len(voters)-1)/2:
 			return &seatChange{raftpb.ConfChangeRemoveNode, id, device, slices.DeleteFunc(voters, func(d ids.Device) bool { return d == device })}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -320,6 +321,18 @@ func (c *Courier) Leader() ids.Device {
 // Vouched returns the voters' recent answers, if a majority has confirmed that they are still the voters.
 func (c *Courier) Vouched() map[ids.Device]*wire.Standing {
 	return look(c, func(m *machine) map[ids.Device]*wire.Standing { return m.vouched(time.Now()) })
+}
+
+// Furthest returns the highest log index that a voter has applied, of those that have answered within a search.
+func (c *Courier) Furthest() (index uint64) {
+	return look(c, func(m *machine) uint64 {
+		for _, a := range m.answers {
+			if time.Since(a.at) < timing.Search {
+				index = max(index, a.GetApplied())
+			}
+		}
+		return index
+	})
 }
 
 // Lag is the round trip to the leader and a majority, or 0 if it is not known.

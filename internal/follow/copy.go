@@ -74,10 +74,10 @@ type catchingUp struct {
 	strand *local.Strand
 }
 
-// Applied offers the log only to a device that would take it from the feed. One with a seat gets it from Raft.
+// Applied lets a voter take the donor's log too. The copy has held on to that, while the leader may have trimmed its own.
 func (c catchingUp) Applied() uint64 {
 	facts := c.strand.Facts()
-	if !facts.Continuable() || facts.Seated() {
+	if !facts.Continuable() {
 		return 0
 	}
 	return facts.Replica.Index

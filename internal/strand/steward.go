@@ -2,12 +2,16 @@ package strand
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/role"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
@@ -107,7 +111,32 @@ func (s *steward) copyPages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.copier.FromVoters(ctx, floor)
+	var needed atomic.Bool
+	s.Go(func() {
+		if s.awaitNeedOfVote(ctx) {
+			needed.Store(true)
+			cancel()
+		}
+	})
+	if err = s.copier.FromVoters(ctx, floor); err != nil && needed.Load() {
+		s.Copied() // the next leader says whether a copy is still needed
+		return nil
+	}
+	return err
+}
+
+// awaitNeedOfVote reports whether a voter that is copying only because it lags must go back to its seat. That is when the
+// others make no majority, and none has anything newer to give. One may have it in its log, and need this vote to apply it.
+func (s *steward) awaitNeedOfVote(ctx context.Context) bool {
+	for task.Sleep(ctx, timing.Search) {
+		if facts := s.Facts(); !facts.Continuable() || !facts.Seated() {
+			return false
+		}
+		if errors.Is(s.Courier.Poll(ctx), failure.NoQuorum) && s.Courier.Furthest() <= s.Replica.State().Index {
+			return true
+		}
+	}
+	return false
 }
 
 // takeSeat has the device added to the Raft group.

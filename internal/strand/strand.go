@@ -101,7 +101,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	roleLock := task.NewLongLock()
 	s.local = l
 	s.source = feed.NewSource(feed.SourceOptions{
-		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Occupied() },
+		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Current() },
 	})
 	s.feed = follow.NewFeed(l, s.source.Applied)
 	s.copier = follow.NewCopier(s.feed)
@@ -112,7 +112,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 		return nil, err
 	}
 	s.remote = txn.NewRemoteClient(l)
-	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox)
+	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
 	s.queries = txn.NewServer(s.reader, d.Serving, s.seat.Occupied)
 	s.transactions = txn.New(s.reader, s.submitter)
 

@@ -26,11 +26,13 @@ type Reader struct {
 	remote    *RemoteClient
 	outbox    *outbox.Outbox
 	recalling atomic.Bool
+	// readStale is told of each stale read. It must not block.
+	readStale func()
 }
 
 // NewReader returns a Reader that waits for the given feed and copier, and has the outbox check its commits if the voters have lost one.
-func NewReader(strand *local.Strand, feed *follow.Feed, copier *follow.Copier, remote *RemoteClient, own *outbox.Outbox) *Reader {
-	return &Reader{Strand: strand, feed: feed, copier: copier, remote: remote, outbox: own}
+func NewReader(strand *local.Strand, feed *follow.Feed, copier *follow.Copier, remote *RemoteClient, own *outbox.Outbox, readStale func()) *Reader {
+	return &Reader{Strand: strand, feed: feed, copier: copier, remote: remote, outbox: own, readStale: readStale}
 }
 
 // Fresh returns a snapshot with every commit acknowledged, to anyone, before the call.
@@ -78,6 +80,7 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	}
 	r.feed.Need(0)
 	if !r.Removed() {
+		r.readStale()
 		r.recallOwnCommits()
 		if own := r.Own.Acknowledged(); wait > 0 && r.Replica.State().Index < own {
 			r.WaitBriefly(ctx, wait, own)

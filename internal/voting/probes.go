@@ -44,6 +44,8 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 		} else if p.GetWriting() {
 			defer q.Warm()
 		}
+	} else if v != nil {
+		v.group.Recall()
 	}
 	s.answerProbe(from, a)
 }
@@ -102,8 +104,8 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 			if seat.GetVoting() && status.Leading {
 				standing.Voters = append(standing.Voters, seat.GetId())
 			}
-			// A host that the strand has outgrown takes no commits, so it is no part of a majority.
-			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.Device.Quota.Over(s.ID)
+			// A voter that has no room for commits is no part of a majority.
+			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.Device.Quota.Over(s.ID) && !v.refusing.Load()
 		}
 		v.showDisks(standing, a.probe)
 	}

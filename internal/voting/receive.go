@@ -1,11 +1,14 @@
 package voting
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -53,6 +56,22 @@ func (s *Seat) Confirm(from ids.Device, m *wire.Follow) {
 	if period := time.Now().Truncate(confirmSeatEvery).Unix(); v.confirmed.Swap(period) != period {
 		s.ProbeSoon()
 	}
+}
+
+// ConfirmWhileRead is Confirm for the device's own stale reads, and for as long as it has live queries.
+func (s *Seat) ConfirmWhileRead() {
+	if !s.Occupied() {
+		return
+	}
+	s.Once(&s.confirming, func(ctx context.Context) {
+		for again := true; again && s.Device.Awake(ctx) == nil; again = task.Sleep(ctx, timing.Pursuit) && s.Replica.Watched() {
+			if seat := s.Status(); !seat.Occupied {
+				return
+			} else if !seat.Awake {
+				s.ProbeSoon()
+			}
+		}
+	})
 }
 
 // Heard acts on another voter's answer to a probe, if that shows that this one has been left behind.

@@ -73,4 +73,8 @@ func (v *voter) MakeWay(ctx context.Context) {
 }
 
 // Takes implements [consensus.Host].
-func (v *voter) Takes(entries []*raftpb.Entry) bool { return v.Replica.Takes(entries) }
+func (v *voter) Takes(entries []*raftpb.Entry) bool {
+	takes := v.Replica.Takes(entries)
+	v.refusing.Store(!takes)
+	return takes
+}

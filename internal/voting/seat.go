@@ -56,6 +56,7 @@ type Seat struct {
 	// leaderless says that the last search for a leader failed.
 	leaderless  atomic.Bool
 	callingRoll atomic.Bool
+	confirming  atomic.Bool
 	// waking says that the askers wait for the node to look for a clone.
 	waking atomic.Bool
 	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
@@ -127,6 +128,12 @@ func (s *Seat) StopIfHalted() {
 
 // Occupied reports whether this device runs Raft, as a learner or a voter.
 func (s *Seat) Occupied() bool { return s.voter.Load() != nil }
+
+// Current reports whether Raft keeps the replica up with the strand.
+func (s *Seat) Current() bool {
+	v := s.voter.Load()
+	return v != nil && !v.refusing.Load()
+}
 
 // Status is the Raft group as an occupied seat sees it.
 type Status struct {

@@ -38,6 +38,8 @@ type voter struct {
 	measured atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
 	confirmed atomic.Int64
+	// refusing says that it had no room for the last entries that it was sent, so that it is falling behind.
+	refusing atomic.Bool
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
 	shortages rate.Sometimes
 }
@@ -98,7 +100,9 @@ func (v *voter) receive(from ids.Device, m *wire.Peer) {
 		return
 	}
 	v.hearRoom(from, m)
-	v.group.Receive(from, m)
+	if v.group.Receive(from, m); v.refusing.Load() {
+		v.applied() // its subscribers must go elsewhere
+	}
 	if m.GetApplied() != 0 && v.group.Status().Leader == from {
 		v.Replica.Expect(m.GetApplied(), pages.Checksum(m.GetChecksum()))
 	}
@@ -119,6 +123,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 
 // Lead implements [consensus.Host].
 func (v *voter) Lead(t consensus.Tenure) {
+	v.refusing.Store(false)
 	v.sequencer.Store(sequencer.New(sequencer.Options{
 		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Intake: &v.shared.intake,
 		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
