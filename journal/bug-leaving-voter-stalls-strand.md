@@ -1,6 +1,6 @@
 # A leaving voter that was elected again stalled all commits
 
-A model found it, checking a record of clients' requests (`record`).
+A model found it, checking a record of clients' requests (`record`), and another showed it again (`core`).
 
 **How it showed.** A leader's storage was taken away, and its heir was cut off just as it proposed the removal. If the leaver won the election, nothing committed for 6 to 9 s after the network was whole.
 

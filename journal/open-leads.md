@@ -17,7 +17,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A slow server keeps the lead though the other voters are idle, and an overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
 - A write of 490 MB kills a follower that is capped at 300 MB of memory. What all members may stage together is bounded only by the strand's room.
 - An index build or a migration holds up all payments, for up to two minutes.
-- A voter that lags may never catch up with a busy strand, since its copy pins the donor's log and not the leader's.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
 - A salvage fails for good if a file has a sector that can never be read.
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
