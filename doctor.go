@@ -74,6 +74,7 @@ const tolerableClockError = time.Minute
 // Then it looks at what the attempt left behind.
 func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	var err error
+	began, isGuest := time.Now(), s.owner.node().IsGuest(s.strand().Strand)
 	if wake {
 		err = s.confirm(ctx, options{})
 	}
@@ -99,6 +100,9 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		status.Warnings = slices.DeleteFunc(status.Warnings, func(w string) bool { return w == advice })
 	}
 	if status.State == Removed {
+		if isGuest {
+			return []Finding{{Strand: status.Strand, Severity: Healthy, Summary: "The strand has removed this host, which will delete it when it needs the room."}}
+		}
 		return findings
 	}
 	findings = append(findings, relayFindings(status.Strand, status.Relays)...)
@@ -109,11 +113,20 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 			Advice: "Have it set automatically. If it is right, ask the owners of the storage devices to check theirs.",
 		})
 	}
+	var absent []ids.Device
+	if err == nil && !isGuest { // a host has thousands of strands, and can do nothing about their other voters
+		absent = s.strand().Absent(ctx, began)
+	}
 	for _, device := range status.Storage {
 		if path := status.Paths[device]; path.Kind == "none" && path.Problem != "" {
 			findings = append(findings, Finding{
 				Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("Storage device %s can't be reached: %s.", s.describeDevice(device), path.Problem),
 				Advice: "Ask its owner whether it is on and online. If it is gone for good, an admin should remove it and add another.",
+			})
+		} else if device != status.Device && slices.ContainsFunc(absent, func(d ids.Device) bool { return d.String() == device }) {
+			findings = append(findings, Finding{
+				Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("Storage device %s doesn't answer as a voter, so commits can't count on it.", s.describeDevice(device)),
+				Advice: "Ask its owner to run `strandline doctor` there. If it no longer has the strand, an admin should remove it and add another.",
 			})
 		}
 	}

@@ -271,3 +271,10 @@ func (m *machine) vouched(now time.Time) map[ids.Device]*wire.Standing {
 	}
 	return recent
 }
+
+// Absent returns the voters that have not said, since a time, that they vote.
+func (c *Courier) Absent(since time.Time) []ids.Device {
+	return look(c, func(m *machine) []ids.Device {
+		return slices.DeleteFunc(council.Devices(m.council), func(d ids.Device) bool { return m.answers[d].GetVoting() && !m.answers[d].at.Before(since) })
+	})
+}

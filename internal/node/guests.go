@@ -119,13 +119,16 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 	if err := n.Bar(id[:], true); err != nil {
 		return false, err
 	}
-	told = s.Removed() || farewell(ctx, s)
+	if told = s.Removed() || farewell(ctx, s); !told && ctx.Err() != nil {
+		return false, context.Cause(ctx) // the strand may have had a majority, and still count on this host for it
+	}
 	return told, n.Forget(s)
 }
 
-// farewell has the host leave, if the strand has a majority and other storage.
+// farewell has the host leave, if the strand has a majority and other storage. The strand may need the host's vote
+// to replace it, which takes many round trips. With no majority it fails sooner by itself.
 func farewell(ctx context.Context, s *strand.Strand) bool {
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
 	_, err := s.Submit(ctx, strand.Request{Op: roster.Unseat(roster.Self), Harmless: true})
 	for left := false; err == nil || errors.Is(err, failure.Overloaded); { // as it is until the host's vote has gone

@@ -185,6 +185,9 @@ func (n *Node) start() (err error) {
 	close(n.ready)
 	n.spawn(func() { n.resumeErasures(unfinished) })
 	n.spawn(n.keepTickets)
+	if d.Quota != nil {
+		n.spawn(n.reclaimRoom)
+	}
 	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})
 	return nil

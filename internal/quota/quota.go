@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // ErrFull refuses a strand for which the host has no room.
@@ -30,11 +31,15 @@ type Limits struct {
 // have more than a tenth.
 type Quota struct {
 	Limits
+	// crowded is signalled when the room that dismissed strands take is needed.
+	crowded chan struct{}
 
 	mu     sync.Mutex
 	shares map[ids.Strand]share
 	guests map[ids.Device]guest // by creator
 	total  int64
+	// dismissed is the part of the total that belongs to strands which have removed this host.
+	dismissed guest
 }
 
 type share struct {
@@ -47,6 +52,8 @@ type share struct {
 	curbed bool
 	// refused, unless zero, is the size for which the last entries were refused.
 	refused int64
+	// dismissed says that the strand has removed this host. Its bytes then count against nobody, as they can be deleted.
+	dismissed bool
 }
 
 // grace is how far a curbed strand may pass its room: by the writes that were under way when its leader learned of
@@ -55,7 +62,7 @@ func (q *Quota) grace() int64 { return min(max(q.Bytes/10, 2<<20), 128<<20) }
 
 // New returns a quota with nothing counted.
 func New(l Limits) *Quota {
-	return &Quota{Limits: l, shares: map[ids.Strand]share{}, guests: map[ids.Device]guest{}}
+	return &Quota{Limits: l, crowded: make(chan struct{}, 1), shares: map[ids.Strand]share{}, guests: map[ids.Device]guest{}}
 }
 
 // room returns the largest size that a counted strand may have.
@@ -73,10 +80,11 @@ func (q *Quota) hostRoom(id ids.Strand) int64 {
 	if q.Bytes == 0 {
 		return math.MaxInt64
 	}
-	free, average := q.Bytes-q.total+q.shares[id].bytes, int64(math.MaxInt64)
-	if others := int64(len(q.shares) - 1); others > 0 {
-		average = (q.total - q.shares[id].bytes) / others
+	taken, average := max(q.total-q.dismissed.bytes-q.shares[id].bytes, 0), int64(math.MaxInt64)
+	if others := int64(len(q.shares) - q.dismissed.strands - 1); others > 0 {
+		average = taken / others
 	}
+	free := q.Bytes - taken
 	return max(free-q.Bytes/10, min(free, average))
 }
 
@@ -95,14 +103,41 @@ func (q *Quota) Room(id ids.Strand) int64 {
 func (q *Quota) set(id ids.Strand, s share) {
 	q.release(id)
 	q.shares[id], q.total = s, q.total+s.bytes
-	q.charge(s.creator, 1, s.bytes)
+	q.tally(s, 1)
+	if q.dismissed.strands > 0 && q.Bytes > 0 && q.total > q.Bytes-q.Bytes/10 {
+		task.Notify(q.crowded)
+	}
 }
+
+func (q *Quota) tally(s share, sign int) {
+	bytes := int64(sign) * s.bytes
+	if s.dismissed {
+		q.dismissed.strands, q.dismissed.bytes, bytes = q.dismissed.strands+sign, q.dismissed.bytes+bytes, 0
+	}
+	q.charge(s.creator, sign, bytes)
+}
+
+// Dismiss notes whether a counted strand has removed this host. Others may then have its room.
+func (q *Quota) Dismiss(id ids.Strand, dismissed bool) {
+	if q == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if held, known := q.shares[id]; known && held.dismissed != dismissed {
+		held.dismissed = dismissed
+		q.set(id, held)
+	}
+}
+
+// Crowded is signalled when the dismissed strands must be deleted, because others are taking their room.
+func (q *Quota) Crowded() <-chan struct{} { return q.crowded }
 
 func (q *Quota) release(id ids.Strand) {
 	if held, known := q.shares[id]; known {
 		delete(q.shares, id)
 		q.total -= held.bytes
-		q.charge(held.creator, -1, -held.bytes)
+		q.tally(held, -1)
 	}
 }
 

@@ -61,6 +61,7 @@ func (c *circle) update() {
 			}
 		})
 	}
+	c.Device.Quota.Dismiss(c.ID, c.Removed() && r != nil && r.Devices[c.Device.Self].Host)
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
 	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {
 		c.Device.Donor.Drop(c.ID, d)

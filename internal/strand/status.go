@@ -9,6 +9,8 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -105,6 +107,18 @@ func (s *Strand) Poll(ctx context.Context) error {
 		s.seat.NoteSearch(err == nil)
 	}
 	return err
+}
+
+// Absent polls until every voter has answered as one, and returns those that don't in time. It wakes none of them.
+func (s *Strand) Absent(ctx context.Context, since time.Time) []ids.Device {
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	for {
+		absent := s.local.Courier.Absent(since)
+		if len(absent) == 0 || s.local.Courier.Poll(ctx) != nil || !task.Sleep(ctx, timing.FirstRetry) {
+			return absent
+		}
+	}
 }
 
 // ClockError returns how far this device's clock is ahead of the strand's time, or 0 if no leader has been heard lately.

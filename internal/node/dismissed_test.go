@@ -1,0 +1,47 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+)
+
+func TestAGuestGrowsIntoTheRoomOfAStrandThatHasRemovedTheHost(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		gone, staying, host := c.newFounder(), c.newFounder(), c.newHost(node.HostQuota{Bytes: 6 << 20})
+		c.must(gone.node.Enlist(c.Context(), host.node.HostAddress(), gone.hostLink(), 0))
+		c.awaitVoters(2, gone)
+		gone.mustExec(grow(4 << 20))
+		c.must(staying.enlist(host, 0))
+		c.awaitVoters(2, staying)
+		gone.remove(host)
+		time.Sleep(time.Minute)
+		if held := len(host.node.Strands()); held != 2 {
+			c.Fatalf("with room to spare, the host has %d strands", held)
+		}
+		c.eventually("room for a large write", func() bool { _, err := staying.exec(grow(4 << 20)); return err == nil })
+		c.eventually("the deletion", func() bool { return len(host.node.Strands()) == 1 })
+		staying.mustExec(grow(100))
+	})
+}
+
+func TestAnEvictionOverASlowLinkLeavesTheStrandItsMajority(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		founder, host := c.devices[0], c.newHost(node.HostQuota{})
+		c.must(founder.enlist(host, 0))
+		c.awaitVoters(2, founder, host)
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return 600 * time.Millisecond, false
+		})
+		for range 8 {
+			c.eventually("a commit", func() bool { _, err := founder.exec(increment); return err == nil })
+		}
+		if told, err := host.node.Evict(c.Context(), host.strand()); !told || err != nil {
+			c.Error("evicting gave", told, err)
+		}
+		founder.mustExec(increment)
+	})
+}
