@@ -106,3 +106,30 @@ func TestAnOnlyVoterThatCrashesAsItTakesItsSeatAgainKeepsIt(t *testing.T) {
 		d.awaitCount(0)
 	})
 }
+
+func TestAMovedOnlyVoterOutlastsAFirstRunThatCameToNothing(t *testing.T) {
+	for name, movedAgain := range map[string]bool{"it crashes": false, "it is moved again": true} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				c.join("write")
+				d.stop()
+				for i := range r.addresses {
+					r.setDown(i, true)
+				}
+				if d.restore(d.snapshot()); movedAgain {
+					time.Sleep(time.Minute)
+					d.stop()
+					d.copyFolder()
+				} else {
+					d.crash()
+				}
+				for i := range r.addresses {
+					r.setDown(i, false)
+				}
+				d.start()
+				d.awaitCount(0)
+			})
+		})
+	}
+}

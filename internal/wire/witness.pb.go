@@ -179,7 +179,11 @@ type Lineage struct {
 	Stopped       bool `protobuf:"varint,13,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	OriginStopped bool `protobuf:"varint,14,opt,name=origin_stopped,json=originStopped,proto3" json:"origin_stopped,omitempty"`
 	// Only in the copy that is saved ahead of the counter: the salt that these endings lead to.
-	Salt          uint64 `protobuf:"fixed64,15,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt uint64 `protobuf:"fixed64,15,opt,name=salt,proto3" json:"salt,omitempty"`
+	// The folder's id, without the salt, when this was saved.
+	Folder uint64 `protobuf:"fixed64,16,opt,name=folder,proto3" json:"folder,omitempty"`
+	// The folder has neither voted nor filed a mark since it was copied, so a copy of it is as one of its origin.
+	Unused        bool `protobuf:"varint,17,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +321,20 @@ func (x *Lineage) GetSalt() uint64 {
 		return x.Salt
 	}
 	return 0
+}
+
+func (x *Lineage) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Lineage) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
 }
 
 // Ending says why a node changed the salt of its disk id.
@@ -589,7 +607,7 @@ const file_witness_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xdb\x03\n" +
+	"generation\"\x8b\x04\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -608,7 +626,9 @@ const file_witness_proto_rawDesc = "" +
 	"\x0epredates_marks\x18\f \x01(\bR\rpredatesMarks\x12\x18\n" +
 	"\astopped\x18\r \x01(\bR\astopped\x12%\n" +
 	"\x0eorigin_stopped\x18\x0e \x01(\bR\roriginStopped\x12\x12\n" +
-	"\x04salt\x18\x0f \x01(\x06R\x04salt\"\x96\x01\n" +
+	"\x04salt\x18\x0f \x01(\x06R\x04salt\x12\x16\n" +
+	"\x06folder\x18\x10 \x01(\x06R\x06folder\x12\x16\n" +
+	"\x06unused\x18\x11 \x01(\bR\x06unused\"\x96\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +

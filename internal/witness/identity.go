@@ -79,11 +79,7 @@ func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 	}
 	w.startedFrom, w.generation = own.GetCounter(), max(lineage.GetGeneration()+1, uint64(max(w.now().UnixMilli(), 0)))
 	lineage.Generation = w.generation
-	if original := w.disk.CopiedFrom(); original != 0 {
-		lineage.Origin = &wire.Stamp{Disk: original ^ own.GetDisk(), Counter: own.GetCounter()}
-		lineage.OriginStopped = lineage.GetStopped()
-	}
-	lineage.Stopped = false
+	w.noteOrigin(own, lineage)
 	if w.inherited = !w.disk.Exhausted(); w.inherited {
 		batch := w.disk.NewBatch()
 		batch.Set(lineageKey, wire.Marshal(lineage))
@@ -105,6 +101,19 @@ func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 	w.self.Store(&identity{own.GetDisk(), lineage})
 	w.saved.Store(w.self.Load())
 	return nil
+}
+
+// noteOrigin records which folder this one is a copy of. A start that ends before that is saved leaves it for the next to find.
+func (w *Witness) noteOrigin(own *wire.Stamp, l *wire.Lineage) {
+	original := w.disk.CopiedFrom() // earlier releases didn't save the folder's id
+	if last := l.GetFolder(); last != 0 && w.disk.ChangeSince(last) == store.Copied {
+		original = last
+	}
+	if original != 0 && !l.GetUnused() {
+		l.Origin = &wire.Stamp{Disk: original ^ own.GetDisk(), Counter: own.GetCounter()}
+		l.OriginStopped, l.Unused = l.GetStopped(), true
+	}
+	l.Folder, l.Stopped = w.disk.DiskID(), false
 }
 
 // migrate turns what earlier versions recorded of rivals into an ending.

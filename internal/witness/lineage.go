@@ -84,6 +84,7 @@ func (w *Witness) mayMark() bool {
 func (w *Witness) Worked() {
 	if !w.promised.Load() && !w.promised.Swap(true) {
 		w.mu.Lock()
+		w.amend(func(l *wire.Lineage) { l.Unused = false })
 		if w.disowned { // it votes again, so the marks that proved it old have done their work
 			w.amend(func(l *wire.Lineage) {
 				l.Runs = []*wire.Stamp{{Run: w.run, StartedFrom: max(w.count.Load(), w.disownedAt.Load())}}

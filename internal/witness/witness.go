@@ -151,7 +151,7 @@ func (w *Witness) raise(slack time.Duration) error {
 	mayMark := w.lineage().GetMarker() != w.run && (w.Checked(false) || w.promised.Load()) && w.marks.answered() != nil
 	w.mu.Lock()
 	if mayMark {
-		w.amend(func(l *wire.Lineage) { l.Marker = w.run })
+		w.amend(func(l *wire.Lineage) { l.Marker, l.Unused = w.run, false })
 	}
 	next := max(w.count.Load(), w.disownedAt.Load()) + 1
 	for d, stamp := range w.unsaved {
