@@ -6,7 +6,7 @@ A model found this, in the part `ops`.
 
 **Cause.** The new disk id was synced at once, but which folder it was a copy of was not. And a second move replaced that with a folder that had never held the seat.
 
-**Fix.** The lineage names the folder that it was saved in, so any start can find the origin in the seal's past. A copy that has neither voted nor filed a mark passes its own origin on.
+**Fix.** The lineage names the folder that it was saved in, so any start can find the origin in the seal's past. A copy that has neither voted nor filed a mark passes its own origin on, and one that has is remembered with the moves before it.
 
 **Cost.** None.
 

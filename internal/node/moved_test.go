@@ -133,3 +133,19 @@ func TestAMovedOnlyVoterOutlastsAFirstRunThatCameToNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOnlyVoterCanBeMovedAgainAtAnyMomentOfItsFirstRun(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		d := c.devices[0]
+		c.join("write")
+		for ran := time.Duration(0); ran < 30*oneWay; ran += 2 * oneWay {
+			d.stop()
+			d.restore(d.snapshot())
+			time.Sleep(ran)
+			d.stop()
+			d.restore(d.snapshot())
+			d.awaitCount(0)
+			time.Sleep(5 * time.Second)
+		}
+	})
+}

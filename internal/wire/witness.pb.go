@@ -183,7 +183,9 @@ type Lineage struct {
 	// The folder's id, without the salt, when this was saved.
 	Folder uint64 `protobuf:"fixed64,16,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The folder has neither voted nor filed a mark since it was copied, so a copy of it is as one of its origin.
-	Unused        bool `protobuf:"varint,17,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unused bool `protobuf:"varint,17,opt,name=unused,proto3" json:"unused,omitempty"`
+	// The disks that the origin had itself been moved from, oldest first.
+	MovedBefore   []uint64 `protobuf:"fixed64,18,rep,packed,name=moved_before,json=movedBefore,proto3" json:"moved_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Lineage) GetUnused() bool {
 		return x.Unused
 	}
 	return false
+}
+
+func (x *Lineage) GetMovedBefore() []uint64 {
+	if x != nil {
+		return x.MovedBefore
+	}
+	return nil
 }
 
 // Ending says why a node changed the salt of its disk id.
@@ -607,7 +616,7 @@ const file_witness_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x8b\x04\n" +
+	"generation\"\xae\x04\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -628,7 +637,8 @@ const file_witness_proto_rawDesc = "" +
 	"\x0eorigin_stopped\x18\x0e \x01(\bR\roriginStopped\x12\x12\n" +
 	"\x04salt\x18\x0f \x01(\x06R\x04salt\x12\x16\n" +
 	"\x06folder\x18\x10 \x01(\x06R\x06folder\x12\x16\n" +
-	"\x06unused\x18\x11 \x01(\bR\x06unused\"\x96\x01\n" +
+	"\x06unused\x18\x11 \x01(\bR\x06unused\x12!\n" +
+	"\fmoved_before\x18\x12 \x03(\x06R\vmovedBefore\"\x96\x01\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x123\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x1d.strandline.wire.Ending.CauseR\x05cause\"C\n" +

@@ -110,6 +110,10 @@ func (w *Witness) noteOrigin(own *wire.Stamp, l *wire.Lineage) {
 		original = last
 	}
 	if original != 0 && !l.GetUnused() {
+		if l.MovedBefore = append(l.MovedBefore[max(len(l.GetMovedBefore())+1-maxEndings, 0):], l.GetMoved()); l.GetMoved() == 0 {
+			l.MovedBefore = nil
+		}
+		l.Moved = 0
 		l.Origin = &wire.Stamp{Disk: original ^ own.GetDisk(), Counter: own.GetCounter()}
 		l.OriginStopped, l.Unused = l.GetStopped(), true
 	}

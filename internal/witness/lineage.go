@@ -99,7 +99,10 @@ func (w *Witness) Worked() {
 func (w *Witness) MayHaveRival(disk uint64) bool { return disk != 0 && disk == w.lineage().GetRival() }
 
 // WasMoved reports whether a relay has shown that this folder carries on just where the one with that history stopped.
-func (w *Witness) WasMoved(disk uint64) bool { return disk != 0 && disk == w.lineage().GetMoved() }
+func (w *Witness) WasMoved(disk uint64) bool {
+	l := w.lineage()
+	return l.GetMoved() != 0 && (disk == l.GetMoved() || slices.Contains(l.GetMovedBefore(), disk))
+}
 
 // WasDisplaced reports whether another copy of the node has come to one of its relays during this run.
 func (w *Witness) WasDisplaced() bool { return w.displaced.Load() }
