@@ -14,6 +14,6 @@ Other options: without `secure-delete`, deleted words reach later members. Hidin
 
 **Cost.** One more read for each leaf written, and a flush after each statement that deletes or updates a document. Neither was measured. A word that loses its list is read in full until its segment is merged.
 
-Lists that an earlier release left are mended by [the scrub](scrub.md). Two more ways to a wrong row [were closed later](bug-search-amid-deletes.md).
+That fix had gaps, and [SQLite 3.55 has replaced it](bug-search-after-delete-takes-wrong-rows.md).
 
 **Test.** `TestASearchFindsNoRowOfTheNextWord` and `TestSkipListsSurviveAnyDeletes`.

@@ -7,7 +7,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
-- An FTS5 search may find a wrong row in the `SET` or `RETURNING` of a statement whose triggers delete many documents, or in a trigger if that statement also merges the segment away. With `tokendata=1` and a small `pgsz`, sound searches fail as corrupt, which looks like SQLite's fault.
 - A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 

@@ -1,15 +1,15 @@
 # Scrubbing what earlier releases wrote
 
-A commit clears [deleted rows](bug-deleted-rows-linger.md) and [skip lists](bug-search-finds-next-word.md) only from what it writes. Older data kept both faults, and the remedy was a line in the changelog.
+A commit clears [deleted rows](bug-deleted-rows-linger.md) only from what it writes, and a newer SQLite doesn't drop the [old words of edited documents](bug-edited-document-outlives-delete.md). Older data kept both faults, and the remedy was a line in the changelog.
 
 Now the leader goes through each strand once: FTS5 and R\*Tree tables first, since those give wrong rows, and then every page. It takes one step of 1,024 rows or 256 pages with each batch, and makes batches of its own if there are none.
-A join finishes the job first, as far as one batch can. The steps take no position. A restore, and the first batches of an import, do the same for virtual tables.
+A join finishes the job first, as far as one batch can. The steps take no position. A restore, and the first batches of an import, clear virtual tables too, but rebuild none that is sound.
 
 | Option | Why not |
 |---|---|
 | Clear pages as a donor sends them | Copies are proved by checksums |
 | One commit | It would stop a strand of 2 GB for many seconds, and might not fit a delta |
-| FTS5's `rebuild` | It fails on a contentless table, and rewrites the whole index for every replica |
+| FTS5's `rebuild` for every table | It fails on a contentless one, changes one that indexes only some of its external content, and can't be done in steps |
 | Keep the progress beside the strand's clock, so that an old leader's write would start the scrub again | Old leaders refuse a clock that isn't 8 bytes long |
 | Start at the first write | A strand that is only read would stay wrong. It starts when the leader is first asked for the time |
 
@@ -17,4 +17,4 @@ A join finishes the job first, as far as one batch can. The steps take no positi
 
 **Limits.** A search can be wrong until the scrub has reached its table and the device has that commit. What a leader of an earlier release writes after the scrub is not mended.
 
-**Tests.** `TestOldPagesAreClearedOfDeletedRows`, `TestOldSkipListsAreTrimmed`, `TestARestoreTrimsOldSkipLists` and `TestAStrandOfAnEarlierReleaseIsScrubbedOnceItIsUsed`.
+**Tests.** `TestOldPagesAreClearedOfDeletedRows`, `TestAScrubDropsTheOldWordsOfEditedDocuments` and `TestAStrandOfAnEarlierReleaseIsScrubbedOnceItIsUsed`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -95,6 +96,7 @@ func (f feed) sendLedger(result *strandline.Result, err error) error {
 		err = result.Scan(&ledger)
 	}
 	if err == nil {
+		ledger = bytes.ToValidUTF8(ledger, []byte("\uFFFD")) // any member can store other bytes, and a browser would close the socket
 		f.send("ledger", object{"position": result.Position, "pageSize": pageSize, "ledger": json.RawMessage(ledger)})
 	}
 	return err

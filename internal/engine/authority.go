@@ -213,9 +213,6 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {
 		w.noteNode(row.Table, row.NewRowID)
 	}
-	if row.Op == sqlite3.AUTH_DELETE {
-		c.noteDeletedDocument(row.Table)
-	}
 	if !c.restoring {
 		c.noteLeaf(row.Table, row.NewRowID) // of a deleted row it is the old id
 	}

@@ -19,8 +19,6 @@ type table struct {
 	rowIDColumn   string // the INTEGER PRIMARY KEY, if there is one
 	autoIncrement bool
 	columns       []string
-	// listsNoDocuments says that it is an FTS5 table with neither sizes nor content of its own.
-	listsNoDocuments bool
 }
 
 // isHiddenRowID reports whether column is one of the row id's built-in names.
@@ -37,9 +35,6 @@ func (c *conn) describeTable(name string) (*table, error) {
 	if err == nil && len(found) > 0 {
 		t.virtual = found[0][0] == int64(1)
 		err = c.describeKey(t)
-	}
-	if err == nil && t.virtual {
-		err = c.describeSearchTable(t)
 	}
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -24,6 +25,7 @@ type check struct {
 	text string // in its parentheses
 	// asksWho and asksWhen say that it calls a circumstantial function, and that it reads the clock.
 	asksWho, asksWhen bool
+	inexact           bool // it calls a function whose last bit may differ
 }
 
 // isFact reports whether k is about a row alone, and so must hold for as long as the row is there.
@@ -45,6 +47,7 @@ func checksIn(sql string, wanted func(check) bool) (checks []check) {
 				depth++
 				k.asksWho = k.asksWho || slices.Contains(circumstantial, before.name())
 				k.asksWhen = k.asksWhen || slices.Contains(clockWords, before.name())
+				k.inexact = k.inexact || inexactUnary[before.name()] != nil || inexactBinary[before.name()] != nil
 			case t.is(")"):
 				depth--
 			case slices.ContainsFunc(clockWords, t.is):
@@ -113,6 +116,9 @@ func (c *conn) resolveColumn(table, definition string) error {
 // row ids, but it skips the checks that the tables share. Into an empty table, those can be run afterwards.
 func (c *conn) planCopy(p *prepared) error {
 	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE`, p.table)
+	if len(found) > 0 && c.hasTemporary && !c.world.env.Caps.Has(caps.Schema) {
+		return nil // the member may have defined the source, and given it rows or index entries that break its own rules
+	}
 	if len(found) == 0 && err == nil && c.hasTemporary {
 		found, err = c.query(`SELECT sql FROM temp.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, p.table)
 	}

@@ -48,7 +48,7 @@ func (d definition) createsTemporary() bool { return d.temporary && d.action == 
 
 // locate finds out whether a definition is about a temporary object. No name is in both schemas.
 func (c *conn) locate(d *definition) error {
-	if !c.hasTemporary || d.temporary || d.action == "create" && d.subject == "" {
+	if !c.hasTemporary || d.temporary || d.action == "" || d.action == "create" && d.subject == "" {
 		return nil
 	}
 	name := d.object

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 )
 
 // FTS5's secure-delete takes a word off its leaf. But the index finds each leaf by a key, which is the start of the word that was
@@ -35,28 +37,19 @@ func (s *rowSet) add(table string, id int64) {
 func (c *conn) noteLeaf(table string, id int64) {
 	if number := id & (1<<segmentShift - 1); id>>segmentShift > 0 && number > 1 && number < 1<<leafBits && strings.HasSuffix(table, leavesSuffix) {
 		c.leaves.add(table, id)
-		c.recentLeaves.add(table, id)
 	}
 }
 
 // finishSearchIndexes follows SQLite's commit, since only then has FTS5 written all its leaves. Its pages join the transaction's.
 func (c *conn) finishSearchIndexes() error {
-	if err := c.eachSearchIndex(c.leaves, c.trimSkipLists); err != nil {
-		return err
-	}
-	return c.eachSearchIndex(c.leaves, c.renewLeafKeys)
-}
-
-// eachSearchIndex calls fn for each FTS5 table that has some of the leaves.
-func (c *conn) eachSearchIndex(leaves rowSet, fn func(index string, leaves map[int64]bool) error) error {
-	if leaves == nil {
+	if c.leaves == nil {
 		return nil
 	}
-	for _, table := range slices.Sorted(maps.Keys(leaves)) {
+	for _, table := range slices.Sorted(maps.Keys(c.leaves)) {
 		index := strings.TrimSuffix(table, leavesSuffix)
 		module, err := c.moduleOf(index)
 		if err == nil && module == "fts5" {
-			err = fn(index, leaves[table])
+			err = c.renewLeafKeys(index, c.leaves[table])
 		}
 		if err != nil {
 			return err
@@ -142,4 +135,11 @@ func (c *conn) moduleOf(table string) (string, error) {
 		continue
 	}
 	return l.next().name(), nil
+}
+
+func shadowTable(index, suffix string) string { return "main." + sqlite3.QuoteIdentifier(index+suffix) }
+
+// editShadow changes a table behind a virtual one, which SQL may otherwise only read.
+func (c *conn) editShadow(sql string, args ...any) error {
+	return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DEFENSIVE: false}, func() error { return c.exec(sql, args...) })
 }

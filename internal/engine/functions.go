@@ -26,6 +26,8 @@ type world struct {
 	statement int    // counts from 1
 	writing   bool   // the running statement may write
 	changed   bool   // an earlier statement was an INSERT, UPDATE or DELETE
+	inserted  bool   // one was an INSERT
+	sql       string // of the running statement
 
 	random     *rand.ChaCha8
 	seededFor  int // the statement
@@ -78,10 +80,10 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	define("strand_stale", 0, w.stale)
 	define("total_changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultInt64(db.TotalChanges() - w.changesWas) })
 	define("changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		w.recall(ctx, "changes()", w.lastChanges(db), w.writing)
+		w.recall(ctx, "changes", "write", w.lastChanges(db), w.changed, w.writing)
 	})
 	define("last_insert_rowid", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-		w.recall(ctx, "last_insert_rowid()", db.LastInsertRowID(), db.TotalChanges() != w.changesWas)
+		w.recall(ctx, "last_insert_rowid", "INSERT", db.LastInsertRowID(), w.inserted, w.changed || db.TotalChanges() != w.changesWas)
 	})
 	// PRAGMA function_list shows the order of definition, which must be the same on every connection.
 	for _, name := range slices.Sorted(maps.Keys(inexactUnary)) {
@@ -100,9 +102,10 @@ func (w *world) fail(ctx sqlite3.Context, reason *failure.Error) {
 
 // recall returns what a write left behind. Asked before any, it can only mean that of an earlier transaction, which
 // SQLite would remember and a strand can't. Zero would pass for an answer.
-func (w *world) recall(ctx sqlite3.Context, function string, value int64, meantNow bool) {
-	if value == 0 && !w.changed && !meantNow {
-		w.fail(ctx, failure.New(failure.SQL, "%s needs an earlier write in the same transaction: send both in one, or use RETURNING", function))
+// A trigger can't know which transaction it runs in, so it is refused only if nothing is under way.
+func (w *world) recall(ctx sqlite3.Context, function, source string, value int64, known, underWay bool) {
+	if value == 0 && !known && (!underWay || calls(w.sql, function)) {
+		w.fail(ctx, failure.New(failure.SQL, "%s() needs an earlier %s in the same transaction: send both in one, or use RETURNING", function, source))
 		return
 	}
 	ctx.ResultInt64(value)

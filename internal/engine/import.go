@@ -225,9 +225,13 @@ func (f *plainFile) becomeStrand(exported bool) error {
 		return err
 	}
 	problems, err := f.query(`PRAGMA integrity_check(1)`)
+	if err == nil && text(problems[0][0]) != "ok" {
+		// Functions such as round() differ between versions of SQLite.
+		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS`, problems)
+	}
 	if err == nil && exported && text(problems[0][0]) != "ok" {
 		// An export can't be torn, but earlier releases could leave a strand's index out of step with its table.
-		problems, err = f.recheckReindexed(problems)
+		problems, err = f.recheckAfter(`REINDEX;`+f.searchRebuilds(), problems)
 	}
 	if err != nil {
 		return err
@@ -235,9 +239,11 @@ func (f *plainFile) becomeStrand(exported bool) error {
 	if verdict := text(problems[0][0]); verdict != "ok" {
 		return fmt.Errorf("the database is damaged: %s", verdict)
 	}
+	// A strand's row passed its checks on the leader of its day, whose last bits may differ.
+	mustHold := func(k check) bool { return k.isFact() && (!exported || !k.inexact) }
 	tables, err := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
 	for _, table := range tables {
-		if err := verifyChecks(f.query, text(table[0]), checksIn(text(table[1]), check.isFact)); errors.Is(err, failure.Rejected) {
+		if err := verifyChecks(f.query, text(table[0]), checksIn(text(table[1]), mustHold)); errors.Is(err, failure.Rejected) {
 			return failure.New(failure.Invalid, "%v", err)
 		} else if err != nil {
 			return err
@@ -246,9 +252,20 @@ func (f *plainFile) becomeStrand(exported bool) error {
 	return errors.Join(err, f.checkValueSizes(), checkSystemReferences(f.query))
 }
 
-// recheckReindexed returns the problems that remain once every index has been built again, or those given if that fails.
-func (f *plainFile) recheckReindexed(problems [][]any) ([][]any, error) {
-	if f.exec(`REINDEX`) == nil {
+// searchRebuilds returns a script that rebuilds each FTS5 table that has its own content and fails its check.
+func (f *plainFile) searchRebuilds() (script string) {
+	tables, _ := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts5%'`) // then the file stays damaged
+	for _, table := range tables {
+		if _, external := contentOption(text(table[1])); !external && f.exec(searchCommand(text(table[0]), "integrity-check")) != nil {
+			script += searchCommand(text(table[0]), "rebuild") + ";"
+		}
+	}
+	return script
+}
+
+// recheckAfter returns the problems that remain after a repair, or those given if that fails.
+func (f *plainFile) recheckAfter(repair string, problems [][]any) ([][]any, error) {
+	if f.exec(repair) == nil {
 		return f.query(`PRAGMA integrity_check(1)`)
 	}
 	return problems, nil

@@ -22,7 +22,7 @@ var (
 	inexactBinary = map[string]sqlite3.ScalarFunction{
 		"pow": binaryOf(pow), "power": binaryOf(pow), "atan2": binaryOf(math.Atan2),
 		"log": binaryOf(func(base, x float64) float64 {
-			if base <= 1 || x <= 0 {
+			if base <= 0 || base == 1 || x <= 0 {
 				return math.NaN()
 			}
 			return math.Log(x) / math.Log(base)

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"compress/gzip"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +19,24 @@ func writtenByPlainSQLite(t *testing.T, script string) *testStrand {
 	must(t, withFile(background, path, "rwc", func(f *plainFile) error { return f.exec(script) }))
 	file, err := os.ReadFile(path)
 	must(t, err)
+	return openPages(t, file)
+}
+
+// olderSQLitesFile is a database that SQLite 3.54.1 wrote, with secure-delete on in three FTS5 tables:
+//   - notes has had fillNotes and removeNotes.
+//   - words had 3,000 documents such as w0001secret0 on small leaves, and those that ended in 1 were deleted.
+//   - edited has 'the end'. Rows 2 and 3 had 'the rent' 140 times and were updated, and then row 2 was deleted.
+func olderSQLitesFile(t *testing.T) []byte {
+	packed, err := os.ReadFile("testdata/sqlite-3.54.db.gz")
+	must(t, err)
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	must(t, err)
+	file, err := io.ReadAll(r)
+	must(t, err)
+	return file
+}
+
+func openPages(t *testing.T, file []byte) *testStrand {
 	head := newMemory()
 	for page := range slices.Chunk(file, pages.Size) {
 		head.Changes.Pages[head.Changes.Count] = (*pages.Page)(page)
@@ -34,37 +54,64 @@ func (s *testStrand) scrub() {
 	}
 }
 
+func (s *testStrand) holdsSecret() bool {
+	for _, page := range s.head.Changes.Pages {
+		if bytes.Contains(page[:], []byte("secret1")) {
+			return true
+		}
+	}
+	return false
+}
+
 func TestOldPagesAreClearedOfDeletedRows(t *testing.T) {
-	for name, script := range map[string]string{
-		"moved": `CREATE TABLE t(id INTEGER PRIMARY KEY, body, note);
-			INSERT INTO t(body) SELECT printf('secret%d%.*c', value % 2, value * 37 % 100, '.') FROM generate_series(1, 18000);
-			UPDATE t SET note = 'ada, ben' WHERE id % 3 = 0; DELETE FROM t WHERE id % 2 = 1`,
-		"undone": `CREATE TABLE t(body); INSERT INTO t VALUES(zeroblob(90000)); DELETE FROM t;
-			BEGIN; SAVEPOINT a; INSERT INTO t SELECT group_concat('secret1') FROM generate_series(1, 9000); ROLLBACK TO a; INSERT INTO t VALUES(1); COMMIT`,
-		"a key": `CREATE VIRTUAL TABLE t USING fts5(body); INSERT INTO t(t, rank) VALUES('secure-delete', 1), ('pgsz', 200);
-			INSERT INTO t(rowid, body) SELECT value, printf('w%04dsecret%d', value / 3, value % 3) FROM generate_series(1, 3000); DELETE FROM t WHERE rowid % 3 = 1`,
-		"a node": `CREATE VIRTUAL TABLE t USING rtree(id, a, b); INSERT INTO t VALUES(1, 0, 1), (0x7365637265743131, 0, 1); DELETE FROM t WHERE id > 1`,
+	for name, s := range map[string]*testStrand{
+		"in a gap": writtenByPlainSQLite(t, `PRAGMA secure_delete = OFF; CREATE TABLE words(id INTEGER PRIMARY KEY, body);
+			INSERT INTO words(body) SELECT printf('secret%d%.*c', value % 9, value * 37 % 100, '.') FROM generate_series(1, 18000);
+			DELETE FROM words WHERE id % 9 = 1`),
+		"undone": writtenByPlainSQLite(t, `PRAGMA secure_delete = ON; CREATE TABLE words(body); INSERT INTO words VALUES(zeroblob(90000)); DELETE FROM words;
+			BEGIN; SAVEPOINT a; INSERT INTO words SELECT group_concat('secret1') FROM generate_series(1, 9000); ROLLBACK TO a; INSERT INTO words VALUES(1); COMMIT`),
+		"in a key": openPages(t, olderSQLitesFile(t)),
+		"in a node": writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE words USING rtree(id, a, b);
+			INSERT INTO words VALUES(1, 0, 1), (0x7365637265743131, 0, 1); DELETE FROM words WHERE id > 1`),
 	} {
-		s := writtenByPlainSQLite(t, `PRAGMA secure_delete = ON; `+script)
-		holdsDeleted := func() bool {
-			for _, page := range s.head.Changes.Pages {
-				if bytes.Contains(page[:], []byte("secret1")) {
-					return true
-				}
-			}
-			return false
+		before, rows := s.holdsSecret(), show(s.query(`SELECT * FROM words`))
+		if s.scrub(); !before || s.holdsSecret() {
+			t.Errorf("%s: the pages held a deleted row before: %v, and after: %v", name, before, s.holdsSecret())
 		}
-		before, rows := holdsDeleted(), show(s.query(`SELECT * FROM t`))
-		if s.scrub(); !before || holdsDeleted() {
-			t.Errorf("%s: the pages held a deleted row before: %v, and after: %v", name, before, holdsDeleted())
-		}
-		s.want(`SELECT * FROM t`, rows)
+		s.want(`SELECT * FROM words`, rows)
 		s.want(`PRAGMA integrity_check`, "ok")
 	}
 }
 
-func TestAScrubPassesOverATableThatItCannotRead(t *testing.T) {
-	s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE odd USING fts5(v); DROP TABLE odd_idx; `+oldNotes)
+func TestAScrubDropsTheOldWordsOfEditedDocuments(t *testing.T) {
+	s := openPages(t, olderSQLitesFile(t))
+	s.want(`SELECT rowid FROM edited('rent')`, "2 3")
 	s.scrub()
-	s.want(searchNotes, "12")
+	s.exec(`DELETE FROM edited WHERE rowid = 3`)
+	s.want(`SELECT rowid FROM edited('the OR rent')`, "1")
+}
+
+func TestAnOlderExportIsMendedAsItIsRestored(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "export.db")
+	must(t, os.WriteFile(path, olderSQLitesFile(t), 0o600))
+	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
+		return f.exec(exportedMembers + `); CREATE VIEW today AS SELECT date('now', 'localtime'); CREATE TABLE t(x CHECK (x = pow(2, 2)));
+			PRAGMA ignore_check_constraints = ON; INSERT INTO t VALUES(4.000000000000001)`)
+	}))
+	s := newStrand(t, "")
+	must(t, s.writer.System(func(sys System) error { return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id)`) }))
+	s.exec(`CREATE TABLE other(v)`)
+	must(t, s.restoreFrom(t, path, false))
+	s.want(`SELECT rowid, (SELECT count(*) FROM t) FROM edited('rent')`, "3|1")
+	if s.holdsSecret() {
+		t.Error("the key of a deleted word was put back")
+	}
+}
+
+func TestAScrubPassesOverATableThatItCannotRead(t *testing.T) {
+	s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE odd USING fts5(v); DROP TABLE odd_idx; CREATE VIRTUAL TABLE words USING rtree(id, a, b);
+		INSERT INTO words VALUES(1, 0, 1), (0x7365637265743131, 0, 1); DELETE FROM words WHERE id > 1`)
+	if s.scrub(); s.holdsSecret() {
+		t.Error("the next table was left out")
+	}
 }

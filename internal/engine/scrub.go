@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 )
 
-// Plain SQLite, and so the first two releases, leave bytes of deleted rows behind, and skip lists that give wrong rows.
+// Plain SQLite, and so the first two releases, leave bytes of deleted rows behind. Before 3.55 it also left the old words of a long
+// document in an FTS5 index as it was edited, and deleting the document uncovered them.
 // A commit mends only what it writes. A scrub does the same for the whole database, in steps.
 
 // Scrub says how far a scrub has got. The zero value is its start.
@@ -78,6 +82,10 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	if module, err := c.moduleOf(owner); scrubbedPart[module] != part {
 		return next, err
 	}
+	if part == leavesSuffix && at.Row == 0 && at.Page != scrubbed {
+		at.Row++
+		return at, c.renewIndex(owner)
+	}
 	rows, err := c.query("SELECT rowid FROM "+shadowTable(table, "")+" WHERE rowid >= ? ORDER BY rowid LIMIT ?", at.Row, int64(rowsPerScrub))
 	if err != nil {
 		return at, err
@@ -103,9 +111,44 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	return next, err
 }
 
+// renewIndex drops the old words of edited documents, unless that would hold the strand up for long. Only an index with
+// content of its own can be rebuilt unasked. In any other, a merge at least drops those that a delete would uncover.
+func (c *conn) renewIndex(index string) error {
+	const maxBytes = 16 << 20
+	found, err := c.query("SELECT 1 FROM "+shadowTable(index, "_config")+" WHERE k = 'secure-delete' AND v AND "+
+		"(SELECT total(length(block)) FROM "+shadowTable(index, leavesSuffix)+") <= ?", int64(maxBytes))
+	if len(found) == 0 {
+		return err
+	}
+	definition, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ?`, index)
+	if len(definition) == 0 {
+		return err
+	}
+	if _, external := contentOption(text(definition[0][0])); external {
+		return c.exec(searchCommand(index, "optimize"))
+	}
+	return c.exec(searchCommand(index, "rebuild"))
+}
+
+func searchCommand(index, command string) string {
+	return "INSERT INTO " + shadowTable(index, "") + "(" + sqlite3.QuoteIdentifier(index) + ") VALUES('" + command + "')"
+}
+
+// contentOption returns the table that an FTS5 definition names for its content, which is empty if it has none at all.
+// FTS5 takes any start of an option's name for the option.
+func contentOption(definition string) (table string, given bool) {
+	l := lexer{text: definition}
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		if t.kind == tokenWord && strings.HasPrefix("content", t.name()) && l.accept("=") {
+			return l.next().name(), true
+		}
+	}
+	return "", false
+}
+
 // scrubVirtualTables is for a restore, whose file may be from an earlier release.
 func (c *conn) scrubVirtualTables() (err error) {
-	for at := (Scrub{}); at.Table != scrubbed && err == nil; {
+	for at := (Scrub{Page: scrubbed}); at.Table != scrubbed && err == nil; {
 		at, err = c.scrubRows(at)
 	}
 	return err

@@ -119,7 +119,7 @@ func (s *shape) readChange(l *lexer, verb token) {
 
 // screen refuses, by its text, a statement that no member may run. It must come before SQLite sees the text,
 // because some pragmas act as soon as they are prepared.
-func screen(sql string, s *shape) error {
+func screen(sql string, s *shape, restoring bool) error {
 	first := cutStatement(sql)
 	l := lexer{text: sql[first.start:]}
 	verb := l.next()
@@ -134,24 +134,29 @@ func screen(sql string, s *shape) error {
 		return unsupported("VACUUM", "free pages are reused, and export writes a copy")
 	case s.explain && s.pragma != "":
 		return unsupported("EXPLAIN PRAGMA", "some pragmas act while they are explained")
-	case (s.class == classChange || s.createsTemporary()) && raises(l):
-		return failure.New(failure.SQL, "RAISE() may only be used within a trigger: use require()")
+	case s.class == classChange && raises(l):
+		return errRaise()
 	case s.pragma != "" && s.standIn() == "":
 		if reason := forbidPragma(s.pragma, s.hasValue); reason != nil {
 			return reason
 		}
 	}
 	if s.action != "" || isInternal(s.table) { // a dump writes definitions straight into sqlite_schema
-		return screenDefinition(l)
+		return screenDefinition(l, restoring)
 	}
 	return screenPrivateNames(l, false)
 }
 
-func screenDefinition(l lexer) error {
-	if reason := screenTimeZones(l); reason != nil {
+// screenDefinition is lenient with a definition that a strand has held, since the first release took time zones.
+func screenDefinition(l lexer, held bool) error {
+	if reason := screenTimeZones(l); reason != nil && !held {
 		return reason
 	}
 	return screenPrivateNames(l, true)
+}
+
+func errRaise() error {
+	return failure.New(failure.SQL, "RAISE() may only be used within a trigger: use require()")
 }
 
 func isStatistics(table string) bool { return strings.HasPrefix(table, "sqlite_stat") }

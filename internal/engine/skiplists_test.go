@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-
-	"github.com/strandline/strandline/internal/failure"
 )
 
 const (
@@ -47,22 +45,8 @@ func TestSkipListsSurviveAnyDeletes(t *testing.T) {
 	}
 }
 
-const oldNotes = `CREATE VIRTUAL TABLE notes USING fts5(body); INSERT INTO notes(notes, rank) VALUES('secure-delete', 1); ` + fillNotes + `; ` + removeNotes
-
-func TestOldSkipListsAreTrimmed(t *testing.T) {
-	s := writtenByPlainSQLite(t, oldNotes)
-	s.want(searchNotes, "28")
-	s.scrub()
-	s.want(searchNotes, "12")
-}
-
-func TestARestoreTrimsOldSkipLists(t *testing.T) {
-	path := writeFile(t, oldNotes)
-	for _, patch := range []bool{false, true} {
-		s := newStrand(t, `CREATE VIRTUAL TABLE notes USING fts5(body)`)
-		must(t, s.restoreFrom(t, path, patch))
-		s.want(searchNotes, "12")
-	}
+func TestOldSkipListsGiveNoWrongRow(t *testing.T) {
+	openPages(t, olderSQLitesFile(t)).want(searchNotes, "12")
 }
 
 func TestASearchFollowsDeletesThatLeaveNoOtherTrace(t *testing.T) {
@@ -75,16 +59,14 @@ func TestASearchFollowsDeletesThatLeaveNoOtherTrace(t *testing.T) {
 func TestATriggerKeepsNoWrongResultOfASearch(t *testing.T) {
 	const flush = `; DELETE FROM notes WHERE rowid = 1` // as any row id out of order does
 	for body, want := range map[string]string{
-		removeNotes + flush + `; INSERT INTO found ` + searchNotes:                         "",
+		removeNotes + flush + `; INSERT INTO found ` + searchNotes:                         "12",
 		removeNotes + flush + `; INSERT INTO found SELECT count(*) FROM notes`:             "13999",
 		removeNotes + `; INSERT INTO found ` + searchNotes:                                 "12",
 		`DELETE FROM notes WHERE rowid = 2` + flush + `; INSERT INTO found ` + searchNotes: "16",
 	} {
 		s := newStrand(t, `CREATE VIRTUAL TABLE notes USING fts5(body); CREATE TABLE found(n NOT NULL); CREATE TABLE go(x);
 			CREATE TRIGGER g AFTER INSERT ON go BEGIN `+body+`; END; `+fillNotes)
-		if err := s.try(admin, `INSERT INTO go SELECT count(*) FROM notes('rent')`); want == "" {
-			wantFailure(t, err, failure.SQL, "separate statements")
-		}
+		s.exec(`INSERT INTO go SELECT count(*) FROM notes('rent')`)
 		s.want(`SELECT n FROM found`, want)
 	}
 }

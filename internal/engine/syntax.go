@@ -38,7 +38,7 @@ func (p *Pool) CheckSyntax(ctx context.Context, statements []string) error {
 
 func (c *conn) checkSyntax(sql string) error {
 	s := shapeOf(sql)
-	if err := screen(sql, &s); errors.Is(err, failure.SQL) {
+	if err := screen(sql, &s, false); errors.Is(err, failure.SQL) {
 		return err
 	}
 	if s.pragma != "" || editOf(sql, &s) != nil { // compiling a pragma may set it

@@ -19,10 +19,7 @@ type transaction struct {
 	rows     rowWatch
 	written  []string // the tables that may have changed
 
-	leaves          rowSet // see noteLeaf
-	recentLeaves    rowSet // those since the last settleDeletes
-	deletedDocument bool
-	trimmed         bool // a skip list has been cut short
+	leaves rowSet // see noteLeaf
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
@@ -126,7 +123,7 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 	}
 	p := &prepared{sql: string(sql)}
 	p.shape = shapeOf(p.sql)
-	if err := screen(p.sql, &p.shape); err != nil {
+	if err := screen(p.sql, &p.shape, c.restoring); err != nil {
 		return nil, err
 	}
 	if err := c.interpret(p); err != nil {
@@ -141,6 +138,11 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 		}
 	}
 	tail, err := c.compile(p, &c.members)
+	if err == nil && p.temporary && p.writesMain { // a virtual table prepares writes of its own when it is first used
+		p.release()
+		p.writesMain = false
+		tail, err = c.compile(p, &c.members)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +161,9 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 func (c *conn) interpret(p *prepared) error {
 	if err := c.locate(&p.definition); err != nil {
 		return err
+	}
+	if p.temporary && raises(lexer{text: p.sql}) { // a later statement could run it
+		return errRaise()
 	}
 	c.mayDefineTemporary = p.temporary
 	if p.edit = editOf(p.sql, &p.shape); p.edit != nil {
@@ -203,10 +208,6 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 		p.release()
 		c.forgetSchemaAfter(p)
 		c.undid = c.undid || err != nil || p.kind == Savepoint
-		if err == nil {
-			err = c.settleDeletes(p)
-			c.ended = c.ended || err != nil
-		}
 	}
 	if err != nil && (!c.unbegun && c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
 		c.ended = true
@@ -256,7 +257,7 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 		c.world.counted = new(countsOf(c.db))
 	}
 	totalWas := c.db.TotalChanges()
-	c.world.writing = p.class != classQuery
+	c.world.writing, c.world.sql = p.class != classQuery, p.sql
 	c.noteWrites(p)
 	switch {
 	case p.class == classSchema:
@@ -281,6 +282,7 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
 		e.rowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
 		c.world.changes, c.world.changed = e.rowsAffected, true
+		c.world.inserted = c.world.inserted || p.verb == caps.Insert
 	}
 	if t := p.target; t != nil && t.hasRowID {
 		e.inserted = c.rows.inserted || t.virtual && e.rowsAffected > 0

@@ -112,7 +112,7 @@ func TestNothingSurvivesACommit(t *testing.T) {
 		_, err := tx.Run(background, stmt(`SELECT last_insert_rowid()`))
 		wantFailure(t, err, failure.SQL, "in the same transaction")
 		equal(t, show(s.run(tx, `SELECT total_changes()`).Rows), "0")
-		s.run(tx, `DELETE FROM t WHERE 0`)
+		s.run(tx, `INSERT INTO t SELECT 1 WHERE 0`)
 		equal(t, show(s.run(tx, `SELECT last_insert_rowid(), changes(), total_changes()`).Rows), "0|0|0")
 		s.run(tx, `DELETE FROM t`)
 		s.run(tx, `INSERT INTO t VALUES(1), (2)`)

@@ -81,8 +81,10 @@ func (f *plainFile) checkUsable() error {
 		case isExport && slices.Contains(exportedTables, name):
 		case isSystem(name) || isSystem(table):
 			found.add(objectType, name, fmt.Errorf("names that start with %s belong to the system", systemPrefix))
-		case screenDefinition(sql) != nil:
-			found.add(objectType, name, screenDefinition(sql))
+		case screenDefinition(sql, isExport) != nil:
+			found.add(objectType, name, screenDefinition(sql, isExport))
+		case o[4] == int64(0) && objectType == "table" && !isExport && takesOwnPartsName(name, sql.text):
+			found.add("table", name+"_content", fmt.Errorf("it would pass for a part of %s, which can't be written", name))
 		case objectType == "table" && o[4] != int64(0):
 			found.add(objectType, name, f.tryTable(name, isExport))
 		case isExport && objectType != "table":
@@ -93,6 +95,12 @@ func (f *plainFile) checkUsable() error {
 		}
 	}
 	return found.err()
+}
+
+// takesOwnPartsName reports whether an FTS5 table's external content has the name that its own would.
+func takesOwnPartsName(index, definition string) bool {
+	content, _ := contentOption(definition)
+	return strings.EqualFold(content, index+"_content")
 }
 
 // usesOf returns statements whose compiling resolves a view, or the triggers on a table or view.

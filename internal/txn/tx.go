@@ -14,6 +14,8 @@ type Tx struct {
 	options Options
 	ran     bool
 	closed  bool
+	// described says that its record depends on the schema.
+	described bool
 	// sentKey says that it has been sent as a write, with its key if it has one.
 	sentKey bool
 
@@ -122,6 +124,13 @@ func (t *Tx) mayDefer() bool {
 
 // Describe prepares a statement against the transaction's schema.
 func (t *Tx) Describe(ctx context.Context, sql string) (engine.Description, error) {
+	// The record has no step that only compiles, so the commit depends on the whole schema.
+	if !t.options.ReadOnly && !t.described {
+		if _, err := t.Run(ctx, engine.Statement{SQL: "PRAGMA schema_version /* it has had a statement described */"}); err != nil {
+			return engine.Description{}, err
+		}
+		t.described = true
+	}
 	if t.remote != nil {
 		return t.remote.describe(ctx, sql)
 	}
