@@ -139,7 +139,7 @@ func searchCommand(index, command string) string {
 func contentOption(definition string) (table string, given bool) {
 	l := lexer{text: definition}
 	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if t.kind == tokenWord && strings.HasPrefix("content", t.name()) && l.accept("=") {
+		if t.kind == tokenWord && strings.HasPrefix("content", t.name()) && l.accept("=") { //nolint:gocritic // the word is the prefix
 			return l.next().name(), true
 		}
 	}
