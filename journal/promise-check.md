@@ -221,3 +221,11 @@ What the fixes cost at 2e64ab5, in three runs that alternated with 9df918d on an
 | `hammer --shape rowid` | 333; 333; 332 | 330; 325; 330 |
 
 Interactive payments are 8% slower in every pair. Which fix costs that was not traced.
+
+## At e486eaf
+
+| `strandlab faults --rate 400` | Operations | Verdict |
+|---|--:|---|
+| Seed 72001, the four recoveries, 30 min | 793,707 | Clean |
+| 72002, the same | 782,054 | Clean |
+| 72003, all, stopped at 8.5 min | 198,583 | Failed: a `no_quorum` after 7.6 s, and two checks that [were themselves wrong](fault-testing.md#refusals-that-any-fault-explained) |
