@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -40,7 +41,7 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 		}
 		path, name := pathOf(&body), *pathOf(&body)
 		var err error
-		if *path, err = s.receiveFile(c); *path != "" {
+		if *path, err = receiveFile(c, s.dir, node.Unwrap(s.node).Disk()); *path != "" {
 			defer os.RemoveAll(filepath.Dir(*path)) // with any files that SQLite has put beside it
 		}
 		if err != nil {
@@ -57,8 +58,8 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 }
 
 // receiveFile gives the file a folder of its own. Once it has made that, it returns the path even with an error.
-func (s *Server) receiveFile(c call) (path string, err error) {
-	dir, err := filepath.Abs(filepath.Join(s.dir, uploadDir))
+func receiveFile(c call, dataDir string, disk *store.Store) (path string, err error) {
+	dir, err := filepath.Abs(filepath.Join(dataDir, uploadDir))
 	if err != nil {
 		return "", err
 	}
@@ -69,12 +70,12 @@ func (s *Server) receiveFile(c call) (path string, err error) {
 		file, err = os.Create(path)
 	}
 	if err == nil {
-		_, err = io.Copy(file, http.MaxBytesReader(c.w, c.Body, maxUpload))
+		_, err = io.Copy(disk.Sparing(file), http.MaxBytesReader(c.w, c.Body, maxUpload))
 		err = errors.Join(err, file.Close())
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return path, failure.New(failure.TooLarge, "the file is over %d GiB", maxUpload>>30)
-	} else if errors.Is(err, syscall.ENOSPC) {
+	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, store.ErrFull) {
 		return path, failure.New(failure.DiskFull, "the node's disk has no room for a copy of the file")
 	}
 	return path, err

@@ -30,7 +30,12 @@ func export(ctx context.Context, path string, fill func(io.Writer) error) error 
 	if err := checkReplaceable(path); err != nil {
 		return err
 	}
-	partial, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	var partial *os.File
+	name, remove, err := newWorkspace(filepath.Dir(path))
+	if err == nil {
+		defer remove()
+		partial, err = os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	}
 	if err != nil {
 		return failure.New(blameFor(err), "export to %s: %v", path, errors.Unwrap(err))
 	}
@@ -47,8 +52,9 @@ func export(ctx context.Context, path string, fill func(io.Writer) error) error 
 	if err == nil {
 		err = secretfile.Install(partial.Name(), path)
 	}
-	if err != nil {
-		_ = os.Remove(partial.Name())
+	if errors.Is(err, syscall.ENOSPC) {
+		return failure.New(failure.DiskFull, "export to %s: %v", path, syscall.ENOSPC)
+	} else if err != nil {
 		return fmt.Errorf("export to %s: %w", path, err)
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 type keyValues struct {
 	*health
 	fs      *patientFS
+	sectors *sectorFS
 	seal    seal
 	syncs   syncGroup
 	flagged atomic.Bool // damaged is closed, or about to be
@@ -35,7 +36,8 @@ type keyValues struct {
 
 func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}, damaged: make(chan struct{})}
-	kv.fs = &patientFS{FS: f.fs, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
+	kv.sectors = &sectorFS{FS: f.fs, probes: f}
+	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
 	if err := checkFormat(f); err != nil {
 		return nil, err
@@ -49,7 +51,7 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 		return nil, err
 	}
 	if err = ErrDamaged; !flagged {
-		err = kv.open()
+		err = kv.sectors.patiently(kv.open)
 	}
 	if errors.Is(err, ErrDamaged) {
 		kv.log.Error("the key-value space is damaged; setting it aside", "error", err, "kept", f.path(damagedFolder))

@@ -179,7 +179,7 @@ func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 // pauseAfter holds back a failure of a table's file that follows another, since Pebble repeats a failed flush or
 // compaction at once.
 func (p *patientFS) pauseAfter(err error) error {
-	if !MayPass(err) {
+	if !MayPass(err) && !errors.Is(err, errBadSector) {
 		return err
 	}
 	if last := p.failedAt.Swap(new(time.Now())); last != nil && time.Since(*last) < 10*recheck {

@@ -113,7 +113,11 @@ func (kv *keyValues) rebuild(o Options) error {
 	if err := kv.setAside(); err != nil {
 		return err
 	}
-	saved, err := salvageKeys(folder{checkedFS{kv.folder.fs}, kv.folder.path(damagedFolder)}, o.Salvage)
+	var saved *pebble.Batch
+	err := kv.sectors.patiently(func() (err error) {
+		saved, err = salvageKeys(folder{checkedFS{kv.sectors}, kv.folder.path(damagedFolder)}, o.Salvage)
+		return err
+	})
 	if err == nil && o.SalvageNote != nil {
 		err = saved.Set(o.SalvageNote, []byte{1}, nil)
 	}

@@ -100,6 +100,7 @@ func (s *salvage) readFile(f folder, name string) error {
 	}
 	switch kind {
 	case "log":
+		file.isLog = true
 		for start := int64(0); start < file.info.Size(); start = (start/walBlock + 1) * walBlock {
 			start += s.readLog(openLog(record.NewReader, io.NewSectionReader(file, start, math.MaxInt32), number))
 		}
@@ -139,14 +140,34 @@ func (s *salvage) readLog(log *record.Reader) (good int64) {
 // salvagedFile notes the errors that may pass, which Pebble's readers don't tell from damage.
 type salvagedFile struct {
 	vfs.File
-	info vfs.FileInfo
-	err  error
+	info  vfs.FileInfo
+	err   error
+	isLog bool
 }
 
 func (f *salvagedFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
-	if MayPass(err) {
+	if f.isLog && errors.Is(err, errBadSector) {
+		return f.readAround(b, offset)
+	} else if MayPass(err) {
 		f.err = err
+	}
+	return n, err
+}
+
+// readAround gives zeros for bad sectors, so that the records before one in a block of the log are kept.
+func (f *salvagedFile) readAround(b []byte, offset int64) (n int, err error) {
+	for n < len(b) && err == nil {
+		at := offset + int64(n)
+		part := b[n:min(len(b), n+int(sectorSize-at%sectorSize))]
+		var read int
+		if read, err = f.File.ReadAt(part, at); errors.Is(err, errBadSector) {
+			read, err = len(part), nil
+			clear(part)
+		} else if MayPass(err) {
+			f.err = err
+		}
+		n += read
 	}
 	return n, err
 }

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"io"
+	"time"
+)
+
+// measureEvery is how many bytes a file may grow by between two readings of the free space.
+const measureEvery = 1 << 20
+
+// Sparing returns a writer for a temporary file in the data folder. It fails with [ErrFull] rather than use the space
+// that is kept from a strand of the file's size.
+func (h *health) Sparing(file io.Writer) io.Writer { return &sparingWriter{file: file, health: h} }
+
+type sparingWriter struct {
+	file             io.Writer
+	health           *health
+	written, allowed int64
+}
+
+func (w *sparingWriter) Write(b []byte) (int, error) {
+	if size := w.written + int64(len(b)); size > w.allowed {
+		w.health.measureAgain()
+		room := w.health.beyond(reserveFor(size))
+		if room < int64(len(b)) {
+			return 0, ErrFull
+		}
+		w.allowed = w.written + min(room, measureEvery)
+	}
+	n, err := w.file.Write(b)
+	w.written += int64(n)
+	return n, explainFull(err)
+}
+
+func (h *health) measureAgain() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.measured = time.Time{}
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	sectorSize = 4 << 10
+	// suspectFor is how long after a sector's last failure the next one counts as the same trouble.
+	suspectFor = time.Minute
+)
+
+var errBadSector = fmt.Errorf("%w: %w: a sector can't be read", ErrDamaged, pebble.ErrCorruption)
+
+// sectorFS does for Pebble's files what [unreadable] does for pages: it reports a bad sector as damage, and leaves
+// the EIO of a disk that has dropped out as it is.
+type sectorFS struct {
+	vfs.FS
+	// probes is where to try whether the disk takes a write.
+	probes folder
+
+	mu       sync.Mutex
+	suspects map[string]suspect // by file
+}
+
+type suspect struct{ first, last time.Time }
+
+func (s *sectorFS) Unwrap() vfs.FS { return s.FS }
+
+func (s *sectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &sectorFile{File: file, fs: s, name: name}, nil
+}
+
+// patiently runs work, and runs it again when a sector that has failed it would count as bad.
+func (s *sectorFS) patiently(work func() error) error {
+	for {
+		began, err := time.Now(), work()
+		if !errors.Is(err, syscall.EIO) || !s.newSuspect(began) {
+			return err
+		}
+		time.Sleep(badSectorAfter)
+	}
+}
+
+func (s *sectorFS) newSuspect(since time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, file := range s.suspects {
+		if !file.first.Before(since) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBad is told that a file has a sector that fails while another doesn't.
+func (s *sectorFS) isBad(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, file := time.Now(), s.suspects[name]
+	if now.Sub(file.last) > suspectFor {
+		file.first = now
+	}
+	if file.last = now; s.suspects == nil {
+		s.suspects = map[string]suspect{}
+	}
+	s.suspects[name] = file
+	// What can be read may come from the kernel's cache, but a synced write can't.
+	const probe = "sector.probe"
+	return now.Sub(file.first) >= badSectorAfter && s.probes.write(probe, []byte{0}) == nil && s.probes.remove(probe) == nil
+}
+
+type sectorFile struct {
+	vfs.File
+	fs   *sectorFS
+	name string
+	// read is how far Read has got.
+	read int64
+}
+
+func (f *sectorFile) Read(b []byte) (int, error) {
+	n, err := f.File.Read(b)
+	if f.read += int64(n); errors.Is(err, syscall.EIO) && f.hasBadSector(f.read, len(b)-n) {
+		err = errBadSector
+	}
+	return n, err
+}
+
+func (f *sectorFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if errors.Is(err, syscall.EIO) && f.hasBadSector(offset, len(b)) {
+		err = errBadSector
+	}
+	return n, err
+}
+
+// hasBadSector looks for one in a range of bytes whose read has just failed.
+func (f *sectorFile) hasBadSector(offset int64, length int) bool {
+	info, err := f.Stat()
+	if err != nil {
+		return false
+	}
+	sector := make([]byte, sectorSize)
+	fails := func(at int64) bool {
+		_, err := f.File.ReadAt(sector, at)
+		return err != nil && !errors.Is(err, io.EOF)
+	}
+	for at := offset / sectorSize * sectorSize; at < min(offset+int64(length), info.Size()); at += sectorSize {
+		if fails(at) {
+			last := (info.Size() - 1) / sectorSize * sectorSize
+			return (at != 0 && !fails(0) || at != last && !fails(last)) && f.fs.isBad(f.name)
+		}
+	}
+	return false
+}
