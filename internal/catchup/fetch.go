@@ -156,7 +156,11 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 		f.partial = nil
 	}
 	f.incumbent = ids.Device{}
-	err = f.take(ctx, anchor, offer)
+	if err = f.take(ctx, anchor, offer); errors.Is(err, pages.ErrHeavy) {
+		// The log may have brought the replica past this offer, so the pages need another.
+		f.way, f.AtLeast, f.unfinished, f.partial = byPages, max(f.AtLeast, f.applied()+1), nil, nil
+		return f.attempt(ctx)
+	}
 	if failure, ok := errors.AsType[*donorError](err); !ok {
 		f.unfinished, f.partial = nil, nil // whatever failed here may have lost some of it
 	} else {

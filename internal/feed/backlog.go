@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -80,6 +81,9 @@ func raftEntry(e *wire.Entry) *raftpb.Entry {
 func advance(r *replica.Replica, entries []*raftpb.Entry) error {
 	if !r.Takes(entries) {
 		return store.ErrFull
+	}
+	if replica.AnyHeavy(entries) { // before it is stored, or each start would apply it
+		return pages.ErrHeavy
 	}
 	// The commit index is written with the entries, so that whatever a reader has seen is replayed after a crash.
 	if err := r.Log().AppendCommitted(entries); err != nil {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -327,8 +329,11 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 		}
 	}
 	if len(entries) > 0 {
-		if r.advanced = advance(f.Replica, entries) == nil; r.advanced {
+		err := advance(f.Replica, entries)
+		if r.advanced = err == nil; r.advanced {
 			f.Applied()
+		} else if errors.Is(err, pages.ErrHeavy) {
+			r.tooFar, r.sourceApplied = true, max(r.sourceApplied, next-1)
 		}
 	}
 	return r

@@ -3,12 +3,16 @@ package pages
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 )
 
 // maxBody bounds a delta once decompressed: no page's spelling comes near twice its size.
 const maxBody = MaxChanged * 2 * Size
+
+// ErrHeavy refuses a delta whose pages are better copied, since decoding it holds them all in memory.
+var ErrHeavy = errors.New("the delta changes too many pages to be applied here")
 
 // Decode rebuilds the changes that a delta describes, and returns sum updated from the pages that it really read
 // and produced. Damaged input gives [ErrBadDelta] or a wrong checksum. Other errors come from base.
@@ -50,17 +54,17 @@ func Decode(base Source, sum Checksum, delta []byte) (c Changes, after Checksum,
 	return c, sum - removed, nil
 }
 
-// CountAfter returns the number of pages that a delta leaves, or 0 if it is damaged. It reads only the start.
-func CountAfter(delta []byte) uint32 {
+// Measure returns how many pages a delta leaves, and how many it changes, or zeros if it is damaged. It reads only the start.
+func Measure(delta []byte) (count uint32, changed int) {
 	_, delta, err := splitParcel(math.MaxUint32, delta)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	if len(delta) > 0 && delta[0] == formatCompressed {
 		delta = delta[:1+firstFrame(delta[1:])]
 	}
 	r, _ := openDelta(delta) // after an error it has nothing to read
-	return uint32(r.number(math.MaxUint32))
+	return uint32(r.number(math.MaxUint32)), int(r.number(MaxChanged))
 }
 
 // neededPages keeps only the old pages that a delta copies from, so that a large deletion takes no memory.

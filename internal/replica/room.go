@@ -48,7 +48,8 @@ func (r *Replica) Takes(entries []*raftpb.Entry) bool {
 	size := int64(r.pages.Count()) * pages.Size
 	next := size
 	if most := int64(len(entries)) * pages.MaxChanged * pages.Size; !r.Disk.Holds(most) || r.Quota.Room(r.Strand)-size < most {
-		next = max(size, largestSize(entries))
+		count, _ := measure(entries)
+		next = max(size, int64(count)*pages.Size)
 	}
 	if !r.Disk.Holds(next - size) {
 		r.refusal.Store(&refusal{next - size, time.Now()})
@@ -58,12 +59,22 @@ func (r *Replica) Takes(entries []*raftpb.Entry) bool {
 	return r.Quota.Takes(r.Strand, next)
 }
 
-// largestSize returns the most bytes that the pages have after any of the entries. It leaves damage to whoever applies them.
-func largestSize(entries []*raftpb.Entry) (bytes int64) {
+// maxLightPages bounds the pages that one entry may change on a device that could copy them instead.
+const maxLightPages = 64 << 20 / pages.Size
+
+// AnyHeavy reports whether applying one of the entries may take more memory than a phone has. A copy takes next to none.
+func AnyHeavy(entries []*raftpb.Entry) bool {
+	_, changed := measure(entries)
+	return changed > maxLightPages
+}
+
+// measure returns the most pages that any of the entries leaves, and that any changes. It leaves damage to whoever applies them.
+func measure(entries []*raftpb.Entry) (count uint32, changed int) {
 	for _, e := range entries {
 		if batch, err := batchOf(e); batch != nil && err == nil {
-			bytes = max(bytes, int64(pages.CountAfter(batch.GetDelta()))*pages.Size)
+			leaves, changes := pages.Measure(batch.GetDelta())
+			count, changed = max(count, leaves), max(changed, changes)
 		}
 	}
-	return bytes
+	return count, changed
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 )
 
@@ -29,6 +30,10 @@ const (
 	chunkPadding = 512
 	// rowsPerStage is more chunks than the largest write takes.
 	rowsPerStage = 1 << 20
+
+	// maxStagedBytes bounds what all members stage at once, which is in the leader's memory and then in every replica.
+	// It holds two of the largest writes. One of up to smallStage is let in beside them.
+	maxStagedBytes, smallStage = 2 * pages.MaxDelta, 1 << 20
 )
 
 // stage is the bytes of one write, on their way ahead of it. It belongs to the head, or to a goroutine while its job is held.
@@ -38,6 +43,8 @@ type stage struct {
 	// open and then blocks have yet to be staged. Both are compressed.
 	blocks [][]byte
 	open   []byte
+	// bytes is how many there are in all.
+	bytes int
 	// frames have been staged, and no more than maxFrames may be.
 	frames, maxFrames int
 	// The rows from firstRow up to nextRow hold bytes.
@@ -89,6 +96,20 @@ type stages struct {
 }
 
 type rowRange struct{ first, last int64 }
+
+var errMuchStaged = failure.New(failure.Overloaded, "the strand is taking in other large writes; try again once they have committed")
+
+// admits reports whether a write may stage its next chunk.
+func (s *stages) admits(st *stage) bool {
+	if st.firstRow != 0 || st.bytes <= smallStage || len(s.active) == 0 {
+		return true
+	}
+	total := st.bytes
+	for _, other := range s.active {
+		total += other.bytes
+	}
+	return total <= maxStagedBytes
+}
 
 // stageChunk writes a job's next chunk, and holds the job until that has committed. It reports whether there was one.
 func (h *head) stageChunk(st *stage) (bool, error) {

@@ -143,7 +143,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int)
 	}
 	if totalBytes(blocks) > inline {
 		// The write's batch changes the staged pages too, and both together must fit in one delta.
-		result.stage = &stage{job: j, blocks: blocks, maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
+		result.stage = &stage{job: j, blocks: blocks, bytes: totalBytes(blocks), maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
 		rand.Read(result.stage.key[:])
 	}
 	return true
@@ -171,6 +171,10 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	budget.MaxPages = min(budget.MaxPages, room)
 	var parcel func() (*pages.Parcel, error)
 	if st := j.tried.stage; st != nil {
+		if !h.stages.admits(st) {
+			h.refuse(errMuchStaged, j)
+			return nil, errNoVerdict
+		}
 		if h.writer.Size()+uint32(st.size/pages.Size) < budget.MaxPages {
 			if staged, err := h.stageChunk(st); staged || err != nil {
 				return nil, cmp.Or(err, errNoVerdict)

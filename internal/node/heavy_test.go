@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+func TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		phone.wantCount(strand.Fresh, 0)
+		watcher := phone.strand().Watch()
+		defer watcher.Close()
+		var copying atomic.Bool
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if e := new(wire.Envelope); from == phone.id && wire.Unmarshal(message, e) == nil && e.GetCall().GetPages() != nil {
+				copying.Store(true)
+			}
+			return oneWay, false
+		})
+		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 70)")
+		founder.mustExec("UPDATE t SET n = 2 WHERE pad IS NULL")
+		c.converge(2, phone)
+		if status := phone.strand().Status(); !copying.Load() || strings.Contains(strings.Join(status.Warnings, " "), "damaged") {
+			c.Fatal("copied:", copying.Load(), "and warns", status.Warnings)
+		}
+		phone.crash()
+		phone.start()
+		phone.wantCount(strand.Stale, 2)
+	})
+}
