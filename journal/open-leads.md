@@ -14,12 +14,15 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - A conflict that is sent again names no statement.
 - A slow server keeps the lead though the other voters are idle, and an overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
-- A write of 490 MB kills a follower that is capped at 300 MB of memory. What all members may stage together is bounded only by the strand's room.
+- A write of 490 MB kills a voter that is capped at 300 MB of memory, again at each start. Decoding would have to stream to the disk.
+- The leader counts only new pages against the voters' room. Refilling a strand's free pages takes disk too, and can fill a majority's.
+- Strands that grow at the same moment can each take the room that a host told them all of.
 - An index build or a migration holds up all payments, for up to two minutes.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
-- A salvage fails for good if a file has a sector that can never be read.
+- A node never starts if a file of its records that has only one sector can't be read, since that looks like a disk that has dropped out.
+- Only writes that hang are given up on. A call still waits for a read that hangs, `Close` for a write, and a leader for its own log file on that disk.
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
-- An upload for `restore` can fill the node's disk past its reserves. A killed `export` leaves its partial file.
+- The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
 
 ## Tests
 
@@ -37,4 +40,4 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
 - A strand's only member can't delete it.
 - Against an earlier release's node, `export`, `restore` and `create --from` say only that the API has no such route.
-- `export` to a full disk is `internal`. `--monthly-traffic 1,5TB` is 15 TB. The `libsql` package sends no named arguments.
+- `--monthly-traffic 1,5TB` is 15 TB. The `libsql` package sends no named arguments.
