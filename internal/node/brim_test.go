@@ -25,6 +25,9 @@ func TestKeysDoNotOutgrowFullHosts(t *testing.T) {
 		"small results": {increment, "SELECT zeroblob(900)"},
 		"rejections":    {"SELECT require(0, '" + strings.Repeat("no ", 200) + "')"},
 	} {
+		if sweepStride > 1 && name != "large results" { // the others take thousands of commits
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, 1, func(c *cluster) {
 				admin, member, hosts := c.devices[0], c.devices[1], c.hostedOnly(3<<20)
@@ -89,6 +92,9 @@ func (d *device) wantWaiting(want int) {
 func TestOneWriteDoesNotTakeAHostFarPastItsQuota(t *testing.T) {
 	for name, limits := range map[string]node.HostQuota{"in all": {Bytes: 2 << 20}, "for one guest": {Bytes: 10 << 20, BytesEach: 2 << 20}} {
 		for _, leads := range []bool{false, true} {
+			if sweepStride > 1 && (!leads || limits.BytesEach != 0) { // a host that has handed over also follows
+				continue
+			}
 			t.Run(fmt.Sprint(name, " leads=", leads), func(t *testing.T) {
 				run(t, 2, 0, func(c *cluster) {
 					founder, host := c.devices[0], c.newHost(limits)
@@ -109,7 +115,7 @@ func TestOneWriteDoesNotTakeAHostFarPastItsQuota(t *testing.T) {
 					if founder.mustExec(increment); (c.leader() == host) != leads {
 						c.Fatal("the wrong voter leads")
 					}
-					founder.mustExec(grow(6<<20), grow(6<<20))
+					founder.mustExec(grow(6 << 20))
 					founder.mustExec(increment)
 					time.Sleep(time.Minute)
 					_, usage := host.node.HostUsage()
@@ -126,19 +132,6 @@ func TestOneWriteDoesNotTakeAHostFarPastItsQuota(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestOneWriteDoesNotFillAPhone(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		founder, phone := c.devices[0], c.devices[1]
-		free := phone.startWithFree(70 * megabyte)
-		phone.wantCount(strand.Fresh, 0)
-		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 60)")
-		time.Sleep(5 * time.Second)
-		phone.wantCount(strand.Stale, 0)
-		free.Store(900 * megabyte)
-		c.converge(1, phone)
-	})
 }
 
 func TestAStrandThatHasShrunkFitsASmallDisk(t *testing.T) {

@@ -1,3 +1,7 @@
+// These writes are of tens of megabytes, which under the race detector takes half a minute each.
+
+//go:build !race
+
 package node_test
 
 import (
@@ -34,5 +38,18 @@ func TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold(t *testing.T) {
 		phone.crash()
 		phone.start()
 		phone.wantCount(strand.Stale, 2)
+	})
+}
+
+func TestOneWriteDoesNotFillAPhone(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		free := phone.startWithFree(70 * megabyte)
+		phone.wantCount(strand.Fresh, 0)
+		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 60)")
+		time.Sleep(5 * time.Second)
+		phone.wantCount(strand.Stale, 0)
+		free.Store(900 * megabyte)
+		c.converge(1, phone)
 	})
 }
