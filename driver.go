@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ncruces/go-sqlite3"
-
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -264,7 +262,7 @@ func (r *connRows) Next(dest []driver.Value) error {
 		dest[i] = value
 		switch r.ColumnTypeDatabaseTypeName(i) {
 		case "DATE", "DATETIME", "TIMESTAMP":
-			if t, err := sqlite3.TimeFormatAuto.Decode(value); err == nil {
+			if t, err := decodeTime(value); err == nil {
 				dest[i] = t
 			}
 		}

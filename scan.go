@@ -23,7 +23,7 @@ func assign(dest, value any) error {
 		*dest = value
 		return nil
 	case *time.Time:
-		t, err := sqlite3.TimeFormatAuto.Decode(value)
+		t, err := decodeTime(value)
 		*dest = t
 		return err
 	}
@@ -75,4 +75,13 @@ func as[T any](to reflect.Value, value any) error {
 	}
 	to.Set(v.Convert(to.Type()))
 	return nil
+}
+
+// decodeTime reads any of SQLite's forms of a time. A small integer, such as 0, is a Unix time and not a Julian day before the year 0.
+func decodeTime(value any) (time.Time, error) {
+	const julianYear0 = 1_721_060
+	if seconds, ok := value.(int64); ok && 0 <= seconds && seconds < julianYear0 {
+		return time.Unix(seconds, 0).UTC(), nil
+	}
+	return sqlite3.TimeFormatAuto.Decode(value)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
@@ -92,7 +93,8 @@ func (s *Strand) readWithInputs(ctx context.Context, query Statement, level Opti
 }
 
 func awaitChange(ctx context.Context, watcher *strand.Watcher, from inputs, outboxChanged <-chan struct{}) error {
-	matters := func(changed string) bool { return changed == engine.AnyTable || slices.Contains(from.tables, changed) }
+	tables := convert(from.tables, wire.Text) // as a commit names them
+	matters := func(changed string) bool { return changed == engine.AnyTable || slices.Contains(tables, changed) }
 	var ticks <-chan time.Time
 	if from.outdated != nil {
 		ticks = time.Tick(clockTick)

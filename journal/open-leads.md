@@ -9,6 +9,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
 - A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
+- For a member without `write`, `INSERT … VALUES (…), (…) UNION SELECT` of a `NOCASE` column keeps rows that are merged for others. `notingSource` is the likely cause.
+- A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
+- With `libsql`, an `exec` that fails before its own `COMMIT` closes the stream. If the error is caught, later statements commit alone.
 
 ## Could stop a strand or a device
 
@@ -36,6 +39,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
+- Go refuses `?` after `sql.Named`, as in `SELECT :b, ?`.
 - If a keyed transaction commits after a rejected statement, its exact repeat gets `invalid` for that statement.
 - A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica. Restoring a UTF-16 file to a UTF-8 strand fails with SQLite's own error.
 - `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.

@@ -74,7 +74,7 @@ type rowWatch struct {
 
 	// A conflict that is resolved by REPLACE erases a row without running its table's DELETE triggers.
 	mayErase  bool     // the statement is one that a member who can't drop those triggers runs, and no DELETE
-	replacing []string // the tables that its own OR REPLACE reaches, through triggers too
+	replacing []string // the tables that its own OR REPLACE, or theirs, reaches, through triggers too
 	erased    []string // the tables that have lost a row in that way
 	reduced   []string // those of replacing that have lost a row in any way
 	// The latest of those rows: its table, and SQLite's total of changes at the time.
@@ -92,8 +92,10 @@ func (c *conn) watchRows(p *prepared) (err error) {
 	restricted := p.class == classChange && !c.world.env.Caps.Has(caps.Write) && !isInternal(p.table)
 	c.rows = rowWatch{table: p.table, restricted: restricted}
 	c.rows.mayErase = p.class == classChange && p.verb != caps.Delete && !c.world.env.Caps.Has(caps.Schema)
-	if c.rows.mayErase && p.replaces() {
-		c.rows.replacing = p.fills
+	if c.rows.mayErase {
+		if c.rows.replacing, err = c.tablesReplaced(p); err != nil {
+			return err
+		}
 	}
 	if p.verb == caps.Insert && p.target == nil {
 		if p.target, err = c.describeTable(p.table); err != nil {
@@ -124,6 +126,34 @@ func (c *conn) watchRows(p *prepared) (err error) {
 }
 
 func (s *shape) replaces() bool { return strings.HasSuffix(s.override, "REPLACE") }
+
+// tablesReplaced lists the tables in which a statement may erase rows though no trigger says so.
+func (c *conn) tablesReplaced(p *prepared) (names []string, _ error) {
+	if p.replaces() {
+		return p.fills, nil
+	}
+	for _, name := range p.fills {
+		t, err := c.describeTable(name)
+		if err != nil {
+			return nil, err
+		}
+		if t.replaces {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// hasReplaceClause reports whether a table's definition says ON CONFLICT REPLACE.
+func hasReplaceClause(definition string) bool {
+	l := lexer{text: definition}
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		if t.is("on") && l.accept("conflict") && l.accept("replace") {
+			return true
+		}
+	}
+	return false
+}
 
 // permitJoin judges UPDATE ... FROM for a member without write. SQLite updates a table's row once however often the join
 // repeats it. But it runs a view's trigger for each repeat, all with the OLD that the row had before the first.

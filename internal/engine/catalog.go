@@ -18,6 +18,7 @@ type table struct {
 	hasRowID      bool
 	rowIDColumn   string // the INTEGER PRIMARY KEY, if there is one
 	autoIncrement bool
+	replaces      bool // one of its constraints says ON CONFLICT REPLACE
 	columns       []string
 }
 
@@ -31,9 +32,9 @@ func (c *conn) describeTable(name string) (*table, error) {
 		return t, nil
 	}
 	t := &table{name: name}
-	found, err := c.query(`SELECT rootpage = 0 FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
+	found, err := c.query(`SELECT rootpage = 0, sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
 	if err == nil && len(found) > 0 {
-		t.virtual = found[0][0] == int64(1)
+		t.virtual, t.replaces = found[0][0] == int64(1), hasReplaceClause(text(found[0][1]))
 		err = c.describeKey(t)
 	}
 	if err != nil {

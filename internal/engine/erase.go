@@ -115,7 +115,9 @@ func (c *conn) clearNodes() error {
 
 // cellSize is 0 unless the table is an R*Tree. A cell is a row's id and its coordinates, without its auxiliary columns.
 func (c *conn) cellSize(table string) (int, error) {
-	if module, err := c.moduleOf(table); module != "rtree" && module != "rtree_i32" {
+	if module, err := c.moduleOf(table); module == "geopoly" { // a tree of two dimensions
+		return 8 + 4*4, nil
+	} else if module != "rtree" && module != "rtree_i32" {
 		return 0, err
 	}
 	tree, describingTree := c.describeTable(caps.Fold(table))

@@ -50,7 +50,8 @@ func countsOf(db *sqlite3.Conn) counts { return counts{db.Changes(), db.TotalCha
 
 // lastChanges is what changes() gives. In a trigger, that is the count of the trigger's last statement, once it has had one.
 func (w *world) lastChanges(db *sqlite3.Conn) int64 {
-	if w.counted != nil && *w.counted != countsOf(db) {
+	// A statement that changes no rows leaves both counts as they were if the last was 0, so that is always believed.
+	if w.counted != nil && (*w.counted != countsOf(db) || db.Changes() == 0) {
 		return db.Changes()
 	}
 	return w.changes

@@ -287,7 +287,7 @@ func allSame(own, theirs []string) string {
 	var tests []string
 	for i := 0; i < len(own); i += part {
 		end := min(i+part, len(own))
-		tests = append(tests, "(("+strings.Join(own[i:end], ", ")+") IS ("+strings.Join(theirs[i:end], ", ")+")) IS TRUE")
+		tests = append(tests, "(("+strings.Join(own[i:end], ", ")+") IS ("+strings.Join(theirs[i:end], ", ")+")) IS 1") // TRUE may name a column
 	}
 	return strings.Join(tests, " AND ")
 }

@@ -47,7 +47,7 @@ const (
 		AND substr(name, 1, length(name) - 5) IN (SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0) ORDER BY rootpage LIMIT 1`
 )
 
-var scrubbedPart = map[string]string{"fts5": leavesSuffix, "rtree": nodesSuffix, "rtree_i32": nodesSuffix}
+var scrubbedPart = map[string]string{"fts5": leavesSuffix, "rtree": nodesSuffix, "rtree_i32": nodesSuffix, "geopoly": nodesSuffix}
 
 // Scrub takes a scrub one step further. It passes over a virtual table that is too broken to be read.
 func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
