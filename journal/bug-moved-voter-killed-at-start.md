@@ -10,4 +10,4 @@ A model found this, in the part `ops`.
 
 **Cost.** None.
 
-**Test.** `TestAMovedOnlyVoterOutlastsAFirstRunThatCameToNothing`.
+**Tests.** `TestAMovedOnlyVoterOutlastsAFirstRunThatCameToNothing`, and the sweep `TestAnOnlyVoterOutlastsItsMovesAndNoBackupPassesForOne`. That found that a copy may take its seat before it has saved that it has voted, so such a copy is remembered too.

@@ -109,13 +109,17 @@ func (w *Witness) noteOrigin(own *wire.Stamp, l *wire.Lineage) {
 	if last := l.GetFolder(); last != 0 && w.disk.ChangeSince(last) == store.Copied {
 		original = last
 	}
-	if original != 0 && !l.GetUnused() {
-		if l.MovedBefore = append(l.MovedBefore[max(len(l.GetMovedBefore())+1-maxEndings, 0):], l.GetMoved()); l.GetMoved() == 0 {
+	if original != 0 {
+		original ^= own.GetDisk()
+		earlier := original // an unused copy may have taken a seat all the same
+		if !l.GetUnused() {
+			earlier = l.GetMoved()
+			l.Origin, l.OriginStopped = &wire.Stamp{Disk: original, Counter: own.GetCounter()}, l.GetStopped()
+		}
+		if l.MovedBefore = append(l.MovedBefore[max(len(l.GetMovedBefore())+1-maxEndings, 0):], earlier); earlier == 0 {
 			l.MovedBefore = nil
 		}
-		l.Moved = 0
-		l.Origin = &wire.Stamp{Disk: original ^ own.GetDisk(), Counter: own.GetCounter()}
-		l.OriginStopped, l.Unused = l.GetStopped(), true
+		l.Moved, l.Unused = 0, true
 	}
 	l.Folder, l.Stopped = w.disk.DiskID(), false
 }
