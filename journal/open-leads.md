@@ -26,7 +26,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Only writes that hang are given up on. A call still waits for a read that hangs, `Close` for a write, and a leader for its own log file on that disk.
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
 - The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
-- A member that can use neither a voter's home nor its standby is still cut off if the relay that they share is over half full, or of an earlier release.
 - A running device misses a change of relays if it is out of reach for the leader's 25 s of calls, or the leader crashes as the change commits. It learns at its next check, if the old relay is still there.
 - A former voter can learn the address of a `--relayed-only` device that still takes it for a voter, by naming a relay.
 
