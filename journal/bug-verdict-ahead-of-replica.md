@@ -10,6 +10,7 @@ A model found it by reading, and a test reproduced it.
 
 - A transaction that writes nothing waits for the replica, as a fresh read does. A rollback names no position, so it doesn't.
 - A rejection waits for half a second at most. If that isn't enough it has no position, since the verdict must be given anyway. A conflict doesn't wait.
+  Nor does a device that had another verdict in the last 2 s: at first it did, which raised a busy strand's p99 from 110 ms to as much as 137.
 - A reader's batch is a fresh read of the replica.
 
 Counting these among the device's own commits would only have labelled the lower read. Giving an empty `Update` its snapshot's position would have put it before commits that it is known to follow.

@@ -14,11 +14,15 @@ import (
 // PlaceFailure leaves a failure its position only if the replica has that state, or gets it in a moment.
 // The verdict stands either way.
 func (m *Manager) PlaceFailure(ctx context.Context, r Receipt, err error) Receipt {
+	// A position isn't worth slowing a device that sends one write after another.
+	now := time.Now()
+	last := m.placed.Swap(&now)
+	busy := last != nil && now.Sub(*last) < waitingSpell
 	if r.FailedAt == 0 || m.strand.KeepsNoCopy() {
 		return r
 	}
 	// After a conflict it is the next attempt that waits.
-	if m.replica.State().Position < r.FailedAt && !errors.Is(err, failure.Conflict) && !m.behind() {
+	if m.replica.State().Position < r.FailedAt && !busy && !errors.Is(err, failure.Conflict) && !m.behind() {
 		m.feed.Need(r.Index)
 		m.reader.WaitBriefly(ctx, OwnWritesWait, r.Index)
 	}

@@ -81,6 +81,8 @@ type Manager struct {
 	misread atomic.Bool
 	// waited is when a fresh transaction last had to wait for the feed.
 	waited atomic.Pointer[time.Time]
+	// placed is when a verdict last passed through PlaceFailure.
+	placed atomic.Pointer[time.Time]
 	// missed is the latest index that the replica failed to reach in time.
 	missed atomic.Pointer[miss]
 }
