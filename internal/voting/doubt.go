@@ -294,6 +294,8 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claim *wire.
 	answer.Term, answer.LastTerm, answer.LastIndex = max(answer.GetTerm(), log.GetTerm()), log.GetLastTerm(), log.GetLastIndex()
 	end := consensus.Position{Term: log.GetLastTerm(), Index: log.GetLastIndex()}
 	answer.BelowFloor = end.Before(consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()})
+	// One that is changing seats votes only after a commit, which its old seat can't help with either.
+	answer.BelowFloor = answer.GetBelowFloor() || !state.Seat(m.GetSeat()).GetVoting()
 	if s.Replica.NextHandOver() != 0 {
 		for _, seat := range state.Config.GetSeats() {
 			answer.Joining = append(answer.Joining, seat.GetDevice())
