@@ -96,7 +96,12 @@ func (l *Liveness) dead(d ids.Device) bool {
 
 // gone reports whether a node was once judged dead, and has not been heard since, nor for a long while.
 // It may have come back unnoticed, so this must only spare it messages that nobody is waiting for.
-func (l *Liveness) gone(d ids.Device) bool {
+func (l *Liveness) gone(d ids.Device) bool { return l.awayFor(d, missedQuestions*overdue) }
+
+// Away is gone, without the long while.
+func (l *Liveness) Away(d ids.Device) bool { return l.awayFor(d, 0) }
+
+func (l *Liveness) awayFor(d ids.Device, while time.Duration) bool {
 	l.mu.Lock()
 	s := l.silences[d]
 	if s == nil || s.died.IsZero() {
@@ -105,7 +110,7 @@ func (l *Liveness) gone(d ids.Device) bool {
 	}
 	died := s.died
 	l.mu.Unlock()
-	return time.Since(died) > missedQuestions*overdue && l.paths.Heard(d).Before(died)
+	return time.Since(died) > while && l.paths.Heard(d).Before(died)
 }
 
 // answered notes that a node has just answered, in any group, something that was sent at the given time.

@@ -25,6 +25,8 @@ type Rooms struct {
 type report struct {
 	pages uint32
 	at    time.Time
+	// silent says that the voter has since failed to answer in time.
+	silent bool
 }
 
 // Note records what a voter has just said.
@@ -33,37 +35,47 @@ func (r *Rooms) Note(voter ids.Device, pages uint32) {
 	if r.reports == nil {
 		r.reports = map[ids.Device]report{}
 	}
-	r.reports[voter] = report{pages, time.Now()}
+	r.reports[voter] = report{pages: pages, at: time.Now()}
 	r.mu.Unlock()
 	r.reported.Broadcast()
 }
 
 // Of returns a voter's room.
-func (r *Rooms) Of(voter ids.Device) uint32 {
+func (r *Rooms) Of(voter ids.Device) uint32 { return r.reportOf(voter).pages }
+
+func (r *Rooms) reportOf(voter ids.Device) report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if said, known := r.reports[voter]; known {
-		return said.pages
+		return said
 	}
-	return Unlimited
+	return report{pages: Unlimited}
 }
 
-// Limit returns the largest size for which a majority of the voters has room.
-func (r *Rooms) Limit(voters []ids.Device) uint32 {
-	rooms := make([]uint32, 0, 8)
+// Limit returns the largest size for which a majority of the voters has room. One that is away or silent lends none,
+// or the strand would outgrow a voter that it needs. With no majority left, nothing commits anyway, and all count.
+func (r *Rooms) Limit(voters []ids.Device, away func(ids.Device) bool) uint32 {
+	all, present := make([]uint32, 0, 8), make([]uint32, 0, 8)
 	for _, voter := range voters {
-		rooms = append(rooms, r.Of(voter))
+		said := r.reportOf(voter)
+		if all = append(all, said.pages); !said.silent && !away(voter) {
+			present = append(present, said.pages)
+		}
 	}
-	if len(rooms) == 0 {
+	majority := len(voters)/2 + 1
+	if len(present) < majority {
+		present = all
+	}
+	if len(present) == 0 {
 		return Unlimited
 	}
-	slices.Sort(rooms)
-	return rooms[(len(rooms)-1)/2]
+	slices.Sort(present)
+	return present[len(present)-majority]
 }
 
 // Await waits for reports made since a time, until they settle whether a majority has room for a size or ctx ends.
 func (r *Rooms) Await(ctx context.Context, voters []ids.Device, since time.Time, pages uint32) {
-	_ = r.reported.Until(ctx, func() bool { // older reports stand for voters that stay silent
+	unsettled := r.reported.Until(ctx, func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		enough, short := 0, 0
@@ -78,4 +90,17 @@ func (r *Rooms) Await(ctx context.Context, voters []ids.Device, since time.Time,
 		}
 		return enough > len(voters)/2 || len(voters)-short <= len(voters)/2
 	})
+	if unsettled == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, voter := range voters {
+		if said, known := r.reports[voter]; !known && r.reports != nil {
+			r.reports[voter] = report{pages: Unlimited, silent: true}
+		} else if known && said.at.Before(since) {
+			said.silent = true
+			r.reports[voter] = said
+		}
+	}
 }

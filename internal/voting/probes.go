@@ -33,7 +33,9 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS && !a.turnedAway {
 		switch {
 		case p.GetNeed() == wire.Probe_INSISTENT:
-			v.group.Wake()
+			if v.group.Wake(); s.sequencer.Load() != nil {
+				v.callOnCramped()
+			}
 		case p.GetReading() && !p.GetWriting():
 			v.group.WarmForReading()
 		default:

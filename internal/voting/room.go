@@ -3,6 +3,7 @@ package voting
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,11 +23,12 @@ import (
 const roomPatience = time.Second
 
 // tellRoom adds this voter's room to a message. A leader also says whether it is keeping to the receiver's.
-func (v *voter) tellRoom(to ids.Device, m *wire.Peer) {
+// It does so in an append even before its tenure, which may begin only once the receiver has taken that.
+func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 	m.RoomPages = v.Room()
 	v.rooms.Note(v.Device.Self, cmp.Or(m.GetRoomPages(), quota.Unlimited))
-	if v.sequencer.Load() != nil {
-		limit := v.rooms.Limit(council.Devices(v.Replica.State().Council()))
+	if isAppend || v.sequencer.Load() != nil {
+		limit := v.MaxPages()
 		v.leaderless.Store(false)
 		stopped := v.Replica.Pages().Count() >= limit
 		m.Curbed = new(stopped || v.rooms.Of(to) >= limit)
@@ -48,7 +50,7 @@ func (v *voter) hearRoom(from ids.Device, m *wire.Peer) {
 
 // MaxPages implements [sequencer.Room].
 func (v *voter) MaxPages() uint32 {
-	return v.rooms.Limit(council.Devices(v.Replica.State().Council()))
+	return v.rooms.Limit(council.Devices(v.Replica.State().Council()), v.shared.Liveness.Away)
 }
 
 // Refresh implements [sequencer.Room].
@@ -60,6 +62,21 @@ func (v *voter) Refresh(ctx context.Context, wanted uint32) {
 		v.Send(voter, link.Urgent, &wire.Peer{AskRoom: true}) // which notes this voter's own room too
 	}
 	v.rooms.Await(ctx, voters, asked, wanted)
+}
+
+// callOnCramped follows a device's failure to find a majority. If that is because one voter is gone and another has just
+// been outgrown, an idle leader must find the first silent and tell the second that it is keeping to its room.
+func (v *voter) callOnCramped() {
+	if !slices.ContainsFunc(v.otherVoters(), v.Cramped) {
+		return
+	}
+	v.Once(&v.calling, func(ctx context.Context) {
+		v.Refresh(ctx, v.Replica.Pages().Count())
+		for _, voter := range v.otherVoters() {
+			v.Send(voter, link.Urgent, new(wire.Peer))
+		}
+		task.Sleep(ctx, roomPatience)
+	})
 }
 
 // OwnPages implements [sequencer.Room].

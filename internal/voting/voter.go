@@ -40,6 +40,8 @@ type voter struct {
 	confirmed atomic.Int64
 	// refusing says that it had no room for the last entries that it was sent, so that it is falling behind.
 	refusing atomic.Bool
+	// calling says that callOnCramped is at work.
+	calling atomic.Bool
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
 	shortages rate.Sometimes
 }
@@ -82,7 +84,7 @@ func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
 // Post implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
 func (v *voter) Post(out consensus.Message) {
 	m := out.Peer
-	v.tellRoom(out.To, m)
+	v.tellRoom(out.To, m, out.Lane == link.Steady)
 	m.Claim = v.claimOf(out.To)
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
