@@ -11,7 +11,6 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -19,10 +18,13 @@ func (d *device) execKeyed(key string, sql ...string) (strand.Receipt, error) {
 	return d.strand().Submit(d.Context(), strand.Request{Program: d.program(sql...), Key: key})
 }
 
+// addsNothing leaves the rows of padding alone, which could need a page more.
+const addsNothing = "UPDATE t SET n = 1 - n WHERE pad IS NULL"
+
 func TestKeysDoNotOutgrowFullHosts(t *testing.T) {
 	for name, sql := range map[string][]string{
-		"large results": {increment, "SELECT zeroblob(200000)"},
-		"small results": {increment, "SELECT zeroblob(900)"},
+		"large results": {addsNothing, "SELECT zeroblob(200000)"},
+		"small results": {addsNothing, "SELECT zeroblob(900)"},
 		"rejections":    {"SELECT require(0, '" + strings.Repeat("no ", 200) + "')"},
 	} {
 		if sweepStride > 1 && name != "large results" { // the others take thousands of commits
@@ -48,7 +50,7 @@ func TestKeysDoNotOutgrowFullHosts(t *testing.T) {
 						c.wantCode(err, failure.DiskFull)
 					}
 				}
-				member.mustExec(increment) // which leaves no record
+				member.mustExec(addsNothing) // which leaves no record
 				admin.invite("write")
 				_, err := member.execKeyed("delete", "DELETE FROM t WHERE rowid = 2 RETURNING pad")
 				c.must(err)
@@ -59,33 +61,6 @@ func TestKeysDoNotOutgrowFullHosts(t *testing.T) {
 				}
 			})
 		})
-	}
-}
-
-func TestAQueuedWriteCanBeCancelledAtTheBrim(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		member := c.devices[1]
-		c.hostedOnly(3 << 20)
-		member.fill(200 << 10)
-		member.fill(10 << 10)
-		var err error
-		for key := 0; key < 1000 && err == nil; key++ {
-			_, err = member.execKeyed(fmt.Sprint(key), increment, "SELECT zeroblob(900)")
-		}
-		c.wantCode(err, failure.DiskFull)
-		waits, deletes := member.queue(increment), member.queue("DELETE FROM t WHERE pad IS NOT NULL")
-		time.Sleep(time.Second)
-		member.wantWaiting(2)
-		c.must(member.strand().Outbox().Cancel(c.Context(), waits))
-		member.wantOutcome(waits, outbox.Rejected)
-		member.wantOutcome(deletes, outbox.Committed)
-	})
-}
-
-func (d *device) wantWaiting(want int) {
-	d.Helper()
-	if got := d.strand().Outbox().Waiting(); got != want {
-		d.Fatal(got, "writes wait, want", want)
 	}
 }
 

@@ -1,17 +1,20 @@
-// These writes are of tens of megabytes, which under the race detector takes half a minute each.
+// These tests write tens of megabytes or hundreds of commits, which under the race detector takes half a minute each.
 
 //go:build !race
 
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -52,4 +55,31 @@ func TestOneWriteDoesNotFillAPhone(t *testing.T) {
 		free.Store(900 * megabyte)
 		c.converge(1, phone)
 	})
+}
+
+func TestAQueuedWriteCanBeCancelledAtTheBrim(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		member := c.devices[1]
+		c.hostedOnly(3 << 20)
+		member.fill(200 << 10)
+		member.fill(10 << 10)
+		var err error
+		for key := 0; key < 1000 && err == nil; key++ {
+			_, err = member.execKeyed(fmt.Sprint(key), addsNothing, "SELECT zeroblob(900)")
+		}
+		c.wantCode(err, failure.DiskFull)
+		waits, deletes := member.queue(addsNothing), member.queue("DELETE FROM t WHERE pad IS NOT NULL")
+		time.Sleep(time.Second)
+		member.wantWaiting(2)
+		c.must(member.strand().Outbox().Cancel(c.Context(), waits))
+		member.wantOutcome(waits, outbox.Rejected)
+		member.wantOutcome(deletes, outbox.Committed)
+	})
+}
+
+func (d *device) wantWaiting(want int) {
+	d.Helper()
+	if got := d.strand().Outbox().Waiting(); got != want {
+		d.Fatal(got, "writes wait, want", want)
+	}
 }

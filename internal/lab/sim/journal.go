@@ -109,6 +109,7 @@ func (e event) describe() string {
 	}
 	m := decode(e.message)
 	if r := raftOf(m); r != nil {
+		r.Snapshot = nil // it has no configuration, at which Raft would panic
 		text := raft.DescribeMessage(r, func([]byte) string { return "" })
 		return fmt.Sprintf("%.200s", strings.Join(strings.Fields(text), " "))
 	}
