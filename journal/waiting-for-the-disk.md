@@ -14,3 +14,5 @@ The hard part is what to tell the caller. The work calls `begin` before it chang
 A call doesn't leave the moment that its context ends. Work that heeds the context has a better error of its own, and a sync that is about to finish shouldn't become a doubt. It leaves once some write has taken 300 ms, or else 2 s later.
 
 "Under the last reserve" was the first guess at when to refuse. But that reserve exists so that verdicts can still be recorded and writes dismissed. Only a store that really takes no writes refuses those.
+
+A doubt that the disk refuses used to hold its caller until there was room. Now the caller gets an id that ends in `-unrecorded`, which was rare before, and the simulation failed two seeds: its clients only listed the outbox. A device that restarts before it has room can't list what it could never write. So the clients of the simulation and of `strandlab faults` now await such an id, as its error says, and the checker still demands a true verdict for it.

@@ -355,6 +355,7 @@ func (u *user) splitRead() check.Op {
 func (s *session) collectVerdicts(ctx context.Context, n *node) error {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
+	unsettled := s.unrecorded.Settle(n.device, func(ticket string) error { return s.awaitUnrecorded(ctx, n, ticket) })
 	look := check.Op{Kind: check.Drained, Node: n.name, Device: n.device, Start: s.now()}
 	writes, err := n.strand.Outbox(ctx)
 	if err != nil {
@@ -380,7 +381,25 @@ func (s *session) collectVerdicts(ctx context.Context, n *node) error {
 	if len(waiting) > 0 {
 		return fmt.Errorf("%d writes are still queued, from %s", len(waiting), waiting[0])
 	}
-	s.Add(look)
+	if unsettled == nil {
+		s.Add(look)
+	}
+	return unsettled
+}
+
+// awaitUnrecorded records the verdict of a write in doubt that the outbox may not list, if that comes soon.
+func (s *session) awaitUnrecorded(ctx context.Context, n *node, ticket string) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	verdict := check.Op{Kind: check.Settle, Node: n.name, Device: n.device, Ticket: ticket, Start: s.now()}
+	w, err := n.strand.Await(ctx, ticket)
+	if err != nil {
+		return err
+	}
+	if verdict.End, verdict.Position = s.now(), w.Position; w.State != "committed" {
+		verdict.Code, verdict.Message = cmp.Or(w.Code, failure.Internal), w.Reason
+	}
+	s.Add(verdict)
 	return nil
 }
 

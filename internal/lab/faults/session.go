@@ -27,6 +27,8 @@ const (
 // session is the clients' side of a run: the nodes as an application sees them, one clock, and the record.
 // It knows nothing of processes, so it also serves nodes on other machines.
 type session struct {
+	unrecorded check.Unrecorded
+
 	check.Recorder
 	strand string
 	seed   uint64
@@ -113,6 +115,7 @@ func (s *session) request(n *node, op check.Op, send func(context.Context, *chec
 		}
 	}
 	s.Add(op)
+	s.unrecorded.Note(op)
 	return op
 }
 

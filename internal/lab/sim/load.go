@@ -81,6 +81,7 @@ func (l *life) ask(op check.Op, do func(ctx context.Context, op *check.Op) error
 	}
 	l.world.add(event{who: l.name, what: string(op.Kind) + " " + string(op.Code), details: []any{op}})
 	l.world.recorder.Add(op)
+	l.unrecorded.Note(op)
 	return op
 }
 
@@ -301,7 +302,23 @@ func (c client) readRemotely(ctx context.Context, op *check.Op) error {
 // collectVerdicts records what the outbox has settled, and dismisses some of it.
 func (c client) collectVerdicts() { c.takeVerdicts(2) }
 
+// awaitUnrecorded records the verdict of a write in doubt that the outbox may not list.
+func (c client) awaitUnrecorded(ticket string) error {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	write, err := c.strand.Outbox().Await(ctx, ticket)
+	if err != nil {
+		return err
+	}
+	op := c.ask(check.Op{Kind: check.Settle, Ticket: ticket, Position: write.Position}, func(context.Context, *check.Op) error { return write.Reason })
+	if op.Code == check.NoReply || op.Code == check.NotSent {
+		return context.Canceled
+	}
+	return nil
+}
+
 func (c client) takeVerdicts(dismissOdds int) {
+	_ = c.unrecorded.Settle(c.id.String(), c.awaitUnrecorded) // one that is never settled is a violation
 	writes, err := c.strand.Outbox().List()
 	if err != nil {
 		return // the node has stopped

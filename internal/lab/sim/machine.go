@@ -27,6 +27,8 @@ var theRelay = relay.Address{HostPort: "192.0.2.1:4001", Key: ids.Device{1}, Wei
 
 // machine is a device through all its restarts.
 type machine struct {
+	unrecorded check.Unrecorded
+
 	world *world
 	name  string
 	id    ids.Device
