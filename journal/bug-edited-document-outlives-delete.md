@@ -14,3 +14,5 @@ A new SQLite can make an index on an expression stale, so 18 expressions were co
 **Cost.** A larger index, or one with external content that is already damaged, needs its owner's `rebuild`. `log` now takes a base below 1, as SQLite does. The library brought newer `golang.org/x` modules.
 
 **Test.** `TestALongDocumentThatWasEditedCanBeDeleted`, `TestAScrubDropsTheOldWordsOfEditedDocuments` and `TestAnOlderExportIsMendedAsItIsRestored`.
+
+**Still open.** `TestAnOldIndexWithNoContentForgetsADeletedDocument` is expected to fail. A merge keeps such words, and a rebuild would change an index that covers only some of its external content.

@@ -11,6 +11,7 @@ Its next request is then like any new client's, and only the TCP connection coul
 
 **Fix.** The client keeps its baton if the answer is an HTTP error, which had once been a nuisance after restarts. So the node answers that request with status 400, runs none of it, undoes the transaction,
 and keeps the stream under the same baton. Later statements fail until the client's `COMMIT` or `ROLLBACK`. The baton says that a transaction was open, so this also holds after an expiry or a restart.
+A call that fails before its own `COMMIT` gets such an answer too, and its transaction stays open.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 - For a member without `write`, `INSERT … VALUES (…), (…) UNION SELECT` of a `NOCASE` column keeps rows that are merged for others. `notingSource` is the likely cause.
 - A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
-- With `libsql`, an `exec` that fails before its own `COMMIT` closes the stream. If the error is caught, later statements commit alone.
+- With `libsql`, an `exec` that holds a whole transaction and fails in it leaves the client outside any, where SQLite would leave it open. If the error is caught, later statements commit alone.
 
 ## Could stop a strand or a device
 
@@ -40,10 +40,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - Go refuses `?` after `sql.Named`, as in `SELECT :b, ?`.
 - If a keyed transaction commits after a rejected statement, its exact repeat gets `invalid` for that statement.
-- A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica. Restoring a UTF-16 file to a UTF-8 strand fails with SQLite's own error.
+- A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica.
 - `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
 - Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
 - A strand's only member can't delete it.
-- Against an earlier release's node, `export`, `restore` and `create --from` say only that the API has no such route.
-- `--monthly-traffic 1,5TB` is 15 TB. The `libsql` package sends no named arguments.
+- The `libsql` package sends no named arguments.

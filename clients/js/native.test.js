@@ -52,3 +52,13 @@ test("a setting that a later call would lack is refused", () => {
   assert.throws(() => db.exec("COMMIT"), /silently lose/);
   db.exec(`${off}; CREATE TABLE drafts(n); PRAGMA foreign_keys = ON`);
 });
+
+test("a transaction stays open after a call that fails before its COMMIT", () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  db.exec("CREATE TABLE halves(n NOT NULL)");
+  db.exec("BEGIN; INSERT INTO halves VALUES (1)");
+  assert.throws(() => db.exec("INSERT INTO halves VALUES (NULL); COMMIT"), /NOT NULL/);
+  db.exec("INSERT INTO halves VALUES (2)");
+  db.exec("COMMIT");
+  assert.deepEqual(db.prepare("SELECT n FROM halves").raw().all(), [[1], [2]]);
+});

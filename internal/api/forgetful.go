@@ -82,6 +82,16 @@ func cutsOff(p hrana.Pipeline) bool {
 	})
 }
 
+// firstFailure says why a batch that was to end its transaction has not.
+func firstFailure(batch hrana.Response) error {
+	for _, step := range batch.Steps {
+		if step.Err != nil {
+			return step.Err.Failure()
+		}
+	}
+	return errCutOff
+}
+
 // abort undoes the open transaction, and leaves the stream in it until the client's ROLLBACK.
 func (s *stream) abort() {
 	s.discard()

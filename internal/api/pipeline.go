@@ -97,7 +97,10 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		s.streams.put(stream)
 		return err
 	}
-	reply := s.runPipeline(courier.WithOneSearch(r.Context()), stream, r.Header, pipeline.Requests, w.Header())
+	reply, err := s.runPipeline(courier.WithOneSearch(r.Context()), stream, r.Header, pipeline, w.Header())
+	if err != nil {
+		return err
+	}
 	if strings.HasPrefix(r.Header.Get(clientHeader), goClient) {
 		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
 	}
@@ -132,14 +135,25 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 	return pipeline, nil
 }
 
-func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, requests []hrana.Request, header http.Header) hrana.Reply {
+func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, p hrana.Pipeline, header http.Header) (hrana.Reply, error) {
+	requests := p.Requests
 	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests)}
 	stream.keyTransaction(true)
 	responses := make([]hrana.Response, len(requests))
+	handle := stream.handleAll
 	if isForgetful(asked.Get(clientHeader)) {
-		stream.handleForgetful(ctx, requests, responses)
+		handle = stream.handleForgetful
+	}
+	if strings.HasPrefix(p.Baton, openBaton) && closesUnasked(requests) {
+		// If it fails before its COMMIT, the transaction stays open, and the client must keep its baton: see cutsOff.
+		if handle(ctx, requests[:1], responses); !stream.autocommit() {
+			stream.keyRemainder()
+			s.streams.putBack(p.Baton, stream)
+			return hrana.Reply{}, firstFailure(responses[0])
+		}
+		handle(ctx, requests[1:], responses[1:])
 	} else {
-		stream.handleAll(ctx, requests, responses)
+		handle(ctx, requests, responses)
 	}
 	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {
@@ -149,9 +163,9 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	// a baton that will be refused: given none, it would open a new stream, and commit the rest of its transaction piece by piece.
 	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout) && !stream.closed {
 		stream.close()
-		return hrana.Reply{Baton: expiredBaton, Responses: responses}
+		return hrana.Reply{Baton: expiredBaton, Responses: responses}, nil
 	}
-	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}
+	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}, nil
 }
 
 func writeBody(w http.ResponseWriter, body []byte) {

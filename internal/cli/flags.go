@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -36,7 +37,12 @@ type byteCount int64
 func (b *byteCount) Type() string   { return "SIZE" }
 func (b *byteCount) String() string { return strconv.FormatInt(int64(*b), 10) }
 
+var decimalComma = regexp.MustCompile(`,(\d{0,2}(\D|$)|\d{4})`)
+
 func (b *byteCount) Set(text string) error {
+	if decimalComma.MatchString(text) { // the library drops every comma
+		return errors.New("write a fraction with a point, as in 1.5TB")
+	}
 	n, err := humanize.ParseBytes(text)
 	if err != nil || n > 1<<62 {
 		return errors.New("it should be a size, as in 20GB")

@@ -22,3 +22,8 @@ func TestRestoreRefusesADumpOfAnotherStrand(t *testing.T) {
 	wantFailure(t, restore("theirs"), failure.Invalid, "another strand")
 	must(t, restore("ours"))
 }
+
+func TestRestoreNamesAnotherEncoding(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(x)`)
+	wantFailure(t, s.restoreFrom(t, writeFile(t, `PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(x)`), false), failure.Invalid, "another encoding")
+}
