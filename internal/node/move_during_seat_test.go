@@ -3,6 +3,9 @@ package node_test
 import (
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestAVoterCanBeMovedWhileAnotherTakesANewSeat(t *testing.T) {
@@ -28,5 +31,25 @@ func TestAVoterCanBeMovedWhileAnotherTakesANewSeat(t *testing.T) {
 			d.awaitCount(1)
 		}
 		c.awaitVoters(3, c.devices...)
+	})
+}
+
+// A learner is in no roll call, so it may still hold a claim that its maker has since replaced.
+func TestALearnersOutdatedClaimStopsNoLeader(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		leader, learner := c.devices[0], c.join("write")
+		leader.grant(learner, "write,storage")
+		for deadline := time.Now().Add(time.Minute); learner.strand().Membership().GetSeat() == 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				c.Fatal("it took no seat")
+			}
+		}
+		c.must(learner.strand().Admission().Remember(func(m *wire.Membership) {
+			m.Claims = []*wire.Claim{{Device: leader.id[:], Seat: leader.strand().Membership().GetSeat(), Disk: 1}}
+		}))
+		c.awaitVoters(2, leader, learner)
+		time.Sleep(time.Minute)
+		leader.mustExec(increment)
+		learner.wantCount(strand.Fresh, 1)
 	})
 }

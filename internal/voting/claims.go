@@ -19,7 +19,7 @@ import (
 
 // honour records a claim. Once it returns, nothing more from another disk reaches the group under that seat.
 func (s *Seat) honour(from ids.Device, claim *wire.Claim) error {
-	if claim == nil || from == s.Device.Self || !claim.GetCopied() && s.claimOf(from) == nil {
+	if claim == nil || from == s.Device.Self || !claim.GetCopied() && s.savedClaim(from) == nil {
 		return nil
 	}
 	err := s.Remember(func(m *wire.Membership) {
@@ -34,8 +34,18 @@ func (s *Seat) honour(from ids.Device, claim *wire.Claim) error {
 	return err
 }
 
-// claimOf returns what a device has claimed, or nil if that seat has left the group.
+// claimOf returns the claim that this device holds another to, or nil. A learner holds nobody to any: its word counts
+// for nothing, and no roll call tells it when a claim has been replaced.
 func (s *Seat) claimOf(d ids.Device) *wire.Claim {
+	claim := s.savedClaim(d)
+	if claim == nil || !s.Replica.State().Seat(s.Membership().GetSeat()).GetVoting() && s.Replica.NextHandOver() == 0 {
+		return nil
+	}
+	return claim
+}
+
+// savedClaim returns what a device has claimed, or nil if that seat has left the group.
+func (s *Seat) savedClaim(d ids.Device) *wire.Claim {
 	for _, c := range s.Membership().GetClaims() {
 		if bytes.Equal(c.GetDevice(), d[:]) && s.Replica.State().Seat(c.GetSeat()) != nil {
 			return &wire.Claim{Seat: c.GetSeat(), Disk: c.GetDisk()}
