@@ -198,3 +198,26 @@ func TestAVoterWhoseCopyOutlastsTheLeadersLogGoesOnByTheDonors(t *testing.T) {
 		}
 	})
 }
+
+func TestADemotedVoterKeepsItsLogForAsLongAsItVotes(t *testing.T) {
+	run(t, 2, 1, func(c *cluster) {
+		leader, other, admin := c.leader(), c.devices[1], c.devices[0]
+		if leader == other {
+			other = admin
+		}
+		c.must(admin.op(roster.Grant(c.devices[2].id.String(), caps.MustParse("write,storage"))))
+		c.awaitVoters(3, c.devices...)
+		away := c.devices[2]
+		time.Sleep(5 * time.Second)
+		away.stop()
+		time.Sleep(5 * time.Second)
+		c.must(admin.op(roster.Grant(leader.id.String(), caps.MustParse("admin")))) // which waits for the voter that is away
+		for range 3 {
+			other.mustExec(increment)
+		}
+		time.Sleep(5 * time.Minute)
+		c.loseCopies(away)
+		away.start()
+		c.converge(3, away)
+	})
+}
