@@ -106,7 +106,8 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 
 func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire.Enlist) (err error) {
 	defer func() {
-		if errors.Is(err, strand.ErrClosed) { // an earlier attempt, which its caller gave up on, has started the strand afresh
+		// An earlier attempt, or a move to another history, has started the strand afresh. A redemption in doubt is safe to repeat.
+		if errors.Is(err, strand.ErrClosed) || errors.Is(err, failure.UnknownOutcome) {
 			err = failure.New(failure.NoQuorum, "the host was busy with the strand; try again")
 		}
 	}()
