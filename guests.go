@@ -63,7 +63,8 @@ type Eviction struct {
 }
 
 // Evict deletes a guest, given its name or id, or all that a creator has brought, given that device's id.
-// It needs no majority. The strand or the creator can't use this host again until [Node.Unbar].
+// It needs no majority. If the strand has one only with this host, the first call fails, and a second deletes it.
+// The strand or the creator can't use this host again until [Node.Unbar].
 func (n *Node) Evict(ctx context.Context, what string) ([]Eviction, error) {
 	inner, what := n.node(), strings.TrimSpace(what)
 	creator, err := ids.ParseDevice(what)

@@ -18,3 +18,5 @@ Counting these among the device's own commits would only have labelled the lower
 **Cost.** A rejection takes up to a round trip longer, and may lack its position. On a device that is far behind, an `Update` that writes nothing and a reader's batch wait, and may fail with `catching_up`.
 
 **Test.** `TestNoAnswerButACommitIsAheadOfTheNextStaleRead` and `TestAReplicaThatCannotCatchUpNamesNoStateThatItLacks`.
+
+Another model showed it on the real programs meanwhile, in the core (`core/rejection-ahead-of-stale-read`).

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
@@ -43,5 +45,21 @@ func TestAnEvictionOverASlowLinkLeavesTheStrandItsMajority(t *testing.T) {
 			c.Error("evicting gave", told, err)
 		}
 		founder.mustExec(increment)
+	})
+}
+
+func TestAnEvictionThatWouldEndAMajorityIsRefusedOnce(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, hosts := c.devices[0], c.hostedOnly(0)
+		hosts[0].stop()
+		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
+		time.Sleep(time.Minute)
+		if _, err := hosts[1].node.Evict(c.Context(), hosts[1].strand()); !errors.Is(err, failure.Overloaded) {
+			c.Fatal("evicting gave", err)
+		}
+		admin.mustExec(increment)
+		if told, err := hosts[1].node.Evict(c.Context(), hosts[1].strand()); told || err != nil || len(hosts[1].node.Strands()) > 0 {
+			c.Error("evicting again gave", told, err)
+		}
 	})
 }

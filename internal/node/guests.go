@@ -112,33 +112,49 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 	if err := s.Preserve(nil); err != nil {
 		return false, err
 	}
-	if err := n.readyToErase(s); err != nil { // before the bar and the farewell, which would stand
+	if err := n.readyToErase(s); err != nil { // before the farewell and the bar, which would stand
 		return false, err
 	}
 	id := s.ID()
+	barredBefore, err := n.device.Disk.Get(hostKey(barPrefix, id[:]))
+	if err != nil {
+		return false, err
+	}
+	if !s.Removed() {
+		err = farewell(ctx, s)
+	}
+	if err != nil && ctx.Err() != nil {
+		return false, context.Cause(ctx) // the strand may have a majority, and count on this host for it
+	}
 	if err := n.Bar(id[:], true); err != nil {
 		return false, err
 	}
-	if told = s.Removed() || farewell(ctx, s); !told && ctx.Err() != nil {
-		return false, context.Cause(ctx) // the strand may have had a majority, and still count on this host for it
+	// Only the first time, since a guest must not keep its place by stalling.
+	if errors.Is(err, errNeeded) && barredBefore == nil {
+		return false, failure.New(failure.Overloaded, "%q still needs this host for its majority, so it was not deleted. Its admin can run `hosts remove`, "+
+			"or bring its other storage online. Evicting it again deletes it regardless, which stops its commits", s.Name())
 	}
-	return told, n.Forget(s)
+	return err == nil, n.Forget(s)
 }
+
+var errNeeded = errors.New("the strand answers, and has not let the host go")
 
 // farewell has the host leave, if the strand has a majority and other storage. The strand may need the host's vote
 // to replace it, which takes many round trips. With no majority it fails sooner by itself.
-func farewell(ctx context.Context, s *strand.Strand) bool {
+func farewell(ctx context.Context, s *strand.Strand) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
 	_, err := s.Submit(ctx, strand.Request{Op: roster.Unseat(roster.Self), Harmless: true})
-	for left := false; err == nil || errors.Is(err, failure.Overloaded); { // as it is until the host's vote has gone
-		if left || !task.Sleep(ctx, timing.FirstRetry) {
-			return left
-		}
-		_, err = s.Submit(ctx, strand.Request{Op: roster.Remove(roster.Self), Harmless: true})
-		left = err == nil
+	if err != nil && !errors.Is(err, failure.Overloaded) {
+		return err
 	}
-	return false
+	for task.Sleep(ctx, timing.FirstRetry) {
+		_, err = s.Submit(ctx, strand.Request{Op: roster.Remove(roster.Self), Harmless: true})
+		if err == nil || !errors.Is(err, failure.Overloaded) && ctx.Err() == nil { // it is overloaded until the host's vote has gone
+			return err
+		}
+	}
+	return errNeeded
 }
 
 // RenewHostAddress makes the present host address useless for bringing more strands.
