@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -45,11 +48,31 @@ func Append(b []byte, m proto.Message) []byte {
 
 // appendSized is Append for a message that [proto.Size] has just measured.
 func appendSized(b []byte, m proto.Message) []byte {
-	b, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, m)
-	if err != nil {
-		panic(err) // only a string that isn't UTF-8 can fail, and callers clean theirs
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, m)
+	if err == nil {
+		return encoded
 	}
-	return b
+	// Only a string that isn't UTF-8 can fail. Callers clean their own, but some come from pages that any voter may have made.
+	m = proto.Clone(m)
+	_ = protorange.Range(m.ProtoReflect(), cleanString) // which returns no error
+	if encoded, err = (proto.MarshalOptions{}).MarshalAppend(b, m); err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func cleanString(at protopath.Values) error {
+	last := at.Index(-1)
+	s, isString := last.Value.Interface().(string)
+	if !isString {
+		return nil
+	}
+	if parent, clean := at.Index(-2).Value, protoreflect.ValueOfString(Text(s)); last.Step.Kind() == protopath.ListIndexStep {
+		parent.List().Set(last.Step.ListIndex(), clean)
+	} else {
+		parent.Message().Set(last.Step.FieldDescriptor(), clean)
+	}
+	return nil
 }
 
 // Unmarshal reverses [Marshal].
