@@ -55,6 +55,7 @@ func (t *Tx) beginOnCopy(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
+	reading.Env.Stale = t.options.Level != Fresh // a level has one label on the local replica
 	onCopy, err := m.pool.Begin(reading.Base, reading.Env, !t.options.ReadOnly)
 	if err != nil {
 		reading.Release()

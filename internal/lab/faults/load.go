@@ -287,13 +287,8 @@ func noteState(op *check.Op, reply client.Result) (err error) {
 
 func noteStamp(op *check.Op, s strandline.Stamp) {
 	op.Position, op.LabelledStale, op.LacksOwnWrites, op.Provisional = s.Position, s.Stale, s.LacksOwnWrites, s.Provisional
-	// A transaction that claims more than was asked of it is held to its claim.
-	switch {
-	case op.Kind != check.Look:
-	case s.Remote && op.Level != check.Remote:
+	if s.Remote && op.Kind == check.Look && op.Level != check.Remote { // it is then held to the promises of a remote read
 		op.Level, op.Diverted = check.Remote, true
-	case op.Level == check.Optimistic && !s.Stale:
-		op.Level = check.Fresh
 	}
 }
 
