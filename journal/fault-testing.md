@@ -286,8 +286,8 @@ On seven old records, with 7,000 such refusals, the first form flagged only node
 
 CI skipped the ten longest faults. They now run side by side, each on a small cluster of its own, in under two minutes.
 
-Three things in the rig were wrong, and were replaced:
+Three things in the rig were replaced. [A second reading](changed-tests.md) changed the first again, and undid the last:
 
-- `queueLarge` read a table that only the queued write made, which a restored disk may rightly lose. The table is now made first.
+- `queueLarge` read a table that only the queued write made, which a restored disk may rightly lose. The table is now made, if need be, before it is read.
 - `evict` expected a host that is cut off to evict at once. An eviction now refuses while the host's own write has no verdict. The rig mends the link only if it gets that refusal and finds such a write in the outbox.
-- An optimistic transaction that begins on a fresh read, as when its copy is just arriving, is labelled fresh. That was a violation, and is now held to the promises of a fresh read.
+- An optimistic transaction that begins on a fresh read, as when its copy is just arriving, is labelled fresh. That was excused, but it was [the product's fault](bug-optimistic-labelled-fresh.md).

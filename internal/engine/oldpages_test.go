@@ -98,13 +98,16 @@ func TestAnOlderExportIsMendedAsItIsRestored(t *testing.T) {
 		return f.exec(exportedMembers + `); CREATE VIEW today AS SELECT date('now', 'localtime'); CREATE TABLE t(x CHECK (x = pow(2, 2)));
 			PRAGMA ignore_check_constraints = ON; INSERT INTO t VALUES(4.000000000000001)`)
 	}))
-	s := newStrand(t, "")
-	must(t, s.writer.System(func(sys System) error { return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id)`) }))
-	s.exec(`CREATE TABLE other(v)`)
-	must(t, s.restoreFrom(t, path, false))
-	s.want(`SELECT rowid, (SELECT count(*) FROM t) FROM edited('rent')`, "3|1")
-	if s.holdsSecret() {
-		t.Error("the key of a deleted word was put back")
+	for _, patch := range []bool{false, true} {
+		s := newStrand(t, "")
+		must(t, s.writer.System(func(sys System) error { return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id)`) }))
+		s.exec(`CREATE TABLE other(v)`)
+		must(t, s.restoreFrom(t, path, patch))
+		s.want(`SELECT rowid, (SELECT count(*) FROM t) FROM edited('rent')`, "3|1")
+		s.want(searchNotes, "12")
+		if s.holdsSecret() {
+			t.Error("the key of a deleted word was put back")
+		}
 	}
 }
 

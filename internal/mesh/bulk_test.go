@@ -16,17 +16,19 @@ func TestBulkYieldsOnUnknownLinks(t *testing.T) {
 	for _, l := range []struct {
 		megabits, flows, bytes int
 		roundTrip, delay       time.Duration
+		// payloadShare is the part of the link of which bulk must get four fifths. Where much is in flight, it
+		// does so only if the packets' headers are left out.
+		payloadShare float64
 	}{
-		{2, 1, 8e6, 60 * time.Millisecond, 45 * time.Millisecond},
-		{10, 1, 17e6, 200 * time.Millisecond, 30 * time.Millisecond},
-		{10, 1, 17e6, 2 * time.Millisecond, 25 * time.Millisecond},
-		{100, 1, 42e6, 60 * time.Millisecond, 25 * time.Millisecond},
-		{16, 3, 24e6, 60 * time.Millisecond, 45 * time.Millisecond},
+		{2, 1, 8e6, 60 * time.Millisecond, 45 * time.Millisecond, 1},
+		{10, 1, 17e6, 200 * time.Millisecond, 30 * time.Millisecond, 0.92},
+		{10, 1, 17e6, 2 * time.Millisecond, 25 * time.Millisecond, 1},
+		{100, 1, 42e6, 60 * time.Millisecond, 25 * time.Millisecond, 0.92},
+		{16, 3, 24e6, 60 * time.Millisecond, 45 * time.Millisecond, 1},
 	} {
 		t.Run(fmt.Sprintf("%d Mbit, %v", l.megabits, l.roundTrip), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				// The shares are of what the link carries beside the packets' headers.
-				const piece, payloadShare = 50_000, 0.92
+				const piece = 50_000
 				uplink, names := l.megabits*125_000, numberedNames(l.flows)
 				wires, addresses := startWires(t, 1)
 				wires[0].set(func(w *wire) { w.delay = l.roundTrip / 4 })
@@ -50,7 +52,7 @@ func TestBulkYieldsOnUnknownLinks(t *testing.T) {
 				slices.Sort(waits)
 				queued, used := waits[len(waits)*95/100]-calm, 0.0
 				for _, d := range behind {
-					used += float64(len(d.inbox)) * piece / float64(l.bytes) / payloadShare
+					used += float64(len(d.inbox)) * piece / float64(l.bytes) / l.payloadShare
 				}
 				if t.Logf("one echo in twenty queued over %v, and bulk had %.2f of the link", queued, used); queued > l.delay || used < 0.8 {
 					t.Fail()

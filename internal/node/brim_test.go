@@ -90,7 +90,11 @@ func TestOneWriteDoesNotTakeAHostFarPastItsQuota(t *testing.T) {
 					if founder.mustExec(increment); (c.leader() == host) != leads {
 						c.Fatal("the wrong voter leads")
 					}
-					founder.mustExec(grow(6 << 20))
+					write := []string{grow(6 << 20), grow(6 << 20)}
+					if sweepStride > 1 {
+						write = write[:1]
+					}
+					founder.mustExec(write...)
 					founder.mustExec(increment)
 					time.Sleep(time.Minute)
 					_, usage := host.node.HostUsage()

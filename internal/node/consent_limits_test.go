@@ -136,6 +136,11 @@ func TestAStolenVoterDoesNotCallBackADeviceWithNoCopy(t *testing.T) {
 		stolen.remove(admin)
 		c.net.SetFate(healthy)
 		time.Sleep(5 * time.Minute)
+		// Their users' choice would also undo a call back, so this comes first.
+		admin.isHalted(1)
+		if _, err := phone.exec(increment); !errors.Is(err, failure.NoQuorum) {
+			c.Fatal("before its user chose, the phone's write gave", err)
+		}
 		admin.follow(admin)
 		phone.follow(admin)
 		time.Sleep(5 * time.Minute)

@@ -367,6 +367,9 @@ func TestAStolenVoterDoesNotCallBackTheRecoveryThatRemovedIt(t *testing.T) {
 		stolen.mustExec("UPDATE t SET n = 100")
 		c.net.SetFate(healthy)
 		time.Sleep(10 * time.Minute)
+		// Their users' choice would also undo a call back, so this comes first.
+		admin.isHalted(1)
+		phone.isHalted(1)
 		admin.follow(admin)
 		phone.follow(admin)
 		time.Sleep(10 * time.Minute)

@@ -66,7 +66,14 @@ func TestALargeEntryReachesACurrentFollowerByTheFeed(t *testing.T) {
 	const size = 2_000_000
 	run(t, 3, 1, func(c *cluster) {
 		// An entry is this large only once a staged write has shown that the voters' links are fast.
-		c.leader().mustExec(fmt.Sprintf("UPDATE t SET pad = randomblob(%d)", size))
+		c.devices[3].wantCount(strand.Fresh, 0)
+		staged := c.overhear(nil, func() {
+			c.leader().mustExec(fmt.Sprintf("UPDATE t SET pad = randomblob(%d)", size))
+			c.devices[3].wantCount(strand.Fresh, 0)
+		})
+		if slices.ContainsFunc(staged, func(e *wire.Envelope) bool { return e.GetCall() != nil }) {
+			c.Error("the phone went to catch-up for a staged write")
+		}
 		for lost := range 3 {
 			phone, copies, bytes := c.devices[3], 0, 0
 			phone.wantCount(strand.Fresh, int64(lost))

@@ -131,6 +131,27 @@ func TestANewLinkBringsBackAnEmptiedPhoneAfterARecovery(t *testing.T) {
 	}
 }
 
+// It is emptied before it has subscribed, so no feed brings it a ticket.
+func TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone, admin := c.devices[1], c.join("admin")
+		c.devices[0].crash()
+		time.Sleep(time.Minute)
+		admin.mustRecover()
+		admin.mustExec(increment)
+		phone.follow(admin)
+		c.converge(1, phone)
+
+		phone.empty()
+		phone.start()
+		admin.mustExec(increment)
+		_, err := phone.node.Join(c.Context(), admin.invite("write"), "phone")
+		c.must(err)
+		c.converge(2, phone)
+		phone.mustExec(increment)
+	})
+}
+
 // The strand's voter has dropped its feed by then, and doesn't know the other strand.
 func TestAnyFellowMemberShowsAnEmptiedDeviceAStrandThatItOnlyFollows(t *testing.T) {
 	run(t, 1, 2, func(c *cluster) {

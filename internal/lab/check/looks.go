@@ -26,7 +26,7 @@ func (c *checker) checkLooks() {
 		labelled := op.LabelledStale == !op.Level.current() && (!op.Provisional || op.Level == Optimistic)
 		c.expect(labelled, Stamp, "a transaction's label is not its level's", op)
 		if op.Diverted {
-			c.expect(c.suffered(op.Node, op.Start, op.End, NoCopy), Monotonic, "a transaction ran on a voter unasked, and so may be ahead of the next stale read", op)
+			c.expect(c.suffered(op.Node, op.Start, op.End, NoCopy, JoinedWithoutCopy), Monotonic, "a transaction ran on a voter unasked, and so may be ahead of the next stale read", op)
 		}
 		whole := op.State != State{}
 		switch {

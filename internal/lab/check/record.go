@@ -170,6 +170,8 @@ const (
 	Copying Effect = "copying"
 	// NoCopy: the node had dropped its replica, and so had no stale reads. End is when it had one again.
 	NoCopy Effect = "no_copy"
+	// JoinedWithoutCopy: the node never had a replica, and so runs its transactions on a voter. Unlike a drop, that ends no call.
+	JoinedWithoutCopy Effect = "joined_without_copy"
 	// Evicted: the node, a host, had deleted the strand. End is when it had been taken back.
 	Evicted Effect = "evicted"
 	// DiskFull: the node had no space.

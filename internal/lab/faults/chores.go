@@ -103,11 +103,8 @@ func (f *fault) queueLarge() error {
 	u := f.newUser(oneOf(f.random, f.lasting(devnet.Device)...).node)
 	t, value := u.transfer(), f.noise(1<<20+f.random.IntN(3<<20))
 	t.Amount = 0
-	// The table comes first, since a restored disk may lose the write itself.
-	if f.chore(client.SQL(`CREATE TABLE IF NOT EXISTS parcels(transfer INT, bytes BLOB)`)).Code != "" {
-		return nil
-	}
-	statements := append(t.Relative(), check.Statement{SQL: `DELETE FROM parcels`},
+	const create = `CREATE TABLE IF NOT EXISTS parcels(transfer INT, bytes BLOB)`
+	statements := append(t.Relative(), check.Statement{SQL: create}, check.Statement{SQL: `DELETE FROM parcels`},
 		check.Statement{SQL: `INSERT INTO parcels VALUES(?, ?)`, Args: []any{t.ID, value}})
 	queued := u.request(u.node, check.Op{Kind: check.Queue, Transfer: t}, func(ctx context.Context, op *check.Op) (err error) {
 		op.Ticket, err = u.node.strand.Queue(ctx, client.Transaction{Statements: forJSON(statements)})
@@ -118,6 +115,10 @@ func (f *fault) queueLarge() error {
 	}
 	f.wait(time.Second, longestFault)
 	f.await(f.ctx, check.Durable, "a large value to be read back", func(ctx context.Context) error {
+		// A restored disk may lose the write, and with it the table. The checker judges whether it may.
+		if _, err := u.db(client.Fresh).Exec(ctx, create); err != nil {
+			return err
+		}
 		reply, err := u.db(client.Fresh).Exec(ctx, `SELECT bytes FROM parcels WHERE transfer = ?`, t.ID)
 		if err == nil && len(reply.Rows()) > 0 && !reflect.DeepEqual(reply.Rows(), [][]any{{value}}) {
 			f.breach(check.Durable, "a value of %d bytes was queued, and another committed", len(value))

@@ -74,7 +74,7 @@ func (f *fault) hostGuest() (err error) {
 		}
 		m.noCopy, racers = noCopy, append(racers, m)
 		if noCopy {
-			f.AddFault(check.Fault{Name: f.name, Node: m.name, Effect: check.NoCopy, Start: f.now(), End: check.Forever})
+			f.AddFault(check.Fault{Name: f.name, Node: m.name, Effect: check.JoinedWithoutCopy, Start: f.now(), End: check.Forever})
 		}
 	}
 	crashed := make(chan error)
@@ -254,15 +254,18 @@ func (f *fault) searchDisk(m *machine, canary []byte) error {
 }
 
 // writeCanary commits bytes that no compression can disguise, so that they can be found on any disk that they reach.
-// Each part is a small write, since a large one's bytes lie sealed in the log.
+// They go in small writes, since a large one's bytes lie sealed in the log, and then whole, which takes another path.
 func (f *fault) writeCanary() []byte {
 	const part = 32 << 10
 	canary := f.noise(8 * part)
 	db := f.admin().client.DB(f.strand, client.Fresh)
-	for at := 0; at < len(canary) && !f.stopped(); at += part {
+	for id, bytes := range append(slices.Collect(slices.Chunk(canary, part)), canary) {
+		if f.stopped() {
+			break
+		}
 		f.await(f.ctx, check.Converges, "a canary to commit", func(ctx context.Context) error {
 			_, err := db.Batch(ctx, "", client.SQL(`CREATE TABLE IF NOT EXISTS canary(id INT PRIMARY KEY, bytes BLOB)`),
-				client.SQL(`REPLACE INTO canary VALUES(?, ?)`, at, canary[at:at+part]))
+				client.SQL(`REPLACE INTO canary VALUES(?, ?)`, id, bytes))
 			return err
 		})
 	}

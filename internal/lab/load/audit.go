@@ -24,31 +24,61 @@ type Audit struct {
 
 // Replicas reads every replica's ledger and checks it. It returns the first one.
 // A payment whose outcome was unknown may commit meanwhile, so it starts again if the ledger has grown.
-func (a Audit) Replicas(ctx context.Context, replicas []DB) (first Ledger, v rig.Verdict, err error) {
+// What it read until then must be explained by that growth.
+func (a Audit) Replicas(ctx context.Context, replicas []DB) (Ledger, rig.Verdict, error) {
+	var earlier []Ledger
 	for deadline := time.Now().Add(racePatience); ; {
-		if first, v, err = a.compare(ctx, replicas); err != nil || v.Violations == 0 || time.Now().After(deadline) {
+		first, differing, v, err := a.compare(ctx, replicas)
+		if err == nil && v.Violations > 0 && time.Now().Before(deadline) {
+			var rows [][]any
+			if rows, err = replicas[0].Query(ctx, countEntries); err == nil && rows[0][0] != int64(len(first.Entries)) {
+				earlier = append(append(earlier, first), differing...)
+				continue
+			}
+		}
+		if err != nil {
 			return first, v, err
 		}
-		rows, err := replicas[0].Query(ctx, countEntries)
-		if err != nil || rows[0][0] == int64(len(first.Entries)) {
-			return first, v, err
+		for _, l := range earlier {
+			if a.match(l, &v); !a.grewInto(l, first) {
+				v.Violate("a replica's ledger of %d entries is no earlier state of the final one", len(l.Entries))
+			}
 		}
+		return first, v, nil
 	}
 }
 
-func (a Audit) compare(ctx context.Context, replicas []DB) (first Ledger, v rig.Verdict, err error) {
+func (a Audit) compare(ctx context.Context, replicas []DB) (first Ledger, differing []Ledger, v rig.Verdict, err error) {
 	for i, db := range replicas {
 		l, err := ReadLedger(ctx, db)
 		if err != nil {
-			return first, v, fmt.Errorf("replica %d: %w", i+1, err)
+			return first, nil, v, fmt.Errorf("replica %d: %w", i+1, err)
 		}
 		if i == 0 {
 			first, v = l, a.Check(l)
 		} else if !slices.Equal(l.Entries, first.Entries) || !slices.Equal(l.Balances, first.Balances) {
 			v.Violate("replica %d differs from the first: %d entries against %d", i+1, len(l.Entries), len(first.Entries))
+			differing = append(differing, l)
 		}
 	}
-	return first, v, nil
+	return first, differing, v, nil
+}
+
+// grewInto reports whether final begins with l's entries, and had l's balances then or later: those are read last.
+func (a Audit) grewInto(l, final Ledger) bool {
+	if len(l.Entries) > len(final.Entries) || !slices.Equal(l.Entries, final.Entries[:len(l.Entries)]) {
+		return false
+	}
+	balances := slices.Clone(final.Balances)
+	for _, e := range slices.Backward(final.Entries[len(l.Entries):]) {
+		if slices.Equal(balances, l.Balances) || min(e.Payer, e.Payee) < 0 || max(e.Payer, e.Payee) >= len(balances) {
+			break
+		}
+		balances[e.Payer] += e.Amount + a.Economy.Fee
+		balances[e.Payee] -= e.Amount
+		balances[FeeAccount] -= a.Economy.Fee
+	}
+	return slices.Equal(balances, l.Balances)
 }
 
 // Check finds what is wrong with one ledger: a lost, invented, doubled or refused payment, a wrong balance,

@@ -124,11 +124,17 @@ func (s *Scenario) try(ctx context.Context, n *network) (t Trial, v rig.Verdict,
 		return t, v, err
 	}
 	t, err = s.measure(ctx, n)
+	var stuck error
+	if err == nil && n.bottleneck == Link { // lifting the cap restarts the relay, which would cure one that is stuck
+		stuck = n.awaitCalm(ctx)
+	}
 	if err := errors.Join(err, release()); err != nil {
 		return t, v, err
 	}
 	log.Printf("%s: %+v; auditing", n.bottleneck, t.Figures)
-	v, err = n.audit(ctx)
+	if v, err = n.audit(ctx); stuck != nil {
+		v.Violate("%s: %v", n.bottleneck, stuck)
+	}
 	return t, v, err
 }
 

@@ -1,0 +1,58 @@
+# Changed tests, judged
+
+These verdicts are a model's, which wrote none of the changes. For each it asked why the test changed, whether the old one was wrong, and whether the new one catches what the old one did.
+A verdict that names no run or planted bug comes from reading. [fault-testing.md](fault-testing.md#earlier-changes-to-tests-read-again) has an earlier reading.
+
+## Less strict, and restored
+
+| Change | Why it was made | What it let pass | Now |
+|---|---|---|---|
+| a08520a: an optimistic look may be labelled fresh | A fault run failed | [The bug](bug-optimistic-labelled-fresh.md) that the run had found. The old check was right | The check is back, and the product is fixed |
+| b212f06: an audit starts again if the ledger grew | A payment in doubt may commit while replicas are read, so the old one was wrong | Every violation of the first reading. A missing acknowledged payment, a wrong balance and a replica in another order were planted, and all passed | Each reading must be an earlier state of the final ledger, with every acknowledged payment: `TestALatePaymentExcusesOnlyWhatItExplains` |
+| f783deb: the relay's cap is lifted for `overload`'s audit | The backlog takes many minutes under the cap | A relay that stays stuck, since lifting the cap restarts it | Payments must get through before the restart. That replicas converge under the cap is still unchecked |
+| a08520a: `queueLarge` commits its table first | A restored disk may lose the write that made it, so the old one was wrong | If that commit failed, as in any outage, nothing was queued | It always queues, and makes the table before reading |
+| a08520a: a guest with no copy counts as having dropped one | The new check on where a transaction ran needs to know | Any lost reply or internal error that says "closed", for the guest's whole life | It has an effect of its own, which only the two new checks heed |
+| 0a6709a: the canary goes in small writes | A large write lies sealed in the log, so the search could miss it. The old one was wrong | A leak that only large writes have | It goes both ways |
+| 7f6dc49: `TestOneWriteDoesNotTakeAHostFarPastItsQuota` writes 6 MB, not 12 | Time under the race detector | The larger write, in plain runs too | 12 MB, except under the race detector |
+| 5f30a09: `TestBulkYieldsOnUnknownLinks` leaves headers out of the link | Two cases missed four fifths | A fall to 74% in the other three, which carry 86% or more | Those have the old bound. **The two, at 75% and 79%, keep the lower one**: a matter of speed |
+| 1359afe: `TestALargeEntryReachesACurrentFollowerByTheFeed` begins with an unchecked write | A first large write is now staged, so the old form finds no large entry | Catch-up for that first write | It too must come by the feed |
+| 754d397: `TestARestoreTrimsOldSkipLists` went with the trimming | SQLite 3.55 reads old lists rightly | A wrong search after restoring an old file, and restoring one by patches | `TestAnOlderExportIsMendedAsItIsRestored` does both |
+| a89d321: the phone subscribes before it is emptied | The old form waits for a ticket that only a feed brings. It fails 55 runs of 60 | A new link that fails for a phone emptied sooner | `TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery` has the old timing, and passes |
+
+## Less strict, and left so
+
+| Change | Verdict |
+|---|---|
+| d107e82: two tests of a stolen voter gain the users' `join` | They no longer demand that members carry on unaided, which [the design](consent.md#a-contest) gave up on purpose. Two planted calls back to the thief fail both. They now also demand the halt before the `join`, which could have hidden a device that went on |
+| The script `ex-admin-removes-voter` was deleted | **It still exits with 1.** The false acknowledgement is gone, but the phone halts on the false history where the script wants it back unaided. That is the same choice, and `contest_test.go` holds it |
+| a08520a: `evict` mends the link if the host's own write awaits a verdict | The old one contradicted the promise that no queued write is lost. The rig demands the refusal and the write, and `TestAHostEvictsAStrandWithOrWithoutItsMajority` covers the rest. The manual gained the exception in the same commit |
+| 299214f: two crowd tests have a queue for each phone | On the single queue they still fail, 6 and 3 runs of 160, on the share of seats and the order of finishing. That link is less even than the mesh, and the new one more so. No test has the mesh's own unevenness |
+| 15f6454: two tests of the doze wait 10 s longer | The doze was doubled on purpose, and the manual says so. Both wait just 1 s past its longest |
+| 9662f80: three packets a payment on a lossy link, not two | A lone packet is now sent twice on purpose, and it takes 2.6. The limit on the wait fell from 250 to 180 ms |
+| `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |
+| The last full-size runs have no tenfold phase, and two audits of `overload` were cut off | Runs, not tests. They show less, and were not repeated |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| 38ac5a9: `TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun` expects a read, not an error | The error was a needless refusal. With the guard taken out, the new form fails |
+| 56c399a: the lab's clients await ids that end in `-unrecorded` | No device can list what its disk never took. Other ids must still be listed, and these must get a true verdict |
+| a08520a: refusals are judged by the node's other answers; a look on a voter must have been asked for; `driverPeek` is held to a fresh read; `ex-admin` must read the outbox, and its rejections bind; CI runs the long faults | All stricter |
+| a08520a: the simulation hides a voter from the reader | It changes every seed's history. Two older planted bugs are caught by 19 and 32 seeds of 100, against 12 and 34 |
+| 754d397: `TestNothingSurvivesACommit` inserts no row, where it deleted none | `last_insert_rowid()` now fails after a delete. `TestAWriteRecallsNothingOfAnEarlierTransaction` has that, and `changes()` after a write of no row |
+| `TestOldPagesAreClearedOfDeletedRows` demands the fix, on other rows | SQLite 3.55 leaves nothing of the old rows to clear. Leaving out either of the two clearings fails it |
+| The tests of old skip lists, and of a search in a trigger | They demand the right rows, where they expected a fault or a refusal |
+| 6b26a04: the tests of settings in `api` and the clients | Three scripts that were taken are now refused, since a later call lost the setting. Each has a form that is taken |
+| 6b26a04: a JavaScript test is no longer a to-do | Stricter |
+| 85835db, 2dc5885: the seeded histories of finding the voters | More kinds of fault and less time, but six relays and fewer killed at the end. With five and the old odds it passes too |
+| f579053: one roll for the kind of tampering | The odds hardly move, and the old form passes too |
+| `TestKeysDoNotOutgrowFullHosts` leaves the padded rows alone | Changing those may need a page, which a full strand rightly refuses |
+| Tests of full hosts and large writes are thinned or left out under the race detector | Plain runs have them whole |
+| 38ac5a9: the test of a returning voter reads its id once | It ends a race in the test |
+| fe39656: `TestRestart` runs alone | The same assertions. The cause is inferred |
+| Faults on a side strand take no lock | More faults overlap |
+| `TestOnlySmallMessagesShareASlot`, the metered copy, and stale reads in `touched-files` and `drop-copy` | Restored earlier, and still so |
+| The mesh's tests, through 49 commits | Only changed limits and waits, and the names of deleted tests, were read. No loosening was found beyond those here and in the earlier reading. Of 29 names that are gone, most tested parts of the old transport; those of forged ends, full relays, draining and strangers have successors |
+| New arguments and stubs in 20 files, and new cases added to old files | No assertion changed |
+| 41 other scripts were deleted from `known-issues/` | Each exits with 0 |
