@@ -129,7 +129,7 @@ func Frames(b []byte) iter.Seq[Frame] {
 type Ping struct {
 	// Reserve asks that calls for this device come to this connection.
 	Reserve bool
-	// Spare, without Reserve, asks the same of a relay for as long as it has much room.
+	// Spare, without Reserve, asks the same of a relay for as long as no other device needs the place.
 	Spare bool
 	// Stamp comes back in the answer.
 	Stamp uint64

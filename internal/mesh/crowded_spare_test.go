@@ -5,13 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/timing"
 )
 
-// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// journal/spare-reservations.md says why a relay keeps half its places from spares.
 func TestAVoterIsFoundAtAThirdRelayThatIsOverHalfFull(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var addresses []string
@@ -26,9 +23,38 @@ func TestAVoterIsFoundAtAThirdRelayThatIsOverHalfFull(t *testing.T) {
 			startDevice(t, fmt.Sprint("phone", i), relayedOnly).join(third, false).awaitHomes(t, 1)
 		}
 		time.Sleep(4 * timing.Keepalive)
-		a.Send(x.id, link.Message{Lane: link.Early, Data: []byte("?")})
-		if time.Sleep(time.Second); !a.Path(x.id).Offline {
-			t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		a.reach(t, x.id, time.Second)
+	})
+}
+
+func TestAHomeTakesASparesPlaceAtOnceAndTheSpareComesBack(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var relays []*testRelay
+		var addresses []string
+		for range 3 {
+			r := startRelay(t, relay.Config{MaxReservations: 2})
+			relays, addresses = append(relays, r), append(addresses, r.Address())
 		}
+		last := place("x", addresses, 2)
+		third := addresses[last:][:1]
+		x := startDevice(t, "x", relayedOnly).join(addresses, true, "a").awaitHomes(t, 2)
+		a := startDevice(t, "a", relayedOnly).join(third, false, "x", "phone").awaitHomes(t, 1)
+		time.Sleep(2 * timing.Keepalive)
+		if got := relays[last].Load().Reservations; got != 2 {
+			t.Fatal("the relay has", got, "reservations")
+		}
+		began := time.Now()
+		phone := startDevice(t, "phone", relayedOnly).join(third, false, "a").awaitHomes(t, 1)
+		if took := time.Since(began); took > time.Second {
+			t.Error("the phone waited", took)
+		}
+		time.Sleep(4 * timing.Keepalive) // the spare is asked for again meanwhile
+		a.reach(t, phone.id, time.Second)
+		if got := relays[last].Load().Reservations; got != 2 {
+			t.Fatal("the relay has", got, "reservations")
+		}
+		phone.Close()
+		time.Sleep(timing.ConnIdle + 4*timing.Keepalive)
+		a.reach(t, x.id, time.Second)
 	})
 }

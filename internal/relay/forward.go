@@ -213,8 +213,7 @@ func (t *turn) ping(g *guest, ping hop.Ping, counter uint64, from datagram.Endpo
 	if !g.prove(from, counter, ping.Challenge) {
 		return
 	}
-	want := ping.Reserve || ping.Spare && t.registry.hasSpareRoom()
-	if displaced := t.registry.reserve(g, fairshare.SourceOf(from.Addr.Addr()), want, t.now); displaced != nil {
+	if displaced := t.registry.reserve(g, fairshare.SourceOf(from.Addr.Addr()), ping, t.now); displaced != nil {
 		t.status(displaced, 0, false)
 	} else if t.registry.standing(g) == hop.Full {
 		t.metrics.full.Inc()

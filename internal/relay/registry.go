@@ -30,7 +30,9 @@ type registry struct {
 	guests       map[hop.ConnID]*guest
 	byDevice     map[ids.Device][]*guest // oldest first
 	reservations map[ids.Device]*guest
-	turnedAway   time.Time
+	// spares are those reservations that last only until a home needs the place.
+	spares     map[*guest]struct{}
+	turnedAway time.Time
 	// connected and reserved count guests and reservations by source.
 	connected, reserved *fairshare.Room
 }
@@ -45,15 +47,12 @@ func newRegistry(maxReservations int) *registry {
 		guests:          map[hop.ConnID]*guest{},
 		byDevice:        map[ids.Device][]*guest{},
 		reservations:    map[ids.Device]*guest{},
+		spares:          map[*guest]struct{}{},
 	}
 }
 
 // Load is what a relay carries.
 type Load struct{ Connections, Reservations int }
-
-// hasSpareRoom keeps half of the reservations for homes. A spare one is asked for again at each ping, and so ends
-// within seconds once they need more.
-func (r *registry) hasSpareRoom() bool { return r.load().Reservations <= r.maxReservations/2 }
 
 func (r *registry) load() Load {
 	r.mu.RLock()
@@ -147,6 +146,7 @@ func (r *registry) drop(g *guest) {
 func (r *registry) release(g *guest) {
 	if r.reservations[g.Device] == g {
 		delete(r.reservations, g.Device)
+		delete(r.spares, g)
 		r.reserved.Add(g.source, -1)
 	}
 	g.standing = hop.Unreserved
@@ -168,16 +168,22 @@ func (r *registry) locate(g *guest, at fairshare.Source) {
 
 // reserve takes or gives up a reservation. The connection that asks last wins, so that a restarted device is
 // reachable at once. One that has lost can't take it back from a live winner, so two copies don't evict each other.
-func (r *registry) reserve(g *guest, at fairshare.Source, want bool, now time.Time) (displaced *guest) {
+func (r *registry) reserve(g *guest, at fairshare.Source, ping hop.Ping, now time.Time) (displaced *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.locate(g, at)
 	holder := r.reservations[g.Device]
+	full := holder == nil && len(r.reservations) >= r.maxReservations
 	switch {
-	case !want || r.guests[g.id] != g:
+	case !ping.Reserve && (!ping.Spare || full) || r.guests[g.id] != g:
 		r.release(g)
 	case holder == g:
-	case holder == nil && len(r.reservations) >= r.maxReservations:
+	case full && len(r.spares) > 0:
+		for displaced = range r.spares {
+			break
+		}
+		r.pass(displaced, hop.Unreserved, g)
+	case full:
 		g.standing, r.turnedAway = hop.Full, now
 		if displaced = yielding(r.reserved, at, r.reservations); displaced != nil {
 			r.pass(displaced, hop.Full, g)
@@ -186,9 +192,12 @@ func (r *registry) reserve(g *guest, at fairshare.Source, want bool, now time.Ti
 	case holder != nil:
 		holder.superseded.Store(true)
 		r.pass(holder, hop.Displaced, g)
-		return holder
+		displaced = holder
 	default:
 		r.grant(g)
+	}
+	if delete(r.spares, g); g.standing == hop.Reserved && !ping.Reserve {
+		r.spares[g] = struct{}{}
 	}
 	return displaced
 }
