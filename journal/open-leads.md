@@ -20,7 +20,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A write of 490 MB kills a voter that is capped at 300 MB of memory, again at each start. Decoding would have to stream to the disk.
 - The leader counts only new pages against the voters' room. Refilling a strand's free pages takes disk too, and can fill a majority's.
 - Strands that grow at the same moment can each take the room that a host told them all of.
-- A voter whose disk hangs, or that is cut off from the leader alone, should freeze its subscribers' feeds, as a full one did.
+- A voter that is cut off from the leader alone gets no commits, so its own live queries should stand still. Its subscribers go elsewhere.
 - A call for another device has a budget, but runs it out if its caller gives up: no message cancels one.
 - An index build or a migration holds up all payments, for up to two minutes.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.

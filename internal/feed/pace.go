@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // A follower chooses how often it is fed. Every message costs packets at a relay and wakes a radio,
@@ -20,6 +21,9 @@ const (
 	// slowPace is for all others. Each message is also news of a quorum, and they come often enough to spare a write its probe.
 	slowPace = 600 * time.Millisecond
 )
+
+// IsRead reports whether a subscriber's replica is being read or watched.
+func IsRead(m *wire.Follow) bool { return time.Duration(m.GetPaceMs())*time.Millisecond <= readerPace }
 
 // interest is what an application has lately done with a strand.
 type interest struct {

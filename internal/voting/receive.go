@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
@@ -46,14 +47,21 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 
 const confirmSeatEvery = time.Minute
 
-// Confirm has an idle voter check that it still is one, when a subscriber asks whether anything is new.
-// If it slept through its own removal, nobody else would ever tell either of them.
+// Confirm has a voter that applies nothing ask the others how things stand, when a subscriber asks whether anything is new.
+// If it slept through its own removal, or commits don't reach its replica, nobody else would ever tell either of them.
 func (s *Seat) Confirm(from ids.Device, m *wire.Follow) {
-	v := s.voter.Load()
-	if v == nil || !m.GetAsk() || !s.Replica.State().Admits(from) || v.group.Status().Awake {
+	v, state := s.voter.Load(), s.Replica.State()
+	if v == nil || !m.GetAsk() || !state.Admits(from) {
 		return
 	}
-	if period := time.Now().Truncate(confirmSeatEvery).Unix(); v.confirmed.Swap(period) != period {
+	if advanced := s.askedAt.Swap(state.Index) != state.Index; advanced && v.group.Status().Awake {
+		return
+	}
+	every := confirmSeatEvery
+	if feed.IsRead(m) {
+		every = timing.Pursuit
+	}
+	if now := time.Now(); !time.Unix(v.confirmed.Swap(now.Unix()), 0).Truncate(every).Equal(now.Truncate(every)) {
 		s.ProbeSoon()
 	}
 }
@@ -80,6 +88,7 @@ func (s *Seat) Heard(standing *wire.Standing) {
 	switch {
 	case v == nil || standing.GetApplied() <= s.Replica.State().Index:
 	case slices.Contains(standing.GetSeats(), v.seat):
+		s.arrears.note(standing.GetApplied(), s.Replica.State().Index)
 		v.group.Wake()
 	default:
 		// The group has let this seat go, and so has stopped sending it the entry that says so.

@@ -62,6 +62,9 @@ type Seat struct {
 	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
 	vouchedFor, seeking atomic.Bool
 	askers              askers
+	// askedAt is the replica's index when a subscriber last asked for news.
+	askedAt atomic.Uint64
+	arrears arrears
 	// admitting is shared while a storage member's message is checked against the claims and delivered.
 	admitting sync.RWMutex
 }
@@ -95,6 +98,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		return false
 	}
 	v.group.SetStorage(storageSeats(state.Roster))
+	s.arrears.clear() // the history may be another
 	s.voter.Store(v)
 	return true
 }
@@ -132,7 +136,7 @@ func (s *Seat) Occupied() bool { return s.voter.Load() != nil }
 // Current reports whether Raft keeps the replica up with the strand.
 func (s *Seat) Current() bool {
 	v := s.voter.Load()
-	return v != nil && !v.refusing.Load()
+	return v != nil && !v.refusing.Load() && !s.arrears.overdue(s.Replica.State().Index)
 }
 
 // Status is the Raft group as an occupied seat sees it.
