@@ -31,7 +31,10 @@ type sectorFS struct {
 	suspects map[string]suspect // by file
 }
 
-type suspect struct{ first, last time.Time }
+type suspect struct {
+	first, last time.Time
+	confirmed   bool
+}
 
 func (s *sectorFS) Unwrap() vfs.FS { return s.FS }
 
@@ -65,13 +68,18 @@ func (s *sectorFS) newSuspect(since time.Time) bool {
 	return false
 }
 
-// isBad is told that a file has a sector that fails while another doesn't.
-func (s *sectorFS) isBad(name string) bool {
+// isBad is told that a file has a sector that fails while another doesn't. confirm makes sure of that, at some cost.
+func (s *sectorFS) isBad(name string, confirm func() bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, file := time.Now(), s.suspects[name]
 	if now.Sub(file.last) > suspectFor {
-		file.first = now
+		file = suspect{first: now}
+	}
+	if now.Sub(file.first) >= badSectorAfter && !file.confirmed {
+		if file.confirmed = confirm(); !file.confirmed {
+			file.first = now
+		}
 	}
 	if file.last = now; s.suspects == nil {
 		s.suspects = map[string]suspect{}
@@ -79,7 +87,7 @@ func (s *sectorFS) isBad(name string) bool {
 	s.suspects[name] = file
 	// What can be read may come from the kernel's cache, but a synced write can't.
 	const probe = "sector.probe"
-	return now.Sub(file.first) >= badSectorAfter && s.probes.write(probe, []byte{0}) == nil && s.probes.remove(probe) == nil
+	return file.confirmed && s.probes.write(probe, []byte{0}) == nil && s.probes.remove(probe) == nil
 }
 
 type sectorFile struct {
@@ -120,7 +128,7 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 	for at := offset / sectorSize * sectorSize; at < min(offset+int64(length), info.Size()); at += sectorSize {
 		if fails(at) {
 			last := (info.Size() - 1) / sectorSize * sectorSize
-			return (at != 0 && !fails(0) || at != last && !fails(last)) && f.fs.isBad(f.name)
+			return (at != 0 && !fails(0) || at != last && !fails(last)) && f.fs.isBad(f.name, func() bool { return failsAlone(fails, at, 0, last) })
 		}
 	}
 	return false

@@ -22,6 +22,18 @@ type failedRead struct {
 	at   time.Time
 }
 
+// failsAlone reports whether one place of a file fails time after time, while one of two others is read in between.
+// A disk that fails some of its reads at random would do that a few times by chance.
+func failsAlone[Place any](fails func(Place) bool, suspect, other, spare Place) bool {
+	const trials = 16
+	for range trials {
+		if !fails(suspect) || fails(other) && fails(spare) {
+			return false
+		}
+	}
+	return true
+}
+
 // isBadSector is asked when a slot has just given EIO. It reports true once some slot of the file has failed for a while,
 // and still does although the file can otherwise be read, and the disk written.
 func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
@@ -38,11 +50,11 @@ func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 		u.first[f.name] = failedRead{slot, time.Now()}
 		return false
 	}
-	if time.Since(first.at) < badSectorAfter || f.readAt(slot, &scratch) == nil {
+	fails := func(slot uint32) bool { return f.readAt(slot, &scratch) != nil }
+	if time.Since(first.at) < badSectorAfter || !failsAlone(fails, slot, 0, 1) {
 		return false
 	}
-	readable := f.readAt(0, &scratch) == nil || f.readAt(1, &scratch) == nil
 	// What can be read may come from the kernel's cache, but a synced write can't.
 	probe := f.name + ".probe"
-	return readable && f.folder.write(probe, scratch[:1]) == nil && f.folder.remove(probe) == nil
+	return f.folder.write(probe, scratch[:1]) == nil && f.folder.remove(probe) == nil
 }

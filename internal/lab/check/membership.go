@@ -139,7 +139,7 @@ func (s invitation) mayRefuse(invite, op *Op) bool {
 	case op.Code == failure.InviteUsed:
 		return s.holder != ""
 	case op.Code == failure.InviteExpired:
-		return op.End > invite.Start+invite.Lifetime-ExpirySlack
+		return invite.MayLapse || op.End > invite.Start+invite.Lifetime-ExpirySlack
 	default:
 		return s != invitation{} || op.End > invite.Start+invite.Lifetime-ExpirySlack
 	}

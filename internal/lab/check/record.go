@@ -113,6 +113,7 @@ type Op struct {
 	// Ticket is the outbox's id for a queued write or an unknown outcome.
 	Ticket string `json:"ticket,omitempty"`
 	// MayLapse marks a queued write that has an expiry or will be cancelled, or a key that will be withdrawn, and so may be rejected for that.
+	// It also marks an Invite that an only voter made while its clock was slow by the whole Lifetime.
 	MayLapse bool `json:"may_lapse,omitempty"`
 	// Trespass marks a write that its device has no capability for.
 	Trespass bool `json:"trespass,omitempty"`

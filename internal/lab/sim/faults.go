@@ -269,6 +269,10 @@ func (w *world) jumpClock() {
 		by = -by
 	}
 	w.note(w.badClock.name, "fault: clock jump", by)
+	if w.minVoters == 1 && -by >= invitationLife-time.Hour { // no run's faults last an hour
+		w.longJumpsBegun.Add(1)
+		defer w.longJumpsEnded.Add(1)
+	}
 	w.badClock.clockError.Store(int64(by))
 	w.last()
 	w.badClock.clockError.Store(0)

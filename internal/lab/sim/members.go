@@ -108,7 +108,7 @@ func (w *world) admit(storage bool, racers int) bool {
 		return true
 	}
 	w.note("", fmt.Sprint("invitation for ", racers), "storage", storage)
-	link, ok := w.invite(storage)
+	link, mayExpire, ok := w.invite(storage)
 	if !ok {
 		return false
 	}
@@ -119,7 +119,7 @@ func (w *world) admit(storage bool, racers int) bool {
 	}
 	for _, m := range entrants {
 		defer w.suffer(m, check.Copying)()
-		race.Go(func() { w.join(m, link) })
+		race.Go(func() { w.join(m, link, mayExpire) })
 	}
 	race.Wait()
 	winners := 0
@@ -134,24 +134,30 @@ func (w *world) admit(storage bool, racers int) bool {
 		defer m.role.release()
 		ok = ok && w.awaitWhole(m)
 	}
+	if winners == 0 && mayExpire {
+		return w.admit(storage, racers)
+	}
 	if winners != 1 {
 		w.report(check.SingleUse, "an invitation admitted %d of %d devices", winners, racers)
 	}
 	return ok && winners == 1
 }
 
-func (w *world) invite(storage bool) (link invite.Link, ok bool) {
+// invite also says whether an only voter's clock may have been slow by the link's whole life. After a restart, such a
+// link looks just like one that has run out.
+func (w *world) invite(storage bool) (link invite.Link, mayExpire, ok bool) {
 	offer := roster.Offer{Kind: roster.NewMember, Caps: caps.Of(caps.Admin), Lifetime: invitationLife}
 	if storage {
 		offer.Caps = offer.Caps.With(caps.Storage)
 	}
 	offer.Key, link.Key, _ = ed25519.GenerateKey(nil) // never fails
-	inviter, start := w.memberBut(nil), w.now()
+	inviter, start, ended := w.memberBut(nil), w.now(), w.longJumpsEnded.Load()
 	if _, ok := w.commit(inviter, "invite", roster.Invite(offer)); !ok {
-		return link, false
+		return link, false, false
 	}
-	w.recorder.Add(check.Op{Kind: check.Invite, Node: inviter.name, Start: start, End: w.now(), Subject: invite.IDOf(offer.Key), Lifetime: invitationLife})
-	return link, w.eventually("the inviter runs", func() bool {
+	mayExpire = w.longJumpsBegun.Load() > ended
+	w.recorder.Add(check.Op{Kind: check.Invite, Node: inviter.name, Start: start, End: w.now(), Subject: invite.IDOf(offer.Key), Lifetime: invitationLife, MayLapse: mayExpire})
+	return link, mayExpire, w.eventually("the inviter runs", func() bool {
 		s := inviter.strand()
 		if s != nil {
 			link.Strand, link.Name, link.View = s.ID(), strandName, s.View()
@@ -161,7 +167,7 @@ func (w *world) invite(storage bool) (link invite.Link, ok bool) {
 }
 
 // join tries until the answer is final. The joiner may crash on the way, and may queue a write before it knows.
-func (w *world) join(m *machine, link invite.Link) {
+func (w *world) join(m *machine, link invite.Link, mayExpire bool) {
 	subject := invite.IDOf(link.Key.Public().(ed25519.PublicKey))
 	w.eventually(m.name+" hears whether it has joined", func() bool {
 		l := m.life.Load()
@@ -178,7 +184,7 @@ func (w *world) join(m *machine, link invite.Link) {
 		})
 		crash.Wait()
 		m.member.Store(op.Code == "")
-		return op.Code == "" || op.Code == failure.InviteUsed
+		return op.Code == "" || op.Code == failure.InviteUsed || mayExpire && op.Code == failure.InviteExpired
 	})
 }
 

@@ -49,6 +49,8 @@ type world struct {
 	hasBallast bool
 	// badClock is the one machine whose clock may jump.
 	badClock *machine
+	// These count the jumps that may put an only voter's clock back by an invitation's life.
+	longJumpsBegun, longJumpsEnded atomic.Int32
 
 	// While idle, clients ask for nothing. While calm, no fault starts.
 	idle, calm atomic.Bool
