@@ -80,3 +80,15 @@ func (kv *keyValues) ChangeSince(id uint64) Change {
 
 // CopiedFrom returns the disk id of the folder that this one is a copy of, if this is the copy's first run, or else 0.
 func (kv *keyValues) CopiedFrom() uint64 { return kv.seal.copiedFrom }
+
+// FirstID returns the earliest disk id that these very files are known to have had.
+func (kv *keyValues) FirstID() uint64 {
+	id := kv.seal.id
+	for _, f := range slices.Backward(kv.seal.past.former) {
+		if f.change == Copied {
+			break
+		}
+		id = f.id
+	}
+	return id
+}

@@ -98,7 +98,8 @@ func Open(o Options) (*Witness, error) {
 		disk: o.Disk, now: o.Now, log: o.Logger, changed: o.Changed, run: ids.Nonce(),
 		peers: map[ids.Device]*peer{}, unsaved: map[ids.Device]*wire.Stamp{},
 	}
-	own, lineage := new(wire.Stamp), &wire.Lineage{Id: o.Disk.DiskID()}
+	// A backup that has no lineage yet must arrive at the same one as its folder did, though its restore changes the disk id.
+	own, lineage := new(wire.Stamp), &wire.Lineage{Id: o.Disk.FirstID()}
 	clock, ahead := new(wire.Stamp), new(wire.Lineage)
 	if err := errors.Join(w.load(ownKey, own), w.load(lineageKey, lineage), w.load(clockKey, clock), w.load(aheadKey, ahead)); err != nil {
 		return nil, err
