@@ -14,6 +14,8 @@ import (
 // room is what a replica knows of the disk that it takes and needs.
 type room struct {
 	freePages atomic.Uint32
+	// savedBytes is how many were in use at the last checkpoint.
+	savedBytes atomic.Int64
 	// refusal is the last of entries for which the disk had no room.
 	refusal atomic.Pointer[refusal]
 }
@@ -27,6 +29,11 @@ type refusal struct {
 func (r *Replica) UsedBytes() int64 {
 	count := r.pages.Count()
 	return int64(count-min(r.freePages.Load(), count)) * pages.Size
+}
+
+// UnsavedBytes is about how much disk the next checkpoint will take for good. The log may hold those pages in far less.
+func (r *Replica) UnsavedBytes() int64 {
+	return min(max(r.UsedBytes()-r.savedBytes.Load(), 0), int64(r.pages.Dirty()))
 }
 
 func (r *Replica) noteFreePages(src pages.Source) { r.freePages.Store(engine.FreePages(src)) }

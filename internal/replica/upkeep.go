@@ -67,6 +67,9 @@ func (r *Replica) tidy() {
 			resting = false
 		}
 	}
+	if r.DiskFull() {
+		r.giveBack()
+	}
 	if !resting {
 		r.lastUsed = time.Now()
 		r.restTimer.Reset(restAfter)
@@ -81,6 +84,15 @@ func (r *Replica) tidy() {
 	r.awake.Store(false)
 	if r.used.Load() {
 		r.touch()
+	}
+}
+
+// giveBack frees the disk that the log and rewritten pages took, without which not even a deletion may commit.
+// Only further commits would free it otherwise.
+func (r *Replica) giveBack() {
+	r.pages.Shrink()
+	if err := r.Disk.Shrink(entryKey(r.Strand, 0), entryKey(r.Strand, r.log.State().GetBaseIndex()+1)); err != nil {
+		r.Logger.Debug("the trimmed log still takes disk", "error", err)
 	}
 }
 
@@ -107,11 +119,13 @@ func (r *Replica) checkpoint() error {
 	} else if state.Index == r.checkpointed.Load() {
 		return r.trimLog(state.Index)
 	}
+	used := r.UsedBytes()
 	mark, err := r.pages.Checkpoint()
 	if err != nil {
 		return err
 	}
 	r.checkpointed.Store(mark.Index)
+	r.savedBytes.Store(used)
 	r.securing.Kick() // so that no older pages are kept for readers
 	return r.trimLog(mark.Index)
 }
@@ -128,5 +142,9 @@ func (r *Replica) trimLog(checkpointed uint64) error {
 	if r.log.State().GetBytes() > 2*maxLogBytes {
 		pinned = checkpointed // no receiver may hold the log for ever
 	}
-	return r.log.trim(min(checkpointed, pinned), min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes))
+	keepBytes := min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes)
+	if r.DiskFull() {
+		pinned, keepBytes = checkpointed, minLogBytes
+	}
+	return r.log.trim(min(checkpointed, pinned), keepBytes)
 }

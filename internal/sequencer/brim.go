@@ -39,7 +39,10 @@ const (
 // not at the room, since that may shrink, or on a full disk follow the size. last says that the job may use lastOverdraft.
 // A change of membership is never short of room, since it may be the way out.
 func (h *head) measureFullness(j *job, last bool) error {
-	size, room := h.writer.Size(), h.Room.MaxPages()
+	size, room, free := h.writer.Size(), h.Room.MaxPages(), h.writer.FreePages()
+	if disks := h.Disks.MaxPages(); size-free >= disks { // then free pages are no room
+		size, room, free = size-free, disks, 0
+	}
 	if j.fullness = roomy; room >= MaxStrandPages || j.tx.GetOp() != nil {
 		return nil
 	}
@@ -51,13 +54,13 @@ func (h *head) measureFullness(j *job, last bool) error {
 	if err != nil {
 		return err
 	}
-	if full := size >= room; full != (mark.GetGrown() != 0) {
+	if full := size >= room; full != (mark.GetGrown() != 0) || full && size < mark.GetGrown() {
 		if mark.Grown = 0; full {
 			mark.Grown = size
 		}
 		h.memory.markDirty(mark)
 	}
-	overdraft, free := uint32(memberOverdraft), h.writer.FreePages()
+	overdraft := uint32(memberOverdraft)
 	if last {
 		overdraft = lastOverdraft
 	}
@@ -80,18 +83,20 @@ func keepsResults(tx *wire.Transaction) bool {
 // lacksRoom judges what a program did in its trial, once the voters have said afresh how much room they have.
 func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, changes pages.Changes, results []byte) bool {
 	after := pages.Overlay{Base: before, Changes: changes}
+	was, used := uint32(engine.UsedBytes(before)/pages.Size), uint32(engine.UsedBytes(after)/pages.Size)
+	usable := min(engine.FreePages(after), max(s.Disks.MaxPages(), used)-used)
 	resultsNeedRoom := j.fullness != roomy && keepsResults(j.tx) && len(results) > smallResults && len(results) <= maxKeptResults &&
-		len(results)/pages.Size >= int(engine.FreePages(after))
+		len(results)/pages.Size >= int(usable)
 	recordsNeedRoom := j.fullness == brimful || resultsNeedRoom
-	if engine.UsedBytes(after) < engine.UsedBytes(before) { // nothing may keep a member from deleting
+	if used < was { // nothing may keep a member from deleting
 		j.tried.noKeptResults, recordsNeedRoom = resultsNeedRoom, false
 	}
 	size, grows := changes.Count, changes.Count > before.Count()
-	if !grows && !recordsNeedRoom {
-		return false
+	if j.tried.adds = max(used, was) - was; !grows && !recordsNeedRoom {
+		return used > was && s.lacksDisk(used, false)
 	}
 	if recordsNeedRoom {
-		size++
+		size, used = size+1, used+1
 	}
 	s.Room.Refresh(s.ctx, size)
 	switch {
@@ -101,5 +106,5 @@ func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, cha
 		s.Room.MakeWay(s.ctx) // the device then sends it to a voter that has room
 		return true
 	}
-	return false
+	return used > was && s.lacksDisk(used, true)
 }

@@ -38,10 +38,34 @@ func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
 // ownRoom returns the size past which another voter must lead. The leader holds whatever it proposes, majority or not.
 func (s *Sequencer) ownRoom() uint32 { return min(s.Room.OwnPages(), MaxStrandPages) + adminOverdraft }
 
+// A free page takes no disk until it is used again, and on a full disk the room follows the size, as an admin's overdraft
+// then does. So only Disks keeps a strand from taking the space that its voters need to commit a deletion.
+
+// inUse returns how many of the head's pages are not free.
+func (h *head) inUse() uint32 { return h.writer.Size() - h.writer.FreePages() }
+
+// disksHold reports whether a majority's disks and the leader's last had room for so many pages in use.
+func (s *Sequencer) disksHold(used uint32) bool {
+	return used <= min(s.Disks.MaxPages(), s.Disks.OwnPages())
+}
+
+// lacksDisk asks the voters whether they have room for so many pages in use, unless they have just said that they do.
+func (s *Sequencer) lacksDisk(used uint32, justAsked bool) bool {
+	if !justAsked || !s.disksHold(used) {
+		s.Disks.Refresh(s.ctx, used)
+	}
+	holds := s.disksHold(used)
+	if !holds && used <= s.Disks.MaxPages() {
+		s.Disks.MakeWay(s.ctx)
+	}
+	return !holds
+}
+
 // refuseForRoom gives no verdict, so a queued write waits until there is room.
 func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
+	room := min(h.Room.MaxPages(), h.Room.OwnPages(), h.Disks.MaxPages(), h.Disks.OwnPages())
 	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
-		"Delete something to make room, or have an admin replace them with larger hosts", float64(min(h.Room.MaxPages(), h.Room.OwnPages()))*pages.Size/1e6), j)
+		"Delete something to make room, or have an admin replace them with larger hosts", float64(room)*pages.Size/1e6), j)
 	return nil, errNoVerdict
 }
 
@@ -59,7 +83,7 @@ func (h *head) lacksRoomToInvite(j *job) bool {
 // checkJoinersRoom undoes a redemption by a device that the strand doesn't fit. Only the holder of a good invitation
 // gets so far as to learn the size, and the repeat of a redemption that has committed changes nothing and still succeeds.
 func (h *head) checkJoinersRoom(j *job, done roster.Outcome) error {
-	room, size := j.tx.GetRoomPages(), h.writer.Size()-h.writer.FreePages()
+	room, size := j.tx.GetRoomPages(), h.inUse()
 	switch {
 	case len(done.Touched) == 0:
 		return nil

@@ -52,7 +52,8 @@ type Options struct {
 	Abandon func()
 	// Short is called when a transaction has been refused because this machine lacks the means to run it.
 	Short func(cause error)
-	Room  Room
+	// Room bounds the strand's size. Disks bounds the pages that it has in use, and has no overdraft for an admin.
+	Room, Disks Room
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	Seated    func(ids.Device) bool

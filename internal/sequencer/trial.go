@@ -40,6 +40,8 @@ type trial struct {
 	shortage error
 	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
 	noRoom, noKeptResults bool
+	// adds is how many more pages it leaves in use.
+	adds uint32
 	// seed gives the second run the same random bytes, which may have been staged.
 	seed  [32]byte
 	stage *stage
@@ -68,9 +70,10 @@ func (c *company) inline(from ids.Device, now time.Time) int {
 // runFirst runs a program in its place, unless it proves slow, large or short of room. Then it goes on trial.
 func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
 	inline := h.company.inline(j.from, h.open.opened)
-	if j.size() <= inline && j.fullness != brimful {
+	dirtyPages := max(firstPages, inline/pages.Size)
+	if j.size() <= inline && j.fullness != brimful && h.disksHold(h.inUse()+uint32(dirtyPages)) {
 		budget := j.budget()
-		budget.Elapsed, budget.MaxDirtyPages = firstBudget, max(firstPages, inline/pages.Size)
+		budget.Elapsed, budget.MaxDirtyPages = firstBudget, dirtyPages
 		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps), h.ownRoom())
 		if budget.MaxResult = max(inline, maxKeptResults); j.fullness == tight {
 			budget.MaxResult = smallResults
@@ -186,6 +189,9 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 		if parcel = h.parcelOf(st); st.size == maxChunk {
 			h.company.fastAt = time.Now()
 		}
+	}
+	if adds := j.tried.adds; adds > 0 && h.inUse()+adds > h.Disks.MaxPages() { // others may have been on trial beside it
+		return h.refuseForRoom(j)
 	}
 	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())
 	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)

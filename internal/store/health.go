@@ -38,6 +38,8 @@ const (
 	smallReserve, largeReserve quarters = 4, 8
 	// growthMargin more is kept from growth, so that a strand which has stopped growing can still commit.
 	growthMargin quarters = 2
+	// useMargin is the part of that which is kept from an admin too, and from refilling a strand's free pages.
+	useMargin quarters = 1
 )
 
 func reserveFor(strandBytes int64) quarters {
@@ -110,9 +112,17 @@ func (h *health) beyond(kept quarters) int64 {
 }
 
 // Spare returns by how many bytes commits may make a strand of a size grow.
-func (h *health) Spare(strandBytes int64) int64 {
-	small := max(h.beyond(smallReserve+growthMargin), 0) / writeCost
-	large := max(h.beyond(largeReserve+growthMargin), 0) / writeCost
+func (h *health) Spare(strandBytes int64) int64 { return h.spare(strandBytes, 0, growthMargin) }
+
+// SpareForUse returns by how many bytes the pages that a strand has in use may grow at the very most.
+// The next checkpoint is to add unsaved bytes.
+func (h *health) SpareForUse(strandBytes, unsaved int64) int64 {
+	return h.spare(strandBytes, unsaved, useMargin)
+}
+
+func (h *health) spare(strandBytes, unsaved int64, margin quarters) int64 {
+	small := max(h.beyond(smallReserve+margin)-unsaved, 0) / writeCost
+	large := max(h.beyond(largeReserve+margin)-unsaved, 0) / writeCost
 	return max(large, min(small, SmallStrand-strandBytes))
 }
 

@@ -1,11 +1,15 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 var errFreesTooLittle = failure.New(failure.DiskFull, "the disk is too full even to record this, and deleting the strand's pages "+
@@ -23,6 +27,24 @@ func (s *Store) MakeRoom(strand ids.Strand, bytes int64) error {
 		return errFreesTooLittle
 	}
 	return s.DropPages(strand)
+}
+
+// leastShrink is the least disk that is worth a compaction.
+const leastShrink = 2 << 20
+
+// Shrink frees the disk that the deleted keys in [from, to) still take. Pebble does so by itself only as more is written.
+func (kv *keyValues) Shrink(from, to []byte) error {
+	if kv.Exhausted() { // a compaction writes before it deletes
+		return ErrFull
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timing.Patience)
+	defer cancel()
+	return kv.reading(func(db *pebble.DB) error {
+		if size, err := db.EstimateDiskUsage(from, to); err != nil || size < leastShrink {
+			return err
+		}
+		return db.Compact(ctx, from, to, false)
+	})
 }
 
 // measureSoon follows a deletion that may have ended a lack of space.

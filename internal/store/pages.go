@@ -161,21 +161,35 @@ func (p *Pages) Rest() {
 	p.saved.head.forget()
 	p.saved.staged.forget()
 	if p.stage == nil {
-		p.reclaim()
+		if p.file.written {
+			p.reclaim(true)
+		}
 		// Nothing unsynced is at stake.
 		_ = p.file.release(false)
 	}
 }
 
-// reclaim gives free slots back to the file system, if there are many more than the strand is likely to need soon.
-func (p *Pages) reclaim() {
-	if !p.file.written || p.root.inDoubt {
+// Shrink releases the spare disk of a strand that may be in use, since the disk is full.
+func (p *Pages) Shrink() {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	if p.stage == nil {
+		p.reclaim(false)
+	}
+}
+
+// reclaim gives free slots back to the file system, unless there are few. If roomy, few is what the strand may need soon.
+func (p *Pages) reclaim(roomy bool) {
+	if p.root.inDoubt {
 		return
 	}
 	// Snapshots may have been released since the free slots were worked out.
 	if p.file.busy = nil; p.findFreeSlots() == nil {
-		// The file is merely larger than it need be if this fails.
-		_ = p.file.punchFree(p.limits.spare + p.file.busy.count()/4)
+		keep := p.limits.spare
+		if roomy {
+			keep += p.file.busy.count() / 4
+		}
+		_ = p.file.punchFree(keep) // the file is merely larger than it need be if this fails
 	}
 }
 

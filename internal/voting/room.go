@@ -25,10 +25,10 @@ const roomPatience = time.Second
 // tellRoom adds this voter's room to a message. A leader also says whether it is keeping to the receiver's.
 // It does so in an append even before its tenure, which may begin only once the receiver has taken that.
 func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
-	m.RoomPages = v.Room()
-	v.rooms.Note(v.Device.Self, cmp.Or(m.GetRoomPages(), quota.Unlimited))
+	m.RoomPages, m.DiskPages = v.Room(), v.DiskRoom()
+	v.noteRoom(v.Device.Self, m)
 	if isAppend || v.sequencer.Load() != nil {
-		limit := v.MaxPages()
+		limit := gauge{v, &v.rooms}.MaxPages()
 		v.leaderless.Store(false)
 		stopped := v.Replica.Pages().Count() >= limit
 		m.Curbed = new(stopped || v.rooms.Of(to) >= limit)
@@ -38,7 +38,7 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 
 // hearRoom takes in what [voter.tellRoom] has added.
 func (v *voter) hearRoom(from ids.Device, m *wire.Peer) {
-	v.rooms.Note(from, cmp.Or(m.GetRoomPages(), quota.Unlimited))
+	v.noteRoom(from, m)
 	if m.Curbed != nil { // so it is from a leader
 		v.leaderless.Store(false)
 		v.Device.Quota.Curb(v.ID, m.GetCurbed())
@@ -48,20 +48,34 @@ func (v *voter) hearRoom(from ids.Device, m *wire.Peer) {
 	}
 }
 
-// MaxPages implements [sequencer.Room].
-func (v *voter) MaxPages() uint32 {
-	return v.rooms.Limit(council.Devices(v.Replica.State().Council()), v.shared.Liveness.Away)
+func (v *voter) noteRoom(of ids.Device, m *wire.Peer) {
+	v.disks.Note(of, cmp.Or(m.GetDiskPages(), quota.Unlimited)) // first, so that whoever awaits the room has both
+	v.rooms.Note(of, cmp.Or(m.GetRoomPages(), quota.Unlimited))
 }
 
+// gauge is a [sequencer.Room] for one of the two limits that voters report.
+type gauge struct {
+	*voter
+	reports *quota.Rooms
+}
+
+// MaxPages implements [sequencer.Room].
+func (g gauge) MaxPages() uint32 {
+	return g.reports.Limit(council.Devices(g.Replica.State().Council()), g.shared.Liveness.Away)
+}
+
+// OwnPages implements [sequencer.Room].
+func (g gauge) OwnPages() uint32 { return g.reports.Of(g.Device.Self) }
+
 // Refresh implements [sequencer.Room].
-func (v *voter) Refresh(ctx context.Context, wanted uint32) {
+func (g gauge) Refresh(ctx context.Context, wanted uint32) {
 	ctx, cancel := context.WithTimeout(ctx, roomPatience)
 	defer cancel()
-	voters, asked := council.Devices(v.Replica.State().Council()), time.Now()
+	voters, asked := council.Devices(g.Replica.State().Council()), time.Now()
 	for _, voter := range voters {
-		v.Send(voter, link.Urgent, &wire.Peer{AskRoom: true}) // which notes this voter's own room too
+		g.Send(voter, link.Urgent, &wire.Peer{AskRoom: true}) // which notes this voter's own room too
 	}
-	v.rooms.Await(ctx, voters, asked, wanted)
+	g.reports.Await(ctx, voters, asked, wanted)
 }
 
 // callOnCramped follows a device's failure to find a majority. If that is because one voter is gone and another has just
@@ -71,16 +85,13 @@ func (v *voter) callOnCramped() {
 		return
 	}
 	v.Once(&v.calling, func(ctx context.Context) {
-		v.Refresh(ctx, v.Replica.Pages().Count())
+		gauge{v, &v.rooms}.Refresh(ctx, v.Replica.Pages().Count())
 		for _, voter := range v.otherVoters() {
 			v.Send(voter, link.Urgent, new(wire.Peer))
 		}
 		task.Sleep(ctx, roomPatience)
 	})
 }
-
-// OwnPages implements [sequencer.Room].
-func (v *voter) OwnPages() uint32 { return v.rooms.Of(v.Device.Self) }
 
 // MakeWay implements [sequencer.Room].
 func (v *voter) MakeWay(ctx context.Context) {

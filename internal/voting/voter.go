@@ -31,8 +31,9 @@ type voter struct {
 	began     uint64 // the index that had been applied
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
-	rooms     quota.Rooms
 	appends   appends
+	// rooms bound the strand's size, and disks the pages that it has in use.
+	rooms, disks quota.Rooms
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
@@ -131,7 +132,8 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:   func() { v.group.Abandon(t) },
 		Short:     v.short,
-		Room:      v,
+		Room:      gauge{v, &v.rooms},
+		Disks:     gauge{v, &v.disks},
 		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	}))
 	v.Device.Metrics.Tenures.Inc()

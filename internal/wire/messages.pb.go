@@ -2133,7 +2133,9 @@ type Peer struct {
 	Checksum uint64 `protobuf:"fixed64,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The size to which the sender's disk and quota let the strand grow. 0 if they set no limit.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
-	// Asks for a message in return, for the sake of its room_pages.
+	// How many pages the sender's disk lets the strand have in use, whoever writes. 0 if it sets no limit.
+	DiskPages uint32 `protobuf:"varint,73,opt,name=disk_pages,json=diskPages,proto3" json:"disk_pages,omitempty"`
+	// Asks for a message in return, for the sake of its room_pages and disk_pages.
 	AskRoom bool `protobuf:"varint,21,opt,name=ask_room,json=askRoom,proto3" json:"ask_room,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
@@ -2232,6 +2234,13 @@ func (x *Peer) GetChecksum() uint64 {
 func (x *Peer) GetRoomPages() uint32 {
 	if x != nil {
 		return x.RoomPages
+	}
+	return 0
+}
+
+func (x *Peer) GetDiskPages() uint32 {
+	if x != nil {
+		return x.DiskPages
 	}
 	return 0
 }
@@ -3559,7 +3568,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\x98\x03\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xb7\x03\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3572,7 +3581,9 @@ const file_messages_proto_rawDesc = "" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x1a\n" +
 	"\bchecksum\x18\t \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x19\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x1d\n" +
+	"\n" +
+	"disk_pages\x18I \x01(\rR\tdiskPages\x12\x19\n" +
 	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12,\n" +
 	"\x05claim\x18( \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
