@@ -83,6 +83,15 @@ func (c catchingUp) Applied() uint64 {
 	return facts.Replica.Index
 }
 
+// Apply syncs a voter's log. Raft acknowledges whatever it finds there, and a voter that forgets that loses its seat.
+func (c catchingUp) Apply(entries [][]byte) error {
+	err := c.Backlog.Apply(entries)
+	if err != nil || !c.strand.Facts().Seated() {
+		return err
+	}
+	return c.Replica.Log().Sync()
+}
+
 func (c catchingUp) Installed() error {
 	s := c.strand
 	if err := s.Replica.Replaced(); err != nil {
