@@ -8,6 +8,6 @@ A model found it, testing the clients and connectors (`clients`).
 
 **Fix.** They are also watched in each table whose definition says `ON CONFLICT REPLACE`.
 
-**Cost.** Such a write needs `schema`, as the manual said. If that table is the parent of an `ON DELETE` action, a trigger's own delete from it is refused too, as under `OR REPLACE`.
+**Cost.** Such a write needs `schema`, as the manual said. If that table is the parent of an `ON DELETE` action, and a trigger fills it, a trigger's own delete from it is [refused too](bug-own-replace-refuses-a-delete.md), as under `OR REPLACE`.
 
 **Test.** `TestATablesOwnReplaceSkipsNoTriggerBehindAView`.

@@ -9,7 +9,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
 - A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
-- For a member without `write`, `INSERT … VALUES (…), (…) UNION SELECT` of a `NOCASE` column keeps rows that are merged for others. `notingSource` is the likely cause.
+- For a member without `write`, `INSERT … SELECT b UNION VALUES (1), (CAST(3 AS REAL))` stores 1.0 where others get 1. `notingSource` is the likely cause.
 - A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
 - With `libsql`, an `exec` that holds a whole transaction and fails in it leaves the client outside any, where SQLite would leave it open. If the error is caught, later statements commit alone.
 
@@ -43,7 +43,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Go refuses `?` after `sql.Named`, as in `SELECT :b, ?`.
 - If a keyed transaction commits after a rejected statement, its exact repeat gets `invalid` for that statement.
 - A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica.
-- `REPLACE` is refused when the table that its trigger deletes from is the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
+- Under `OR REPLACE`, or a key's `ON CONFLICT REPLACE`, a write is refused if its triggers both fill and delete from the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
 - Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
 - A strand's only member can't delete it.

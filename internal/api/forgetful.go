@@ -29,8 +29,13 @@ func (s *stream) handleForgetful(ctx context.Context, requests []hrana.Request, 
 	} else {
 		s.discard() // as after any COMMIT that fails
 		for i := range requests {
-			if responses[i].Err = hrana.ErrorFrom(errFleeting); statementsOf(&requests[i]) == nil {
-				responses[i] = s.handle(ctx, &requests[i])
+			switch q, refusal := &requests[i], hrana.ErrorFrom(errFleeting); {
+			case statementsOf(q) == nil:
+				responses[i] = s.handle(ctx, q)
+			case q.Op == hrana.Batch: // in a cursor, the libsql package can read only a step's error
+				responses[i] = hrana.Response{Op: q.Op, Steps: slices.Repeat([]hrana.Outcome{{Err: refusal}}, len(q.Steps))}
+			default:
+				responses[i].Err = refusal
 			}
 		}
 	}

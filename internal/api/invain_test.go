@@ -79,6 +79,6 @@ func TestTheNativeClientIsRefusedASettingThatItWouldLose(t *testing.T) {
 	t.Parallel()
 	d := startBank(t)
 	const body = `{"batch": {"steps": [{"stmt": {"sql": "PRAGMA foreign_keys = OFF"}}]}}`
-	d.raw(t, "POST", "/strands/bank/v3/cursor", body, "X-Libsql-Client-Version", "libsql-remote-0.9.30").want(t, 200, "silently lose", `"blank-`)
+	d.raw(t, "POST", "/strands/bank/v3/cursor", body, "X-Libsql-Client-Version", "libsql-remote-0.9.30").want(t, 200, "step_error", "silently lose", `"blank-`)
 	d.raw(t, "POST", "/strands/bank/v3/cursor", body).want(t, 200, "step_end")
 }

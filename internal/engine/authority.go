@@ -74,7 +74,7 @@ type rowWatch struct {
 
 	// A conflict that is resolved by REPLACE erases a row without running its table's DELETE triggers.
 	mayErase  bool     // the statement is one that a member who can't drop those triggers runs, and no DELETE
-	replacing []string // the tables that its own OR REPLACE, or theirs, reaches, through triggers too
+	replacing []string // the tables that its own OR REPLACE, or theirs, reaches through triggers
 	erased    []string // the tables that have lost a row in that way
 	reduced   []string // those of replacing that have lost a row in any way
 	// The latest of those rows: its table, and SQLite's total of changes at the time.
@@ -127,7 +127,7 @@ func (c *conn) watchRows(p *prepared) (err error) {
 
 func (s *shape) replaces() bool { return strings.HasSuffix(s.override, "REPLACE") }
 
-// tablesReplaced lists the tables in which a statement may erase rows though no trigger says so.
+// tablesReplaced lists the tables in which a statement's triggers may erase rows though they don't say so.
 func (c *conn) tablesReplaced(p *prepared) (names []string, _ error) {
 	if p.replaces() {
 		return p.fills, nil
@@ -144,11 +144,12 @@ func (c *conn) tablesReplaced(p *prepared) (names []string, _ error) {
 	return names, nil
 }
 
-// hasReplaceClause reports whether a table's definition says ON CONFLICT REPLACE.
+// hasReplaceClause reports whether a table's definition says ON CONFLICT REPLACE of a key. Of NOT NULL, that erases no row.
 func hasReplaceClause(definition string) bool {
 	l := lexer{text: definition}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if t.is("on") && l.accept("conflict") && l.accept("replace") {
+	var last token
+	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
+		if t.is("on") && !last.is("null") && l.accept("conflict") && l.accept("replace") {
 			return true
 		}
 	}

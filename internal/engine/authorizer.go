@@ -136,7 +136,7 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schem
 		p.inexact = p.inexact || inexactUnary[detail] != nil || inexactBinary[detail] != nil
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
 		name, p.writesMain = caps.Fold(name), p.writesMain || schema == "main"
-		if action != sqlite3.AUTH_DELETE {
+		if action != sqlite3.AUTH_DELETE && inner != "" {
 			p.fills = addName(p.fills, name)
 		}
 		if p.writes = addName(p.writes, name); inner == "" && name == p.table {

@@ -47,6 +47,16 @@ func isCompound(l lexer) bool {
 	return false
 }
 
+// endOfParts returns where the last part of a compound query ends, before any ORDER BY or LIMIT.
+func endOfParts(l lexer) int {
+	for {
+		end := l.end
+		if t := l.nextOuter(); t.is("order") || t.is("limit") || t.kind == tokenEnd {
+			return end
+		}
+	}
+}
+
 // selectsAll reports whether the rest of an INSERT starts as a copy of a whole table does.
 func selectsAll(l lexer) bool {
 	if !l.accept("select") {

@@ -66,6 +66,8 @@ type Env struct {
 	// Position and Stale are returned by strand_position() and strand_stale().
 	Position uint64
 	Stale    bool
+
+	earlierMath bool // see [asEitherRelease]
 }
 
 // Base is committed state. Equal Strand and Index mean equal pages. Along one Epoch, Index only grows.
@@ -109,6 +111,8 @@ type Outcome struct {
 	OutOfResults bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool
+	// MathDiffers reports that the program failed after calling a function whose last bits were others in an earlier release.
+	MathDiffers bool
 }
 
 // OneShotOptions adjusts a one-shot program.

@@ -81,7 +81,7 @@ func notingSource(source string, columns []string, id string) string {
 	if first.is("with") {
 		first = l.skipCommonTables()
 	}
-	start, compound := l.start, isCompound(l)
+	compound := isCompound(l)
 	if first.is("values") && !compound {
 		return notingRows(l, columns, id)
 	}
@@ -93,9 +93,10 @@ func notingSource(source string, columns []string, id string) string {
 		}
 	}
 	if compound {
-		// A subquery's columns take the affinity of its first part, which could turn another part's integers into floats.
-		untyped := strings.Repeat(", CAST(NULL AS BLOB)", len(columns))[1:]
-		source = source[:start] + " SELECT" + untyped + " WHERE 0 UNION ALL " + source[start:]
+		// A subquery's columns take the affinity of its first part, which could turn another part's integers into floats,
+		// unless a part may be of any type. That one comes last: behind it, a list of VALUES would impose its own collation.
+		untyped, end := strings.Repeat(", CAST(NULL AS BLOB)", len(columns))[1:], endOfParts(l)
+		source = source[:end] + " UNION ALL SELECT" + untyped + " WHERE 0 " + source[end:]
 	}
 	return fmt.Sprintf("WITH strand_given(%s) AS (%s) SELECT %s FROM strand_given WHERE 1", strings.Join(names, ", "), source, strings.Join(values, ", "))
 }

@@ -227,7 +227,7 @@ func (f *plainFile) becomeStrand(exported bool) error {
 	problems, err := f.query(`PRAGMA integrity_check(1)`)
 	if err == nil && text(problems[0][0]) != "ok" {
 		// Functions such as round() differ between versions of SQLite.
-		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS`, problems)
+		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS;`+f.partialRebuilds(), problems)
 	}
 	if err == nil && exported && text(problems[0][0]) != "ok" {
 		// An export can't be torn, but earlier releases could leave a strand's index out of step with its table.
@@ -250,6 +250,17 @@ func (f *plainFile) becomeStrand(exported bool) error {
 		}
 	}
 	return errors.Join(err, f.checkValueSizes(), checkSystemReferences(f.query))
+}
+
+// partialRebuilds returns a script that rebuilds each partial index, whose condition SQLite doesn't count as an expression.
+func (f *plainFile) partialRebuilds() (script string) {
+	indexes, _ := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'index'`) // then the file stays damaged
+	for _, index := range indexes {
+		if hasWord(text(index[1]), "where") {
+			script += "REINDEX main." + sqlite3.QuoteIdentifier(text(index[0])) + ";"
+		}
+	}
+	return script
 }
 
 // searchRebuilds returns a script that rebuilds each FTS5 table that has its own content and fails its check.

@@ -86,6 +86,10 @@ func (p *Pool) Rehearse(ctx context.Context, base Base, env Env, program []byte,
 }
 
 func (p *Pool) try(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
+	return asEitherRelease(env, func(env Env) Outcome { return p.tryOnce(ctx, base, env, program, readOnly, budget, wrote) })
+}
+
+func (p *Pool) tryOnce(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
 	if err := ctx.Err(); err != nil {
 		return Outcome{Err: err}
 	}

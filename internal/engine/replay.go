@@ -38,7 +38,8 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 		return err
 	})
 	if err != nil {
-		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil}
+		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil,
+			MathDiffers: c.world.mathDiffers}
 	}
 	if r.mode == modeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)

@@ -8,17 +8,19 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 )
 
 // Plain SQLite, and so the first two releases, leave bytes of deleted rows behind. Before 3.55 it also left the old words of a long
-// document in an FTS5 index as it was edited, and deleting the document uncovered them.
+// document in an FTS5 index as it was edited, and deleting the document uncovered them. And some functions gave other results,
+// which indexes still hold.
 // A commit mends only what it writes. A scrub does the same for the whole database, in steps.
 
 // Scrub says how far a scrub has got. The zero value is its start.
 type Scrub struct {
-	// Table is the root page of the virtual table's part that is next, which a rename doesn't change. Row is its next row id.
+	// Table is the root page of the index or virtual table's part that is next, which a rename doesn't change. Row is its next row id.
 	Table, Row int64
 	// Page is the next page, once the tables are done.
 	Page int64
@@ -43,13 +45,20 @@ const (
 	// One step takes so many rows of a virtual table's part, or so many pages.
 	rowsPerScrub, pagesPerScrub = 1024, 256
 
-	nextTableToScrub = `SELECT rootpage, name FROM main.sqlite_schema WHERE type = 'table' AND rootpage >= max(?, 1) AND substr(name, -5) IN ('_data', '_node')
-		AND substr(name, 1, length(name) - 5) IN (SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0) ORDER BY rootpage LIMIT 1`
+	// No larger index is built again, since all writes wait for that.
+	maxRenewedBytes, maxRenewedRows = 16 << 20, 1 << 20
+
+	// The third column is the table of an index that may be stale. A table WITHOUT ROWID is its own index.
+	nextTableToScrub = `WITH changed AS (SELECT name FROM main.sqlite_schema WHERE regexpi('decimal_(add|sub|mul|cmp)|collate\W+decimal', sql) OR instr(sql, '%J'))
+		SELECT rootpage, name, NULL FROM main.sqlite_schema WHERE type = 'table' AND rootpage >= max(?1, 1) AND substr(name, -5) IN ('_data', '_node')
+			AND substr(name, 1, length(name) - 5) IN (SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0)
+		UNION ALL SELECT rootpage, name, tbl_name FROM main.sqlite_schema WHERE rootpage >= max(?1, 1) AND (name IN changed OR tbl_name IN changed)
+			AND (type = 'index' OR sql LIKE '%without%rowid%') ORDER BY rootpage LIMIT 1`
 )
 
 var scrubbedPart = map[string]string{"fts5": leavesSuffix, "rtree": nodesSuffix, "rtree_i32": nodesSuffix, "geopoly": nodesSuffix}
 
-// Scrub takes a scrub one step further. It passes over a virtual table that is too broken to be read.
+// Scrub takes a scrub one step further. It passes over a table that is too broken to be read, and an index that can't be built again.
 func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
 	err := w.System(func(System) error {
 		return w.conn.guard(context.Background(), func() (err error) {
@@ -61,13 +70,13 @@ func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
 			return err
 		})
 	})
-	if f, ok := errors.AsType[*failure.Error](err); ok && f.SQLite != 0 && !IsShortage(err) && at.Table != scrubbed {
+	if f, ok := errors.AsType[*failure.Error](err); ok && (f.SQLite != 0 || f.Code == failure.TooLarge) && !IsShortage(err) && at.Table != scrubbed {
 		return Scrub{Table: at.Table + 1, Page: at.Page}, nil
 	}
 	return next, err
 }
 
-// scrubRows mends some R*Tree nodes, or notes some FTS5 leaves for the commit to mend.
+// scrubRows mends an index or some R*Tree nodes, or notes some FTS5 leaves for the commit to mend.
 func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	found, err := c.query(nextTableToScrub, at.Table)
 	if len(found) == 0 {
@@ -77,8 +86,14 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	if root, _ := found[0][0].(int64); root != at.Table {
 		return Scrub{Table: root, Page: at.Page}, nil
 	}
-	owner, part := table[:len(table)-len(leavesSuffix)], table[len(table)-len(leavesSuffix):]
 	next, end := Scrub{Table: at.Table + 1, Page: at.Page}, int64(math.MaxInt64)
+	if indexed, isIndex := found[0][2].(string); isIndex {
+		if at.Page != scrubbed { // an import or a restore has built it with today's functions
+			err = c.reindex(table, indexed)
+		}
+		return next, err
+	}
+	owner, part := table[:len(table)-len(leavesSuffix)], table[len(table)-len(leavesSuffix):]
 	if module, err := c.moduleOf(owner); scrubbedPart[module] != part {
 		return next, err
 	}
@@ -111,12 +126,21 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	return next, err
 }
 
+// reindex builds an ordinary index again, unless it is too large.
+func (c *conn) reindex(index, table string) error {
+	more, err := c.query("SELECT 1 FROM main."+sqlite3.QuoteIdentifier(table)+" LIMIT 1 OFFSET ?", int64(maxRenewedRows))
+	if err != nil || len(more) > 0 {
+		return err
+	}
+	c.file.maxWritten, c.written = maxRenewedBytes/pages.Size, addName(c.written, caps.Fold(table))
+	return c.exec("REINDEX main." + sqlite3.QuoteIdentifier(index))
+}
+
 // renewIndex drops the old words of edited documents, unless that would hold the strand up for long. Only an index with
 // content of its own can be rebuilt unasked. In any other, a merge at least drops those that a delete would uncover.
 func (c *conn) renewIndex(index string) error {
-	const maxBytes = 16 << 20
 	found, err := c.query("SELECT 1 FROM "+shadowTable(index, "_config")+" WHERE k = 'secure-delete' AND v AND "+
-		"(SELECT total(length(block)) FROM "+shadowTable(index, leavesSuffix)+") <= ?", int64(maxBytes))
+		"(SELECT total(length(block)) FROM "+shadowTable(index, leavesSuffix)+") <= ?", int64(maxRenewedBytes))
 	if len(found) == 0 {
 		return err
 	}

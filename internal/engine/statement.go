@@ -33,7 +33,7 @@ type prepared struct {
 	searchTable   string   // the FTS5 table that it creates
 	target        *table   // of an INSERT, once it has been looked up
 	scanned       []string // see tablesScanned
-	fills         []string // those of writes that it inserts into or updates
+	fills         []string // those of writes that its triggers insert into or update
 
 	// What its triggers, and its views, use: columns as TABLE.COLUMN, and functions as NAME().
 	nestedUses []string

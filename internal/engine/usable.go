@@ -8,6 +8,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -74,6 +75,11 @@ func (f *plainFile) checkUsable() error {
 	if err != nil {
 		return err
 	}
+	isTable := func(name string) bool {
+		return slices.ContainsFunc(objects, func(o []any) bool {
+			return o[4] != int64(0) && o[0] == "table" && caps.Fold(text(o[1])) == caps.Fold(name)
+		})
+	}
 	var found unusable
 	for _, o := range objects {
 		objectType, name, table, sql := text(o[0]), text(o[1]), text(o[2]), lexer{text: text(o[3])}
@@ -83,7 +89,7 @@ func (f *plainFile) checkUsable() error {
 			found.add(objectType, name, fmt.Errorf("names that start with %s belong to the system", systemPrefix))
 		case screenDefinition(sql, isExport) != nil:
 			found.add(objectType, name, screenDefinition(sql, isExport))
-		case o[4] == int64(0) && objectType == "table" && !isExport && takesOwnPartsName(name, sql.text):
+		case o[4] == int64(0) && objectType == "table" && !isExport && lacksOwnContent(sql.text) && isTable(name+"_content"):
 			found.add("table", name+"_content", fmt.Errorf("it would pass for a part of %s, which can't be written", name))
 		case objectType == "table" && o[4] != int64(0):
 			found.add(objectType, name, f.tryTable(name, isExport))
@@ -97,10 +103,10 @@ func (f *plainFile) checkUsable() error {
 	return found.err()
 }
 
-// takesOwnPartsName reports whether an FTS5 table's external content has the name that its own would.
-func takesOwnPartsName(index, definition string) bool {
-	content, _ := contentOption(definition)
-	return strings.EqualFold(content, index+"_content")
+// lacksOwnContent reports whether a virtual table is an FTS5 table that has no part for its content.
+func lacksOwnContent(definition string) bool {
+	content, given := contentOption(definition)
+	return given && (content != "" || !hasWord(definition, "contentless_unindexed"))
 }
 
 // usesOf returns statements whose compiling resolves a view, or the triggers on a table or view.

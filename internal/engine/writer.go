@@ -68,12 +68,14 @@ func (w *Writer) Run(env Env, program []byte, b Budget) Outcome {
 
 // RunUntil is Run for a caller that may give up.
 func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget) Outcome {
-	if err := w.connect(); err != nil {
-		return Outcome{Err: err}
-	}
-	o := w.conn.runProgram(ctx, env, program, false, b)
-	w.settle(o.Wrote)
-	return o
+	return asEitherRelease(env, func(env Env) Outcome {
+		if err := w.connect(); err != nil {
+			return Outcome{Err: err}
+		}
+		o := w.conn.runProgram(ctx, env, program, false, b)
+		w.settle(o.Wrote)
+		return o
+	})
 }
 
 // System runs fn as its own transaction, with full authority and no budget. An error undoes it.
