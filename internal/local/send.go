@@ -46,12 +46,14 @@ func (s *Strand) Post(m courier.Message) {
 
 // Transmit sends an envelope as the data of a message.
 func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
+	// A suspended device finds no voter. One that answered just before the sockets closed would leave the next write in
+	// doubt, and an only voter's commits would overtake its queued writes.
+	if e.GetProbe() != nil && s.Device.Suspended.Load() {
+		return
+	}
 	s.stamp(e)
 	if to == s.Device.Self {
-		// A suspended device finds no voter, not even itself. An only voter's commits would overtake its queued writes.
-		if e.GetProbe() == nil || !s.Device.Suspended.Load() {
-			s.hooks.Receive(to, e)
-		}
+		s.hooks.Receive(to, e)
 		return
 	}
 	e.Strand = s.ID[:]
