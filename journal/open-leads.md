@@ -7,6 +7,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
 - A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
+- An only voter's backup, made after a stop in good order, passes for a move if the one relay that answers has missed all its later work, for however long that relay was away. Found by reading.
 - A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 - For a member without `write`, `INSERT … SELECT b UNION VALUES (1), (CAST(3 AS REAL))` stores 1.0 where others get 1. `notingSource` is the likely cause.
@@ -23,6 +24,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A voter that is cut off from the leader alone gets no commits, so its own live queries should stand still. Its subscribers go elsewhere.
 - A call for another device has a budget, but runs it out if its caller gives up: no message cancels one.
 - An index build or a migration holds up all payments, for up to two minutes.
+- One of two voters that was restored from a backup gives way to a second copy of that backup. If that copy is then stopped, the strand has no majority until the first restarts.
+- An upgrade from the first release commits nothing while both a voter and one of the relays are away, or not upgraded. The second release did the same.
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
 - A node never starts if a file of its records that has only one sector can't be read, since that looks like a disk that has dropped out.
 - Only writes that hang are given up on. A call still waits for a read that hangs, `Close` for a write, and a leader for its own log file on that disk.

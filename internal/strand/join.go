@@ -97,6 +97,11 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 		}
 		a.NoteRemoval()
 	}
+	if l.Replaces { // after a crash, the device may find by itself that it has been admitted
+		if err := a.RememberWithin(ctx, func(m *wire.Membership) { m.Replacing = invited.GetReplacing() }); err != nil {
+			return false, err
+		}
+	}
 	errand := ids.NewStrand()
 	a.Device.Network.SetCircle(errand, discovery.CircleOf(invited, a.Device.Self))
 	defer a.Device.Network.DropCircle(errand)

@@ -2,8 +2,10 @@ package strand
 
 import (
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -16,16 +18,37 @@ func (r *Router) doubtRemoval() {
 		return
 	}
 	r.Once(&r.doubting, func(ctx context.Context) {
-		history := r.History()
-		// A leader may be a moment behind this replica in applying the removal itself.
-		if standing, err := r.Courier.ReadIndex(ctx); err != nil || standing.GetIndex() <= r.Replica.State().Index {
-			task.Sleep(ctx, timing.Answer)
+		if !r.settleDoubt(ctx) {
+			r.Once(&r.stillDoubting, r.keepDoubting)
+		}
+		task.Sleep(ctx, timing.Answer)
+	})
+}
+
+// keepDoubting asks ever more rarely, since the strand may be gone for good.
+func (r *Router) keepDoubting(ctx context.Context) {
+	for failures := 1; task.Sleep(ctx, task.Backoff(failures, timing.Answer, timing.Rarely)); failures++ {
+		if r.Device.Awake(ctx) != nil || !r.Removed() || r.settleDoubt(ctx) {
 			return
 		}
-		_ = r.Remember(func(m *wire.Membership) { // the next call asks again
-			if council.History(m.GetCouncil()) == history {
-				m.Removed, m.VerifiedDisk = false, 0 // until it has caught up, the replica shows the old removal
-			}
-		})
+	}
+}
+
+// settleDoubt asks the voters once, and reports whether a majority has answered.
+func (r *Router) settleDoubt(ctx context.Context) (answered bool) {
+	history := r.History()
+	standing, err := r.Courier.ReadIndex(ctx)
+	// A leader may be a moment behind this replica in applying the removal itself.
+	if err != nil || standing.GetIndex() <= r.Replica.State().Index {
+		return !errors.Is(err, failure.NoQuorum)
+	}
+	err = r.Remember(func(m *wire.Membership) {
+		if council.History(m.GetCouncil()) == history {
+			m.Removed, m.VerifiedDisk = false, 0 // until it has caught up, the replica shows the old removal
+		}
 	})
+	if err == nil && r.KeepsNoCopy() {
+		_ = r.remote.RenewOutline(ctx) // it is also renewed whenever a leader is heard
+	}
+	return err == nil
 }

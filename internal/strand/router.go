@@ -34,7 +34,7 @@ type Router struct {
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence
 
-	doubting, rechecking, relisting, reoutlining atomic.Bool
+	doubting, stillDoubting, rechecking, relisting, reoutlining atomic.Bool
 }
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.

@@ -170,7 +170,8 @@ func (s *Strand) Start() {
 	if s.seat.Occupied() {
 		s.local.Courier.Probe(wire.Probe_CURIOUS)
 	}
-	if s.local.Membership().GetVerifiedDisk() != 0 && !s.local.Verified() {
+	// A device with no copy has no record of its disk, by which to tell that it has been restored.
+	if s.local.KeepsNoCopy() || s.local.Membership().GetVerifiedDisk() != 0 && !s.local.Verified() {
 		s.router.doubtRemoval()
 	}
 	s.submitter.Outbox.Kick()

@@ -43,7 +43,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(!isHost && s.local.Device.Now().Sub(restored) < SalvageNotice && s.local.Device.Now().Sub(salvaged) >= SalvageNotice,
 		"this device's folder was found restored, copied or emptied on %s. If that took it back in time, writes that were queued "+
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
-	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0, "this device has joined with a recovery key, but the lost one may still be an admin. It is removed once the strand can commit that")
+	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0 && !m.GetRemoved(), "this device has joined with a recovery key, but the lost one may still be an admin. It is removed once the strand can commit that")
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.local.Replica.DiskFull(), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
 	warn(s.local.Device.Quota.Over(s.local.ID), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
