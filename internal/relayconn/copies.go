@@ -117,7 +117,8 @@ func (c *Conn) review(now time.Time, at *site) {
 		// An address that led to a known copy is tried again only rarely, since that costs the relay public-key work.
 		if at.listed && works && !now.Before(at.due) && (!c.hasRun(at.run) || now.Sub(at.askedAt) > timing.Rarely) {
 			at.trials++
-			at.conn, at.askedAt, at.run = &Conn{set: c.set}, time.Time{}, 0
+			// It counts as used, or it would be closed as idle before the other copies had answered.
+			at.conn, at.askedAt, at.run = &Conn{set: c.set, usedAt: now}, time.Time{}, 0
 			at.due = now.Add(task.Backoff(at.trials, timing.MinRelayRest, maxTrialGap))
 			for _, a := range c.addresses {
 				if a.HostPort == at.hostPort { // strands may differ on the pass
