@@ -15,14 +15,22 @@ var ErrShare = failure.New(failure.Overloaded, "the host stores as much for this
 type guest struct {
 	strands int
 	bytes   int64
+	// dismissedBytes, which are not among those, belong to its strands that have removed this host.
+	dismissedBytes int64
 }
 
-func (q *Quota) charge(creator ids.Device, strands int, bytes int64) {
+func (q *Quota) charge(creator ids.Device, change guest) {
 	g := q.guests[creator]
-	g.strands, g.bytes = g.strands+strands, g.bytes+bytes
+	g.strands, g.bytes, g.dismissedBytes = g.strands+change.strands, g.bytes+change.bytes, g.dismissedBytes+change.dismissedBytes
 	if q.guests[creator] = g; g.strands == 0 {
 		delete(q.guests, creator)
 	}
+}
+
+// outgrowsDismissed reports whether a creator has grown into the part of its share that its dismissed strands take.
+func (q *Quota) outgrowsDismissed(creator ids.Device) bool {
+	g := q.guests[creator]
+	return q.BytesEach > 0 && !creator.IsZero() && g.dismissedBytes > 0 && g.bytes+g.dismissedBytes > q.BytesEach
 }
 
 // hasPlace reports why a creator can't bring one more strand, if it can't.

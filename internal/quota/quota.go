@@ -104,17 +104,18 @@ func (q *Quota) set(id ids.Strand, s share) {
 	q.release(id)
 	q.shares[id], q.total = s, q.total+s.bytes
 	q.tally(s, 1)
-	if q.dismissed.strands > 0 && q.Bytes > 0 && q.total > q.Bytes-q.Bytes/10 {
+	if q.dismissed.strands > 0 && q.Bytes > 0 && q.total > q.Bytes-q.Bytes/10 || q.outgrowsDismissed(s.creator) {
 		task.Notify(q.crowded)
 	}
 }
 
 func (q *Quota) tally(s share, sign int) {
-	bytes := int64(sign) * s.bytes
+	change := guest{strands: sign, bytes: int64(sign) * s.bytes}
 	if s.dismissed {
-		q.dismissed.strands, q.dismissed.bytes, bytes = q.dismissed.strands+sign, q.dismissed.bytes+bytes, 0
+		q.dismissed.strands, q.dismissed.bytes = q.dismissed.strands+sign, q.dismissed.bytes+change.bytes
+		change.bytes, change.dismissedBytes = 0, change.bytes
 	}
-	q.charge(s.creator, sign, bytes)
+	q.charge(s.creator, change)
 }
 
 // Dismiss notes whether a counted strand has removed this host. Others may then have its room.
