@@ -355,13 +355,17 @@ func (p *Presence) LookUp(ctx context.Context) {
 		secrets = append(secrets, lastResort(p.Strand))
 	}
 	var following sync.Mutex
-	found := func(publisher ids.Device, record []byte) {
-		following.Lock()
-		defer following.Unlock()
-		p.follow(publisher, record)
-	}
 	var asking sync.WaitGroup // together, since each may wait for a dead relay
 	for _, secret := range secrets {
+		found := func(publisher ids.Device, record []byte) {
+			following.Lock()
+			defer following.Unlock()
+			if secret == lastResort(p.Strand) {
+				p.Hint(publisher, nil) // whoever has seen a link could name a relay of its own, and learn who calls it
+			} else {
+				p.follow(publisher, record)
+			}
+		}
 		for _, relays := range lists {
 			asking.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timing.Answer)
