@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // A strand whose list leads nowhere can't be mended by a commit, since its members no longer find each other.
@@ -20,47 +21,52 @@ func (s *Strand) checkReplacement(ctx context.Context, address string) error {
 	if err != nil {
 		return nil //nolint:nilerr // the roster says what is wrong with it
 	}
-	return s.checkSwap(ctx, func(listed []string) (dropped, relied []string) {
-		return slices.DeleteFunc(slices.Clone(listed), func(text string) bool {
-			a, _ := relay.ParseAddress(text) // one that doesn't parse matches nothing
-			return a.Key != next.Key || a.HostPort == next.HostPort && a.Pass == next.Pass
-		}), []string{address}
+	// With no majority the change must still be tried, and soon, since the new relay may be what brings one together.
+	brief, cancel := context.WithTimeout(ctx, timing.TryElsewhere)
+	defer cancel()
+	listed, _ := s.presentRelays(brief)
+	dropped := slices.DeleteFunc(slices.Clone(listed), func(text string) bool {
+		a, _ := relay.ParseAddress(text) // one that doesn't parse matches nothing
+		return a.Key != next.Key || a.HostPort == next.HostPort && a.Pass == next.Pass
 	})
+	return s.checkSwap(ctx, dropped, []string{address})
 }
 
 // checkRemaining refuses to remove a working relay unless another works.
 func (s *Strand) checkRemaining(ctx context.Context, address string) error {
-	return s.checkSwap(ctx, func(listed []string) (dropped, relied []string) {
-		for _, text := range listed {
-			if a, err := relay.ParseAddress(text); err == nil && roster.NamesRelay(address, a) {
-				dropped = append(dropped, text)
-			} else {
-				relied = append(relied, text)
-			}
+	listed, err := s.presentRelays(ctx)
+	if errors.Is(err, ErrNoQuorum) { // a voter that is only too busy to say must not stop the change
+		return err
+	}
+	var dropped, relied []string
+	for _, text := range listed {
+		if a, err := relay.ParseAddress(text); err == nil && roster.NamesRelay(address, a) {
+			dropped = append(dropped, text)
+		} else {
+			relied = append(relied, text)
 		}
-		return dropped, relied
-	})
+	}
+	return s.checkSwap(ctx, dropped, relied)
+}
+
+// presentRelays asks a voter for the list. After an error it returns the device's own, which may be from before
+// another admin's change.
+func (s *Strand) presentRelays(ctx context.Context) ([]string, error) {
+	r, err := s.strand().WholeRoster(ctx)
+	if err != nil {
+		return s.strand().Membership().GetRelays(), err
+	}
+	return r.Relays, nil
 }
 
 // checkSwap fails if an address that a change drops works, and none does of those that it relies on instead.
-func (s *Strand) checkSwap(ctx context.Context, swap func(listed []string) (dropped, relied []string)) error {
-	listed, err := s.Relays()
-	if err != nil { // it has no copy yet
-		listed = s.strand().Membership().GetRelays()
-	}
-	dropped, relied := swap(listed)
+func (s *Strand) checkSwap(ctx context.Context, dropped, relied []string) error {
 	if len(dropped) == 0 || len(relied) == 0 || s.owner.node().Suspended() { // the change then does no harm, or fails
 		return nil
 	}
 	problem := checkAnyRelay(ctx, relied)
 	if problem == nil || checkAnyRelay(ctx, dropped) != nil {
 		return nil //nolint:nilerr // an address that doesn't work is no loss
-	}
-	// Another admin may just have changed the list.
-	if r, err := s.roster(ctx, nil); err == nil {
-		if droppedNow, reliedNow := swap(r.Relays); len(droppedNow) == 0 || !slices.Equal(reliedNow, relied) && checkAnyRelay(ctx, reliedNow) == nil {
-			return nil
-		}
 	}
 	return failure.New(ErrInvalid, "the strand would give up a relay that works for none that does, so nothing was changed: %v", problem)
 }

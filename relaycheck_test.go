@@ -31,3 +31,14 @@ func TestAWorkingRelayIsNotGivenUpForAnAddressThatLeadsNowhere(t *testing.T) {
 	must(n.root.RemoveRelay(n.ctx, listed.HostPort))
 	must(n.root.RemoveRelay(n.ctx, dead.HostPort))
 }
+
+func TestAnAdminThatMissedAChangeOfRelaysKeepsTheLastThatWorks(t *testing.T) {
+	n := newNetwork(t)
+	admin, gone := n.joinWithoutCopy("bob", "admin"), n.startRelay()
+	admin.node.Close()
+	must(n.root.AddRelay(n.ctx, gone.Address()))
+	gone.Close()
+	n.root.restart() // which ends its calls about the change
+	admin.restart()
+	n.is(errOf(admin.RemoveRelay(n.ctx, n.relay.Address())), strandline.ErrInvalid)
+}
