@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,35 +24,37 @@ func TestWritesLeaveTheVotersTheDiskToCommitADeletion(t *testing.T) {
 			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			run(t, 3, 1, func(c *cluster) {
-				admin, member := c.devices[0], c.devices[3]
-				if member.mustExec(grow(step)); name != "an admin's growth" {
-					member.mustExec(grow(3 * megabyte))
-					member.mustExec("DELETE FROM t WHERE length(pad) > 1000000")
-				}
-				var disks []*atomic.Uint64
-				for _, voter := range c.devices[:3] {
-					disks = append(disks, voter.startWithFree(86*megabyte))
-				}
-				c.leader()
-				var err error
-				for i := 0; err == nil; i++ {
-					if err = write(admin, member, i); err == nil {
-						for _, free := range disks {
-							free.Store(free.Load() - 2*megabyte) // far more than it takes, to keep the test short
-						}
-						time.Sleep(time.Second)
-					} else if i == 0 {
-						c.Fatal("the first write gave", err)
+		for _, voters := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " on ", voters), func(t *testing.T) {
+				run(t, voters, 1, func(c *cluster) {
+					admin, member := c.devices[0], c.devices[voters]
+					if member.mustExec(grow(step)); name != "an admin's growth" {
+						member.mustExec(grow(3 * megabyte))
+						member.mustExec("DELETE FROM t WHERE length(pad) > 1000000")
 					}
-				}
-				c.wantCode(err, failure.DiskFull)
-				member.mustExec(addsNothing)
-				admin.invite("write")
-				member.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+					var disks []*atomic.Uint64
+					for _, voter := range c.devices[:voters] {
+						disks = append(disks, voter.startWithFree(86*megabyte))
+					}
+					c.leader()
+					var err error
+					for i := 0; err == nil; i++ {
+						if err = write(admin, member, i); err == nil {
+							for _, free := range disks {
+								free.Store(free.Load() - 2*megabyte) // far more than it takes, to keep the test short
+							}
+							time.Sleep(time.Second)
+						} else if i == 0 {
+							c.Fatal("the first write gave", err)
+						}
+					}
+					c.wantCode(err, failure.DiskFull)
+					member.mustExec(addsNothing)
+					admin.invite("write")
+					member.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -65,7 +68,7 @@ func (d loggedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	free, kv := d.left.Load(), d.PathJoin(dir, "kv")
 	names, _ := d.List(kv) // it may not be there yet
 	for _, name := range names {
-		if info, err := d.Stat(d.PathJoin(kv, name)); err == nil && d.PathBase(name)[len(name)-3:] == "sst" {
+		if info, err := d.Stat(d.PathJoin(kv, name)); err == nil && strings.HasSuffix(name, ".sst") {
 			free -= info.Size()
 		}
 	}

@@ -61,7 +61,11 @@ type gauge struct {
 
 // MaxPages implements [sequencer.Room].
 func (g gauge) MaxPages() uint32 {
-	return g.reports.Limit(council.Devices(g.Replica.State().Council()), g.shared.Liveness.Away)
+	voters := council.Devices(g.Replica.State().Council())
+	if len(voters) == 1 { // an only voter sends no message that would note its room
+		g.noteRoom(g.Device.Self, &wire.Peer{RoomPages: g.Room(), DiskPages: g.DiskRoom()})
+	}
+	return g.reports.Limit(voters, g.shared.Liveness.Away)
 }
 
 // OwnPages implements [sequencer.Room].
