@@ -32,6 +32,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
 - The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
 - A running device misses a change of relays if it is out of reach for the leader's 25 s of calls, or the leader crashes as the change commits. It learns at its next check, if the old relay is still there.
+- While three or more copies of one relay run, a member may take up to 19 s to commit after a further move.
+- The relays that a leader last named stay hints for good, so a device may go on calling one that was removed later.
+- A host deletes the strands that have removed it when its quota runs short, but when its disk does, only once a new strand comes.
 - A former voter can learn the address of a `--relayed-only` device that still takes it for a voter, by naming a relay.
 
 ## Tests
