@@ -55,6 +55,10 @@ type window struct {
 	mostUsed    int
 	refused     bool
 
+	plateau plateau
+	// onsetUsed is the most that were in flight as the latest congestion began.
+	onsetUsed int
+
 	// strict says that the line has stood for long, and not long ago.
 	strict bool
 	// congestedSince is zero unless the latest period had a queue.
@@ -167,8 +171,24 @@ func (w *window) endPeriod(now, sent time.Time) {
 		return
 	}
 	w.size = max(w.nextSize(), minWindow)
+	w.acceptLongerPath()
 	w.congestedSince = since(w.congestedSince, now, w.refused || w.shortest > w.base+max(timing.QueueTarget, w.base/4))
 	w.periodBegan, w.answers, w.mostUsed, w.refused = now, 0, w.used, false
+}
+
+// acceptLongerPath makes a proved plateau the base, and undoes the shrinking that it caused.
+func (w *window) acceptLongerPath() {
+	if w.congestedSince.IsZero() {
+		w.onsetUsed = w.mostUsed
+	}
+	// The first congested period may have seen only half of a step, in the delay of one direction.
+	early := w.congestedSince.IsZero() || w.congestedSince.Equal(w.periodBegan)
+	if w.refused || w.shortest <= max(w.base+leastPlateau, w.goal()) {
+		w.plateau = plateau{}
+	} else if w.plateau.extend(w.shortest, w.mostUsed, early) {
+		// That many were carried with no queue, so the window grows as it then would have.
+		w.base, w.size, w.plateau = w.plateau.shortest, float64(max(firstWindow, 2*w.onsetUsed)), plateau{}
+	}
 }
 
 // nextSize shrinks by the period's shortest wait, so that a lost packet or a passing stall counts for nothing.

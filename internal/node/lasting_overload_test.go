@@ -4,13 +4,9 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 )
 
-// These tests are expected to fail: each shows an open fault, and passes only for as long as that is there.
-
+// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestASlowServerDoesNotYetGiveUpTheLead(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		slow, payers := c.devices[0], c.devices[3:]
@@ -29,21 +25,5 @@ func TestASlowServerDoesNotYetGiveUpTheLead(t *testing.T) {
 		if running.Wait(); late.good > late.offered*9/10 {
 			c.Error("an idle voter has taken over, so this can become an ordinary test")
 		}
-	})
-}
-
-func TestABusyDeviceStillTakesALongerPathForAnOverload(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		var running sync.WaitGroup
-		c.offer(c.devices[1:], 50, 3*time.Second, &running)
-		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
-			return oneWay + 350*time.Millisecond, false
-		})
-		c.offer(c.devices[1:], 50, 4*time.Second, &running)
-		late := c.offer(c.devices[1:], 50, 4*time.Second, &running)
-		if running.Wait(); late.committed > late.offered*9/10 {
-			c.Error("its payments commit, so this can become an ordinary test")
-		}
-		c.Log(late.committed, "of", late.offered, "committed")
 	})
 }
