@@ -175,11 +175,10 @@ func TestAKeysRowsSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
 	})
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestRowsDoNotYetSurviveALeaderThatHasNoLogOfThem(t *testing.T) {
+func TestRowsSurviveInALogThatIsFarBack(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
-		if c.resultsSurviveTheLog(increment+" RETURNING n", "") {
-			c.Fatal("they survive now, so make this test expect that")
+		if !c.resultsSurviveTheLog(increment+" RETURNING n", "") {
+			c.Fatal("they were lost")
 		}
 	})
 }

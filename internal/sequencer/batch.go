@@ -51,8 +51,10 @@ type batch struct {
 	uncertain bool
 
 	// lastTried is its last program that had a trial. No other can be large.
-	lastTried   *jobID
-	verdicts    map[ids.Device]*wire.Verdicts
+	lastTried *jobID
+	verdicts  map[ids.Device]*wire.Verdicts
+	// lacking holds the verdicts whose results must be sought first.
+	lacking     map[ids.Device]*wire.Verdicts
 	count       int
 	answerBytes int
 	results     wire.Results
@@ -71,11 +73,20 @@ func newBatch(opened, now time.Time) *batch {
 	return &batch{opened: opened, now: now, verdicts: map[ids.Device]*wire.Verdicts{}}
 }
 
-func (b *batch) add(to ids.Device, v *wire.Verdict) {
-	list := b.verdicts[to]
+func (b *batch) add(to ids.Device, v *wire.Verdict) { b.addTo(b.verdicts, to, v) }
+
+func (b *batch) addLacking(to ids.Device, v *wire.Verdict) {
+	if b.lacking == nil {
+		b.lacking = map[ids.Device]*wire.Verdicts{}
+	}
+	b.addTo(b.lacking, to, v)
+}
+
+func (b *batch) addTo(lists map[ids.Device]*wire.Verdicts, to ids.Device, v *wire.Verdict) {
+	list := lists[to]
 	if list == nil {
 		list = new(wire.Verdicts)
-		b.verdicts[to] = list
+		lists[to] = list
 	}
 	list.Verdicts = append(list.Verdicts, v)
 	b.count++
@@ -252,7 +263,9 @@ func (s *Sequencer) announce(b *batch, index uint64) {
 	for _, list := range b.verdicts {
 		list.Index, list.TimeMs = index, now.UnixMilli()
 	}
-	s.tell(b.verdicts)
+	if s.tell(b.verdicts); b.lacking != nil {
+		s.seekResults(b.lacking, index)
+	}
 }
 
 // flights are the batches that have been cut and not yet applied, oldest first.

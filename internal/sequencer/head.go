@@ -84,7 +84,7 @@ func openHead(s *Sequencer) (*head, error) {
 		committed.Release()
 		return nil, err
 	}
-	if h.memory, err = openMemory(h.writer, s.Replica.Log()); err != nil {
+	if h.memory, err = openMemory(h.writer, s.Replica); err != nil {
 		h.close()
 		return nil, err
 	}
@@ -288,18 +288,27 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 		}
 		verdict.ResultsLost = verdict.GetResults() == nil
 	}
+	if verdict.GetResultsLost() && j.chain == nil && j.wantsResults() && h.SeekResults != nil {
+		h.open.addLacking(j.from, j.label(verdict))
+		return nil
+	}
 	h.hand(j, verdict)
 	return nil
 }
 
 // hand puts a verdict with those that leave once the open batch has committed.
 func (h *head) hand(j *job, verdict *wire.Verdict) {
-	verdict.Incarnation, verdict.Sequence, verdict.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
-	if j.chain != nil {
+	if j.label(verdict); j.chain != nil {
 		j.chain.add(j, verdict)
 	} else {
 		h.open.add(j.from, verdict)
 	}
+}
+
+// label makes a verdict name the transaction, and returns it.
+func (j *job) label(v *wire.Verdict) *wire.Verdict {
+	v.Incarnation, v.Sequence, v.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
+	return v
 }
 
 func rejection(code failure.Code, message string) *wire.Verdict {

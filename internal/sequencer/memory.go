@@ -90,8 +90,8 @@ type memory struct {
 	scrub scrubbing
 }
 
-func openMemory(w *engine.Writer, log *replica.Log) (*memory, error) {
-	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{log: log}}
+func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
+	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{replica: r}}
 	err := w.System(func(s engine.System) (err error) {
 		if m.clock, err = storedTime(s); err == nil {
 			m.scrub.Scrub, err = storedScrub(s)

@@ -1,11 +1,8 @@
 package sequencer
 
 import (
-	"errors"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -13,7 +10,7 @@ import (
 const (
 	// recentBytes is the size of each of the two generations of results kept in memory.
 	recentBytes = 4 << 20
-	// backfillEntries is how far back a new leader looks for its predecessor's results.
+	// backfillEntries is how far back a new leader looks for its predecessor's results while other transactions wait.
 	backfillEntries = 4096
 )
 
@@ -21,7 +18,7 @@ const (
 // Every write has results, which would swell the database and the feeds. So they ride in the voters' log, and are read back
 // only when asked for.
 type recentResults struct {
-	log          *replica.Log
+	replica      *replica.Replica
 	newer, older map[uint64][]byte // by position
 	bytes        int
 	inherited    map[uint64][]byte
@@ -74,24 +71,42 @@ func (m *memory) results(position uint64) ([]byte, error) {
 }
 
 func (r *recentResults) backfill() error {
-	bytes := 0
-	for index, n := r.log.State().GetLastIndex(), 0; n < backfillEntries && bytes < 4*recentBytes; index, n = index-1, n+1 {
-		entries, err := r.log.Entries(index, index+1, 0)
-		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
-			return nil // the log starts here
-		} else if err != nil {
-			return err
+	entries, bytes := 0, 0
+	return r.replica.PastResults(func(_ uint64, kept *wire.Results) bool {
+		for i, results := range kept.GetResults() {
+			r.inherited[kept.GetPositions()[i]] = results
+			bytes += len(results)
 		}
-		if e := entries[0]; e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
-			kept, err := wire.ResultsOf(e.GetData())
-			if err != nil {
-				return err
-			}
-			for i, results := range kept.GetResults() {
-				r.inherited[kept.GetPositions()[i]] = results
-				bytes += len(results)
-			}
+		entries++
+		return entries < backfillEntries && bytes < 4*recentBytes
+	})
+}
+
+// wantsResults reports whether a transaction's verdict should wait while its results are sought.
+func (j *job) wantsResults() bool {
+	if j.tx.GetCancel() {
+		return j.tx.GetKey() != "" && !j.submit.GetOrdered() // the key's outcome is asked for
+	}
+	return !j.submit.GetOrdered() && !engine.ShowedAll(j.tx.GetProgram())
+}
+
+// seekResults tells the verdicts that lack their results, once those have been sought in all the voters' logs.
+// Their transactions are held meanwhile, so the devices wait.
+func (s *Sequencer) seekResults(lacking map[ids.Device]*wire.Verdicts, index uint64) {
+	var positions []uint64
+	for _, list := range lacking {
+		for _, v := range list.GetVerdicts() {
+			positions = append(positions, v.GetPosition())
 		}
 	}
-	return nil
+	s.SeekResults(index, positions, func(found map[uint64][]byte) {
+		for _, list := range lacking {
+			list.Index, list.TimeMs = index, s.Time().UnixMilli()
+			for _, v := range list.GetVerdicts() {
+				v.Results = found[v.GetPosition()]
+				v.ResultsLost = v.GetResults() == nil
+			}
+		}
+		s.tell(lacking)
+	})
 }

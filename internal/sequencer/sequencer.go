@@ -61,8 +61,11 @@ type Options struct {
 	Now func() (earliest, latest time.Time)
 	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
 	SoleClock func() roster.SoleClock
-	Send      wire.Sender
-	Logger    *slog.Logger
+	// SeekResults looks in the voters' logs for the results at some positions, which an index covers. It doesn't block,
+	// and calls done with those that it has found. It may be nil.
+	SeekResults func(index uint64, positions []uint64, done func(map[uint64][]byte))
+	Send        wire.Sender
+	Logger      *slog.Logger
 }
 
 // Sequencer serves one tenure of one leader. It is safe for concurrent use.

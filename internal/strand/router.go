@@ -91,6 +91,9 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if call.GetRollCall() {
 		return r.seat.AnswerRollCall(ctx, from, call.GetClaim())
 	}
+	if call.GetResultsAt() != nil {
+		return r.seat.AnswerResults(ctx, from, call)
+	}
 	if call.GetOutline() != nil {
 		return r.queries.Outline(ctx, from, call, promise)
 	}

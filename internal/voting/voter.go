@@ -43,6 +43,8 @@ type voter struct {
 	refusing atomic.Bool
 	// calling says that callOnCramped is at work.
 	calling atomic.Bool
+	// searches counts those for results that are under way.
+	searches atomic.Int32
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
 	shortages rate.Sometimes
 }
@@ -129,12 +131,13 @@ func (v *voter) Lead(t consensus.Tenure) {
 	v.refusing.Store(false)
 	v.sequencer.Store(sequencer.New(sequencer.Options{
 		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Intake: &v.shared.intake,
-		Propose:   func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
-		Abandon:   func() { v.group.Abandon(t) },
-		Short:     v.short,
-		Room:      gauge{v, &v.rooms},
-		Disks:     gauge{v, &v.disks},
-		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
+		Abandon:     func() { v.group.Abandon(t) },
+		SeekResults: v.seekResults,
+		Short:       v.short,
+		Room:        gauge{v, &v.rooms},
+		Disks:       gauge{v, &v.disks},
+		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	}))
 	v.Device.Metrics.Tenures.Inc()
 	v.Go(v.answerAskers)

@@ -2493,8 +2493,9 @@ type Call struct {
 	//	*Call_LogEntries
 	//	*Call_Appeal
 	//	*Call_RollCall
+	//	*Call_ResultsAt
 	Request isCall_Request `protobuf_oneof:"request"`
-	// With pages or an outline: the history that they must be of.
+	// With pages, results or an outline: the history that they must be of.
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	// With a roll call: the seat that the caller is about to take again.
 	Claim         *Claim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`
@@ -2636,6 +2637,15 @@ func (x *Call) GetRollCall() bool {
 	return false
 }
 
+func (x *Call) GetResultsAt() *ResultsAt {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ResultsAt); ok {
+			return x.ResultsAt
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -2694,6 +2704,10 @@ type Call_RollCall struct {
 	RollCall bool `protobuf:"varint,40,opt,name=roll_call,json=rollCall,proto3,oneof"` // from a storage member in doubt; the body of the reply is an Attendance
 }
 
+type Call_ResultsAt struct {
+	ResultsAt *ResultsAt `protobuf:"bytes,50,opt,name=results_at,json=resultsAt,proto3,oneof"`
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -2714,6 +2728,62 @@ func (*Call_Appeal) isCall_Request() {}
 
 func (*Call_RollCall) isCall_Request() {}
 
+func (*Call_ResultsAt) isCall_Request() {}
+
+// ResultsAt asks a voter, for a leader whose own log lacks them, for the results of some commits. The body of the reply is a Results.
+type ResultsAt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An index that covers the positions.
+	Index         uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Positions     []uint64 `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultsAt) Reset() {
+	*x = ResultsAt{}
+	mi := &file_messages_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultsAt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultsAt) ProtoMessage() {}
+
+func (x *ResultsAt) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
+func (*ResultsAt) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ResultsAt) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ResultsAt) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // Appeal asks a voter that was said to be lost whether it confirms or disputes a recovery.
 type Appeal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2730,7 +2800,7 @@ type Appeal struct {
 
 func (x *Appeal) Reset() {
 	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2812,7 @@ func (x *Appeal) String() string {
 func (*Appeal) ProtoMessage() {}
 
 func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2825,7 @@ func (x *Appeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
 func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Appeal) GetHistory() uint64 {
@@ -2796,7 +2866,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2878,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2891,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -2853,7 +2923,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2935,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2948,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -2949,7 +3019,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3031,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3044,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -3011,7 +3081,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3093,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3106,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -3088,7 +3158,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3170,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3183,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3223,7 +3293,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3305,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3318,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3269,7 +3339,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3351,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3364,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ticket) GetName() string {
@@ -3349,7 +3419,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3431,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3444,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3604,7 +3674,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06copied\x18\x04 \x01(\bR\x06copied\"\x9e\x04\n" +
+	"\x06copied\x18\x04 \x01(\bR\x06copied\"\xdb\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -3618,10 +3688,15 @@ const file_messages_proto_rawDesc = "" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
 	"logEntries\x121\n" +
 	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x1d\n" +
-	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12\x18\n" +
+	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12;\n" +
+	"\n" +
+	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12,\n" +
 	"\x05claim\x18) \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
-	"\arequest\"\x8a\x01\n" +
+	"\arequest\"?\n" +
+	"\tResultsAt\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x8a\x01\n" +
 	"\x06Appeal\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -3690,7 +3765,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -3717,15 +3792,16 @@ var file_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),     // 22: strandline.wire.StaleDisk
 	(*Claim)(nil),         // 23: strandline.wire.Claim
 	(*Call)(nil),          // 24: strandline.wire.Call
-	(*Appeal)(nil),        // 25: strandline.wire.Appeal
-	(*Outline)(nil),       // 26: strandline.wire.Outline
-	(*Step)(nil),          // 27: strandline.wire.Step
-	(*LogAfter)(nil),      // 28: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 29: strandline.wire.Enlist
-	(*Reply)(nil),         // 30: strandline.wire.Reply
-	(*Unknown)(nil),       // 31: strandline.wire.Unknown
-	(*Ticket)(nil),        // 32: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 33: strandline.wire.Whereabouts
+	(*ResultsAt)(nil),     // 25: strandline.wire.ResultsAt
+	(*Appeal)(nil),        // 26: strandline.wire.Appeal
+	(*Outline)(nil),       // 27: strandline.wire.Outline
+	(*Step)(nil),          // 28: strandline.wire.Step
+	(*LogAfter)(nil),      // 29: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 30: strandline.wire.Enlist
+	(*Reply)(nil),         // 31: strandline.wire.Reply
+	(*Unknown)(nil),       // 32: strandline.wire.Unknown
+	(*Ticket)(nil),        // 33: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 34: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -3737,9 +3813,9 @@ var file_messages_proto_depIdxs = []int32{
 	18, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	20, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	24, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	30, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	31, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	32, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	31, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	32, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	33, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	22, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
@@ -3763,23 +3839,24 @@ var file_messages_proto_depIdxs = []int32{
 	4,  // 32: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
 	23, // 33: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
 	21, // 34: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	29, // 35: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	27, // 36: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	26, // 37: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	28, // 38: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	28, // 39: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	25, // 40: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	23, // 41: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	4,  // 42: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
-	5,  // 43: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 44: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 45: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 46: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	30, // 35: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	28, // 36: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	27, // 37: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	29, // 38: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	29, // 39: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	26, // 40: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	25, // 41: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	23, // 42: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	4,  // 43: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
+	5,  // 44: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 45: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 46: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 47: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3818,6 +3895,7 @@ func file_messages_proto_init() {
 		(*Call_LogEntries)(nil),
 		(*Call_Appeal)(nil),
 		(*Call_RollCall)(nil),
+		(*Call_ResultsAt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3825,7 +3903,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
