@@ -23,4 +23,4 @@ A log can hold a batch that every replica skipped, whose positions went to other
 
 **Cost.** About 9 more bytes in a batch for each direct write. A new call, which an earlier release answers with a refusal. A verdict whose results nobody has comes up to 3 s later.
 
-**Tests.** `TestCountsSurviveALeaderThatHasNoLogOfThem`. `TestRowsSurviveALeaderThatHasNoLogOfThem` and `TestRowsSurviveInALogThatIsFarBack`.
+**Tests.** `TestCountsSurviveALeaderThatHasNoLogOfThem`. `TestRowsSurviveALeaderThatHasNoLogOfThem`, `TestRowsSurviveInALogThatIsFarBack` and `TestTheResultsOfASkippedBatchAreNobodys`.

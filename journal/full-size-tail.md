@@ -44,7 +44,7 @@ In seed 51 a machine of devices was lost after the last phase, probably for want
 Two earlier runs, with 30 and 24 servers and fewer phases, had clean audits, cold p99s of 298 and 322 ms, and 99.5% and 99.7% answered at 12,000.
 
 A third was stopped. The host withheld 64% of one storage machine's time, and 7% of all payments were refused at the usual load. **A server that crawls keeps the lead** in its strands, though their other voters are idle.
-Counting a crowded node as distant would move its busy strands after 30 s. That was not built.
+Counting a crowded node as distant would move its busy strands after 30 s. That was not built. A leader can't tell that it is slow from that it is overloaded, since an idle voter runs no SQL to compare with. Under a true overload the lead would go round the voters, with a pause each time, and take the load to their other strands. It needs a measure of each server's speed, or a pause that grows between handovers, and a run at full size.
 
 ## What bounds it
 

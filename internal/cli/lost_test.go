@@ -17,13 +17,17 @@ func TestAWriteWhoseResultsAreGoneIsSaidToHaveCommitted(t *testing.T) {
 	if err := s.statement(t.Context(), insert); err != nil {
 		t.Fatal(err)
 	}
-	for range 120 { // these push its results out of what the leader keeps
-		if _, err := strand.Exec(t.Context(), "INSERT INTO t VALUES (2) RETURNING zeroblob(200000)"); err != nil {
-			t.Fatal(err)
+	var err error
+	// The log is trimmed in the background once it has 32 MiB, and until then a repeat gets its row.
+	for round := 0; round < 10 && err == nil && !strings.Contains(out.String(), "no longer kept"); round++ {
+		for range 180 { // these push its results out of what the leader keeps
+			if _, err := strand.Exec(t.Context(), "INSERT INTO t VALUES (2) RETURNING zeroblob(200000)"); err != nil {
+				t.Fatal(err)
+			}
 		}
+		breaks.Store(beforeTheNodeHears)
+		err = s.statement(t.Context(), insert)
 	}
-	breaks.Store(beforeTheNodeHears)
-	err := s.statement(t.Context(), insert)
 	if doubts, _ := strand.Outbox(); err != nil || !strings.Contains(out.String(), "no longer kept") || len(doubts) > 1 {
 		t.Errorf("it gave %v, showed %q and left %d doubts", err, out, len(doubts))
 	}
