@@ -282,11 +282,13 @@ func (g *Group) handingOver() bool { return g.node.BasicStatus().LeadTransferee 
 
 // handOver asks the voter that is furthest along to lead, and reports whether there was one.
 // The one that was asked before may be unable to, so only those that are short of room come after it.
-func (g *Group) handOver() bool {
+func (g *Group) handOver() bool { return g.handOverTo(func(ids.Device) bool { return true }) }
+
+func (g *Group) handOverTo(fit func(ids.Device) bool) bool {
 	var heir, best uint64
 	for _, seat := range g.Config.GetSeats() {
 		id := seat.GetId()
-		if id == g.Seat || !seat.GetVoting() || !g.present(id) {
+		if id == g.Seat || !seat.GetVoting() || !g.present(id) || !fit(g.devices[id]) {
 			continue
 		}
 		merit := g.matches()[id] + 3
@@ -335,5 +337,12 @@ func (g *Group) transfer(heir uint64) {
 // Resign passes on the leadership of a strand that is in use, and reports whether it has begun to.
 func (g *Group) Resign() (begun bool) {
 	g.do(func() { begun = g.isLeader() && g.awake() && g.handOver() })
+	return begun
+}
+
+// ResignTo passes on the leadership to a voter that is fit for it, and reports whether it has begun to. If none has spoken
+// lately it calls them, so a later try may do better. fit is asked under the group's lock.
+func (g *Group) ResignTo(fit func(ids.Device) bool) (begun bool) {
+	g.do(func() { begun = g.isLeader() && g.handOverTo(fit) })
 	return begun
 }

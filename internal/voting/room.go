@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -97,11 +98,15 @@ func (v *voter) callOnCramped() {
 	})
 }
 
-// MakeWay implements [sequencer.Room].
-func (v *voter) MakeWay(ctx context.Context) {
-	if v.group.Resign() {
-		task.Sleep(ctx, 2*roomPatience)
+// MakeWay implements [sequencer.Room]. The heir must have a majority's room, or two small voters would choose each other.
+func (g gauge) MakeWay(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*roomPatience)
+	defer cancel()
+	limit := g.MaxPages()
+	for ctx.Err() == nil && !g.group.ResignTo(func(d ids.Device) bool { return g.reports.Of(d) >= limit }) {
+		task.Sleep(ctx, timing.FirstRetry)
 	}
+	<-ctx.Done()
 }
 
 // Takes implements [consensus.Host].
