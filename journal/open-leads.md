@@ -22,6 +22,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - The leader counts only new pages against the voters' room. Refilling a strand's free pages takes disk too, and can fill a majority's.
 - Strands that grow at the same moment can each take the room that a host told them all of.
 - A voter that is cut off from the leader alone gets no commits, so its own live queries should stand still. Its subscribers go elsewhere.
+- A learner holds nobody to a claim until its log has its promotion. If the others have committed that without it, an ousted original may count it towards a majority of three.
+- A catch-up that has chosen the log keeps to it when the disk refuses an entry, though the pages of a later state might fit.
+- A voter that goes back to its seat from a copy, or restarts on a full disk, says that it votes until it has refused an entry.
 - A call for another device has a budget, but runs it out if its caller gives up: no message cancels one.
 - An index build or a migration holds up all payments, for up to two minutes.
 - One of two voters that was restored from a backup gives way to a second copy of that backup. If that copy is then stopped, the strand has no majority until the first restarts.
