@@ -94,7 +94,7 @@ func (s *Strand) Room() uint32 {
 // DiskRoom returns how many pages this device's disk lets the strand have in use, or 0 if that is no limit.
 func (s *Strand) DiskRoom() uint32 {
 	used := s.Replica.UsedBytes()
-	return pageLimit(used + s.Device.Disk.SpareForUse(used, s.Replica.UnsavedBytes()))
+	return pageLimit(used + s.Device.Disk.SpareForUse(used))
 }
 
 func pageLimit(bytes int64) uint32 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 func TestWritesLeaveTheVotersTheDiskToCommitADeletion(t *testing.T) {
@@ -94,5 +98,69 @@ func TestALogThatHasFilledTheDiskIsGivenBack(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 		voter.mustExec("DELETE FROM files")
+	})
+}
+
+func TestAStagedWriteStopsOnceOthersHaveTakenTheDisk(t *testing.T) {
+	run(t, 2, 0, func(c *cluster) {
+		disks := []*atomic.Uint64{c.devices[0].startWithFree(900 * megabyte), c.devices[1].startWithFree(900 * megabyte)}
+		c.devices[0].mustExec(grow(4 * megabyte))
+		c.devices[0].mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+		var sent atomic.Int64
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if sent.Add(int64(len(message))) > 100_000 {
+				disks[0].Store(70 * megabyte)
+				disks[1].Store(70 * megabyte)
+			}
+			return 50 * time.Millisecond, false
+		})
+		_, err := c.devices[0].exec("INSERT INTO t VALUES (0, randomblob(3000000))")
+		if c.wantCode(err, failure.DiskFull); sent.Load() > 2_000_000 {
+			c.Fatal("it staged", sent.Load(), "bytes")
+		}
+	})
+}
+
+func TestPagesThatOtherStrandsHaveYetToSaveCountAgainstTheDisk(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		voter, left := c.devices[0], new(atomic.Int64)
+		left.Store(51 * megabyte) // 19 MB above the reserve
+		voter.stop()
+		voter.adapt = func(config *node.Config) { config.FS = loggedDisk{config.FS, left} }
+		voter.start()
+		var err error
+		for i := 0; i < 15 && err == nil; i++ {
+			var s *strand.Strand
+			s, err = voter.node.Create(c.Context(), fmt.Sprint("s", i), node.CreateOptions{})
+			c.must(err)
+			_, err = s.Submit(c.Context(), strand.Request{Program: voter.program("CREATE TABLE t(n, pad)", grow(1_500_000))})
+			if i == 0 {
+				c.must(err)
+			}
+		}
+		c.wantCode(err, failure.DiskFull)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestStrandsThatGrowAtOnceShareAHostsRoom(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		const limit = 2 * megabyte
+		host := c.newHost(node.HostQuota{Bytes: limit})
+		founders := []*device{c.newFounder(), c.newFounder(), c.newFounder()}
+		for _, founder := range founders {
+			c.must(founder.enlist(host, 0))
+			c.awaitVoters(2, founder)
+		}
+		time.Sleep(time.Minute)
+		var writes sync.WaitGroup
+		for _, founder := range founders {
+			writes.Go(func() { _, _ = founder.exec(grow(1_500_000)) })
+		}
+		writes.Wait()
+		time.Sleep(time.Minute)
+		if _, usage := host.node.HostUsage(); usage.Bytes < 2*limit {
+			c.Fatal(faultIsGone)
+		}
 	})
 }

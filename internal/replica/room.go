@@ -16,6 +16,8 @@ type room struct {
 	freePages atomic.Uint32
 	// savedBytes is how many were in use at the last checkpoint.
 	savedBytes atomic.Int64
+	// unsavedBytes is what the disk has been told to expect of the next.
+	unsavedBytes atomic.Int64
 	// refusal is the last of entries for which the disk had no room.
 	refusal atomic.Pointer[refusal]
 }
@@ -31,10 +33,12 @@ func (r *Replica) UsedBytes() int64 {
 	return int64(count-min(r.freePages.Load(), count)) * pages.Size
 }
 
-// UnsavedBytes is about how much disk the next checkpoint will take for good. The log may hold those pages in far less.
-func (r *Replica) UnsavedBytes() int64 {
-	return min(max(r.UsedBytes()-r.savedBytes.Load(), 0), int64(r.pages.Dirty()))
+// noteUnsaved tells the disk about how much the next checkpoint will take for good. The log may hold those pages in far less.
+func (r *Replica) noteUnsaved() {
+	r.setUnsaved(min(max(r.UsedBytes()-r.savedBytes.Load(), 0), int64(r.pages.Dirty())))
 }
+
+func (r *Replica) setUnsaved(bytes int64) { r.Disk.AddUnsaved(bytes - r.unsavedBytes.Swap(bytes)) }
 
 func (r *Replica) noteFreePages(src pages.Source) { r.freePages.Store(engine.FreePages(src)) }
 

@@ -114,6 +114,7 @@ func (r *Replica) rest() {
 
 func (r *Replica) checkpoint() error {
 	defer r.heavy.Store(false)
+	defer r.noteUnsaved()
 	if state := r.State(); state.Damaged || state.Diverged {
 		return nil
 	} else if state.Index == r.checkpointed.Load() {

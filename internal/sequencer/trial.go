@@ -159,6 +159,15 @@ func totalBytes(blocks [][]byte) (n int) {
 	return n
 }
 
+// diskTaken reports whether other writes, of any strand, have taken the disk that a program had at its trial.
+func (h *head) diskTaken(t *trial) bool {
+	left := t.adds
+	if t.stage != nil {
+		left -= min(uint32(t.stage.frames), left)
+	}
+	return t.adds > 0 && h.inUse()+left > h.Disks.MaxPages()
+}
+
 // runTried takes a program that has been on trial a step towards its verdict.
 func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
@@ -173,12 +182,13 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	cramped := room < budget.MaxPages
 	budget.MaxPages = min(budget.MaxPages, room)
 	var parcel func() (*pages.Parcel, error)
+	diskTaken := h.diskTaken(j.tried)
 	if st := j.tried.stage; st != nil {
 		if !h.stages.admits(st) {
 			h.refuse(errMuchStaged, j)
 			return nil, errNoVerdict
 		}
-		if h.writer.Size()+uint32(st.size/pages.Size) < budget.MaxPages {
+		if !diskTaken && h.writer.Size()+uint32(st.size/pages.Size) < budget.MaxPages {
 			if staged, err := h.stageChunk(st); staged || err != nil {
 				return nil, cmp.Or(err, errNoVerdict)
 			}
@@ -190,7 +200,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 			h.company.fastAt = time.Now()
 		}
 	}
-	if adds := j.tried.adds; adds > 0 && h.inUse()+adds > h.Disks.MaxPages() { // others may have been on trial beside it
+	if diskTaken {
 		return h.refuseForRoom(j)
 	}
 	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -57,6 +58,7 @@ type health struct {
 	complaints rate.Sometimes
 	// stopped is closed once failing writes should give up.
 	stopped chan struct{}
+	unsaved atomic.Int64
 
 	mu            sync.Mutex
 	free, quarter int64 // bytes
@@ -115,10 +117,12 @@ func (h *health) beyond(kept quarters) int64 {
 func (h *health) Spare(strandBytes int64) int64 { return h.spare(strandBytes, 0, growthMargin) }
 
 // SpareForUse returns by how many bytes the pages that a strand has in use may grow at the very most.
-// The next checkpoint is to add unsaved bytes.
-func (h *health) SpareForUse(strandBytes, unsaved int64) int64 {
-	return h.spare(strandBytes, unsaved, useMargin)
+func (h *health) SpareForUse(strandBytes int64) int64 {
+	return h.spare(strandBytes, h.unsaved.Load(), useMargin)
 }
+
+// AddUnsaved counts bytes that a coming checkpoint will add to the disk. A negative number takes them back.
+func (h *health) AddUnsaved(bytes int64) { h.unsaved.Add(bytes) }
 
 func (h *health) spare(strandBytes, unsaved int64, margin quarters) int64 {
 	small := max(h.beyond(smallReserve+margin)-unsaved, 0) / writeCost
