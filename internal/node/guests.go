@@ -112,8 +112,12 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 	if err := s.Preserve(nil); err != nil {
 		return false, err
 	}
+	pagesGoFirst := errors.Is(n.device.Disk.Writable(), failure.DiskFull)
 	if err := n.readyToErase(s); err != nil { // before the farewell and the bar, which would stand
 		return false, err
+	}
+	if pagesGoFirst { // so it is too late to refuse
+		ctx = context.WithoutCancel(ctx)
 	}
 	id := s.ID()
 	barredBefore, err := n.device.Disk.Get(hostKey(barPrefix, id[:]))
@@ -130,7 +134,7 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err erro
 		return false, err
 	}
 	// Only the first time, since a guest must not keep its place by stalling.
-	if errors.Is(err, errNeeded) && barredBefore == nil {
+	if errors.Is(err, errNeeded) && barredBefore == nil && !pagesGoFirst {
 		return false, failure.New(failure.Overloaded, "%q still needs this host for its majority, so it was not deleted. Its admin can run `hosts remove`, "+
 			"or bring its other storage online. Evicting it again deletes it regardless, which stops its commits", s.Name())
 	}
