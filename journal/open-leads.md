@@ -19,8 +19,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A conflict that is sent again names no statement.
 - An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
 - A write of 490 MB kills a voter that is capped at 300 MB of memory, again at each start. Decoding would have to stream to the disk.
-- The leader counts only new pages against the voters' room. Refilling a strand's free pages takes disk too, and can fill a majority's.
-- Strands that grow at the same moment can each take the room that a host told them all of.
+- A leader of an earlier release can still fill its voters' disks by refilling free pages. `status` and `doctor` don't warn when only refilling is refused.
 - A voter that is cut off from the leader alone gets no commits, so its own live queries should stand still. Its subscribers go elsewhere.
 - A learner holds nobody to a claim until its log has its promotion. If the others have committed that without it, an ousted original may count it towards a majority of three.
 - A catch-up that has chosen the log keeps to it when the disk refuses an entry, though the pages of a later state might fit.
