@@ -86,12 +86,11 @@ func (s *Strand) advice() string {
 // Changed says that the device's role may have to change.
 func (s *Strand) Changed() { s.hooks.Changed() }
 
-func (s *Strand) keepLog() (keep bool, pinned uint64) {
+func (s *Strand) keepLog(state *replica.State) (keep bool, pinned uint64) {
 	pinned, isPinned := s.Device.Donor.OldestPin(s.ID)
 	if !isPinned {
 		pinned = math.MaxUint64
 	}
-	state := s.Replica.State()
 	// A device whose storage has been taken away votes, and may lead, until the others can do without it.
 	return state.Roster == nil || state.Roster.Devices[s.Device.Self].Storage || council.Has(state.Council(), s.Device.Self), pinned
 }

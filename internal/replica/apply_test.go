@@ -76,7 +76,7 @@ func (h *history) open(t testing.TB, fs vfs.FS, dir string) *Replica {
 	check(0, first.Install(t.Context(), h.pool, check(disk.Pages(ids.Strand{1}))))
 	r := check(Open(Options{
 		Strand: ids.Strand{1}, Disk: disk, Pool: h.pool, Logger: slog.New(slog.DiscardHandler),
-		KeepLog: func() (bool, uint64) { return false, 0 }, Changed: func() {},
+		KeepLog: func(*State) (bool, uint64) { return false, 0 }, Changed: func() {},
 	}))
 	t.Cleanup(func() { check(0, r.Close()); check(0, disk.Close()) })
 	return r

@@ -25,7 +25,7 @@ import (
 func (h *history) options(disk *store.Store) Options {
 	return Options{
 		Strand: ids.Strand{1}, Disk: disk, Pool: h.pool, Logger: slog.New(slog.DiscardHandler),
-		KeepLog: func() (bool, uint64) { return false, 0 }, Changed: func() {},
+		KeepLog: func(*State) (bool, uint64) { return false, 0 }, Changed: func() {},
 	}
 }
 

@@ -92,7 +92,8 @@ type Options struct {
 	Pool   *engine.Pool
 	Logger *slog.Logger
 	// KeepLog says whether others may want old entries, and the index after which none may be dropped.
-	KeepLog func() (keep bool, pinned uint64)
+	// It may be called before Open has returned.
+	KeepLog func(*State) (keep bool, pinned uint64)
 	// Changed is called when the roster, the configuration or the replica's health has changed. It must not block.
 	Changed func()
 }

@@ -76,7 +76,7 @@ func (r *Replica) tidy() {
 		return
 	}
 	r.rest()
-	if _, pinned := r.KeepLog(); pinned < r.checkpointed.Load() {
+	if _, pinned := r.KeepLog(r.State()); pinned < r.checkpointed.Load() {
 		r.restTimer.Reset(restAfter) // to trim the log once the transfer that holds it is over
 		return
 	}
@@ -134,7 +134,7 @@ func (r *Replica) checkpoint() error {
 // trimLog drops the entries up to a checkpoint that no peer is likely to need.
 func (r *Replica) trimLog(checkpointed uint64) error {
 	defer func() { r.logKept.Store(r.log.State().GetBytes()) }()
-	keep, pinned := r.KeepLog()
+	keep, pinned := r.KeepLog(r.State())
 	if !keep {
 		return r.log.trim(checkpointed, 0)
 	}
