@@ -18,13 +18,14 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 1359afe: `TestALargeEntryReachesACurrentFollowerByTheFeed` begins with an unchecked write | A first large write is now staged, so the old form finds no large entry | Catch-up for that first write | It too must come by the feed |
 | 754d397: `TestARestoreTrimsOldSkipLists` went with the trimming | SQLite 3.55 reads old lists rightly | A wrong search after restoring an old file, and restoring one by patches | `TestAnOlderExportIsMendedAsItIsRestored` does both |
 | a89d321: the phone subscribes before it is emptied | The old form waits for a ticket that only a feed brings. It fails 55 runs of 60 | A new link that fails for a phone emptied sooner | `TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery` has the old timing, and passes |
+| a7ae77f: the simulation accepts `invite_expired` for a link made during a long jump of a clock | An only voter with no relay can't tell that link from one that ran out, so the old check was wrong there. The manual gained the exception in the same commit | The same refusal when the slow clock was that of a device that doesn't vote | Only a storage device's clock excuses it. It still does so where a strand that began with one voter has more |
 
 ## Less strict, and left so
 
 | Change | Verdict |
 |---|---|
 | d107e82: two tests of a stolen voter gain the users' `join` | They no longer demand that members carry on unaided, which [the design](consent.md#a-contest) gave up on purpose. Two planted calls back to the thief fail both. They now also demand the halt before the `join`, which could have hidden a device that went on |
-| The script `ex-admin-removes-voter` was deleted | **It still exits with 1.** The false acknowledgement is gone, but the phone halts on the false history where the script wants it back unaided. That is the same choice, and `contest_test.go` holds it |
+| The script `ex-admin-removes-voter` was deleted | **It still exits with 1.** The false acknowledgement is gone, but the phone halts on the false history where the script wants it back unaided. That is the same choice, and `contest_test.go` fails if the halt is taken out |
 | a08520a: `evict` mends the link if the host's own write awaits a verdict | The old one contradicted the promise that no queued write is lost. The rig demands the refusal and the write, and `TestAHostEvictsAStrandWithOrWithoutItsMajority` covers the rest. The manual gained the exception in the same commit |
 | 299214f: two crowd tests have a queue for each phone | On the single queue they still fail, 6 and 3 runs of 160, on the share of seats and the order of finishing. That link is less even than the mesh, and the new one more so. No test has the mesh's own unevenness |
 | 15f6454: two tests of the doze wait 10 s longer | The doze was doubled on purpose, and the manual says so. Both wait just 1 s past its longest |
@@ -54,5 +55,10 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | Faults on a side strand take no lock | More faults overlap |
 | `TestOnlySmallMessagesShareASlot`, the metered copy, and stale reads in `touched-files` and `drop-copy` | Restored earlier, and still so |
 | The mesh's tests, through 49 commits | Only changed limits and waits, and the names of deleted tests, were read. No loosening was found beyond those here and in the earlier reading. Of 29 names that are gone, most tested parts of the old transport; those of forged ends, full relays, draining and strangers have successors |
-| New arguments and stubs in 20 files, and new cases added to old files | No assertion changed |
+| 03d0708: an eviction that would end a majority is refused once | A change in the product, with a new test. No old test changed |
+| d3cc55c, 37b4520: the tests of a crowded third relay and of a longer path demand their fixes | The same set-up and limits, inverted |
+| c3e02d1: `TestRowsSurviveInALogThatIsFarBack` demands its fix | The same helper, inverted. The new name is the true one, since that helper's leader has the entry. `TestRowsSurviveALeaderThatHasNoLogOfThem` has the other case |
+| cf90cdc: `TestAWriteWhoseResultsAreGoneIsSaidToHaveCommitted` writes until the log is trimmed | The old set-up no longer loses the results. The assertions are the same, and fail if they are never lost |
+| 0e000e3, e148052: one voter as well as three, and more cases | Stricter |
+| New arguments and stubs in some 25 files, and new cases added to old files | No assertion changed |
 | 41 other scripts were deleted from `known-issues/` | Each exits with 0 |

@@ -152,10 +152,11 @@ func (w *world) invite(storage bool) (link invite.Link, mayExpire, ok bool) {
 	}
 	offer.Key, link.Key, _ = ed25519.GenerateKey(nil) // never fails
 	inviter, start, ended := w.memberBut(nil), w.now(), w.longJumpsEnded.Load()
+	voted := w.badClock != nil && isStorage(w.badClock) // the clock of a device that doesn't vote excuses nothing
 	if _, ok := w.commit(inviter, "invite", roster.Invite(offer)); !ok {
 		return link, false, false
 	}
-	mayExpire = w.longJumpsBegun.Load() > ended
+	mayExpire = w.longJumpsBegun.Load() > ended && (voted || isStorage(w.badClock))
 	w.recorder.Add(check.Op{Kind: check.Invite, Node: inviter.name, Start: start, End: w.now(), Subject: invite.IDOf(offer.Key), Lifetime: invitationLife, MayLapse: mayExpire})
 	return link, mayExpire, w.eventually("the inviter runs", func() bool {
 		s := inviter.strand()
