@@ -11,3 +11,5 @@ A model found this, in the part `core`.
 **Cost.** Nothing.
 
 **Test.** `TestAnEarlierLeadersChunksAreDeletedInSteps` in `node`. It checks the steps with 30 MB, since half a gigabyte is too much for a quick test.
+
+Since all that is staged together has been bounded at 128 MiB, the script can no longer stage the 560 MB that it waits for. With the leader restarted at about 70 MB instead, the next write commits.

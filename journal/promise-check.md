@@ -229,3 +229,19 @@ Interactive payments are 8% slower in every pair. Which fix costs that was not t
 | Seed 72001, the four recoveries, 30 min | 793,707 | Clean |
 | 72002, the same | 782,054 | Clean |
 | 72003, all, stopped at 8.5 min | 198,583 | Failed: a `no_quorum` after 7.6 s, and two checks that [were themselves wrong](fault-testing.md#refusals-that-any-fault-explained) |
+
+## After the fixes for disks, stalls and sleepers
+
+| `strandlab faults --rate 300`, all faults, at a5ddaa2 | Operations | Verdict |
+|---|--:|---|
+| Seed 72011, stopped at 8 min | 189,332 | Failed: [a node crashed as it started](bug-checkpoint-during-open-crashes.md), since fixed |
+| 72012, 15 min | 367,321 | Clean |
+
+What all the fixes cost at bc95ef8, in three runs that alternated with 9df918d. The machine was slower than in the table above, for both.
+
+| Commits a second | 9df918d | bc95ef8 |
+|---|---|---|
+| `peak --clients 256` | 13,974; 13,401; 12,372 | 11,972; 11,523; 10,948 |
+| `peak --clients 40 --shape payer` | 2,220; 2,175; 1,949 | 2,169; 2,058; 2,054 |
+
+One-shot payments are 12 to 14% slower in every pair, where they were level at 2e64ab5. Which fix costs that was not traced. `hammer` and `cold` gave no output for either commit in these runs, so they are not timed.
