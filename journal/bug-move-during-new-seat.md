@@ -16,4 +16,4 @@ A model found this, with a random sweep of moves and crashes.
 
 The same sweep found a second way. The learner had honoured the second copy's claim. That copy's relays then lost its mark, so it renewed the claim under a new disk id, in a roll call that leaves learners out. From then on the learner told it that it had been ousted, each time that it led, and so was never promoted.
 
-A learner now holds nobody to a claim, unless its log holds a change of voters, which may be its promotion. If the claim is outdated then, the claimant calls the roll once more, and the new voter is in it. `TestALearnersOutdatedClaimStopsNoLeader` shows it.
+Claims are now [numbered](bug-learner-ignores-claim.md), and the leader's own messages bring the learner the later one. `TestALearnersOutdatedClaimStopsNoLeader` shows it.

@@ -28,6 +28,7 @@ import (
 // ids that L lists, because an old copy of a device may still run under an id that has been replaced. It also wants
 // a majority of the council that it knows by signature, so that an ex-voter can't name itself the only voter.
 // A term does fall if a disk is rolled back, so the device also leaves out any voter whose stamp L would refuse.
+// Nor is a term that of the seat if a copy of the disk has claimed it, so such a disk neither leads nor counts.
 
 // answerLife is how long a voter counts as answering. It is not asked the same again sooner: if it wins an election
 // meanwhile, it says so unasked.
@@ -168,10 +169,20 @@ func (m *machine) confirmation(r route) round {
 	if !claimed {
 		return 0
 	}
+	var seatClaims wire.Claims
+	for _, a := range m.answers {
+		seatClaims = seatClaims.With(a.GetClaims()...)
+	}
+	ousted := func(a answer) bool {
+		return a.GetStamp() != nil && seatClaims.Oust(a.GetSeat(), a.GetStamp().GetDisk())
+	}
+	if ousted(claim) {
+		return 0
+	}
 	bySeat := make([]round, len(claim.GetVoters()))
 	for _, a := range m.answers {
 		rolledBack := slices.ContainsFunc(claim.GetWitnessed(), a.GetStamp().RolledBackFrom)
-		if i := slices.Index(claim.GetVoters(), a.GetSeat()); i >= 0 && a.supports(r.term) && !rolledBack {
+		if i := slices.Index(claim.GetVoters(), a.GetSeat()); i >= 0 && a.supports(r.term) && !rolledBack && !ousted(a) {
 			bySeat[i] = max(bySeat[i], a.round)
 		}
 	}

@@ -44,9 +44,13 @@ func TestALearnersOutdatedClaimStopsNoLeader(t *testing.T) {
 				c.Fatal("it took no seat")
 			}
 		}
-		c.must(learner.strand().Admission().Remember(func(m *wire.Membership) {
-			m.Claims = []*wire.Claim{{Device: leader.id[:], Seat: leader.strand().Membership().GetSeat(), Disk: 1}}
-		}))
+		seat := leader.strand().Membership()
+		for d, claim := range map[*device]*wire.Claim{
+			learner: {Seat: seat.GetSeat(), Disk: 1, Number: 1},
+			leader:  {Seat: seat.GetSeat(), Disk: seat.GetSeatDisk(), Number: 2},
+		} {
+			c.must(d.strand().Admission().Remember(func(m *wire.Membership) { m.Claims = []*wire.Claim{claim} }))
+		}
 		c.awaitVoters(2, leader, learner)
 		time.Sleep(time.Minute)
 		leader.mustExec(increment)

@@ -62,7 +62,7 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	if fate.Rivalled {
 		return
 	}
-	if fate.Spared && !s.shared.OldSeats[before.GetSeat()] {
+	if fate.Spared && !s.shared.OldSeats[before.GetSeat()] && s.claims().On(before.GetSeat()) == nil {
 		// News of a rollback has come late. The seat was taken after it, for instance by a recovery.
 		_ = s.Remember(func(m *wire.Membership) { // if this fails, the caller tries again
 			if m.GetSeat() == before.GetSeat() {
@@ -84,17 +84,12 @@ func (s *Seat) Reclaim(ctx context.Context) {
 		return
 	}
 	term, floor := roll.best()
-	lost := roll[s.Device.Self].lost()
-	if lost {
+	if roll[s.Device.Self].lost() {
 		term++ // which deposes any leader, with its count of what this seat has acknowledged
 	}
 	err := consensus.Abstain(s.Replica.Log(), term)
 	if err == nil {
-		err = s.Remember(func(m *wire.Membership) {
-			if m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index; lost {
-				m.Claims = nil // later ones may have been forgotten
-			}
-		})
+		err = s.Remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
 	}
 	s.vouchedFor.Store(err == nil)
 	s.Log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
@@ -102,23 +97,32 @@ func (s *Seat) Reclaim(ctx context.Context) {
 
 // seekRoll calls the roll, and reports whether it vouches for this device. A copy then calls it again with a claim,
 // which shuts its original out. It must not do that before it knows that it will take the seat.
+// Once a seat has been claimed, each new id of the disk must claim it again.
 func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membership, disk uint64) (roll, bool) {
-	claim := &wire.Claim{Seat: m.GetSeat(), Disk: disk}
 	ask := func(claim *wire.Claim) (roll, bool) {
 		answers, err := s.callRoll(ctx, voters, claim)
+		if err == nil {
+			err = s.learn(answers.claims()...)
+		}
 		if err != nil {
 			s.Log.Debug("not every storage device answered the roll call", "error", err)
 			return nil, false
 		}
-		return answers, answers.vouchesFor(s.Device.Self, voters, s.copyOf(m.GetSeatDisk(), voters).mayResume(claim == nil || answers.claimed()))
+		return answers, answers.vouchesFor(s.Device.Self, voters, s.copyOf(m.GetSeatDisk(), voters).mayResume(claim == nil || answers.honour(claim)))
 	}
-	if s.Device.Witness.FateOf(m.GetSeatDisk()).Change > store.Touched {
-		if _, vouched := ask(nil); !vouched {
-			return nil, false
-		}
-		claim.Copied = true
+	answers, vouched := ask(nil)
+	if m.GetSeatDisk() != 0 && s.isSuperseded(m) {
+		_ = s.Remember(func(now *wire.Membership) { // if this fails, the next roll call finds it again
+			if now.GetSeat() == m.GetSeat() {
+				now.SeatDisk = 0
+			}
+		})
+		return nil, false
 	}
-	answers, vouched := ask(claim)
+	copied := s.Device.Witness.FateOf(m.GetSeatDisk()).Change > store.Touched
+	if held := s.claims(); vouched && (copied || held.Oust(m.GetSeat(), disk)) {
+		answers, vouched = ask(&wire.Claim{Seat: m.GetSeat(), Disk: disk, Number: held.On(m.GetSeat()).GetNumber() + 1})
+	}
 	return answers, vouched && s.Device.Witness.Disk() == disk // news of the disk may have come meanwhile
 }
 
@@ -194,10 +198,18 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council, claim *wire.C
 	return answers, nil
 }
 
-// claimed reports whether all honour the caller's claim, which an earlier version doesn't.
-func (r roll) claimed() bool {
+// claims returns the latest that any voter knows.
+func (r roll) claims() (latest wire.Claims) {
 	for _, p := range r {
-		if !p.GetClaimed() {
+		latest = latest.With(p.GetClaims()...)
+	}
+	return latest
+}
+
+// honour reports whether all have saved the caller's claim, which an earlier version doesn't.
+func (r roll) honour(claim *wire.Claim) bool {
+	for _, p := range r {
+		if wire.Claims(p.GetClaims()).Lack(claim) {
 			return false
 		}
 	}
@@ -273,15 +285,15 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claim *wire.
 	if from != s.Device.Self && s.InDoubt() {
 		s.Go(func() { s.Reclaim(s.Context()) }) // the caller may be the last voter that this one was waiting for
 	}
-	if err := s.honour(from, claim); err != nil {
+	if err := s.honour(claim); err != nil {
 		return nil, err
 	}
 	state, m := s.Replica.State(), s.Membership()
-	answer := &wire.Attendance{Change: uint32(s.Device.Witness.FateOf(m.GetSeatDisk()).Change), Claimed: claim != nil}
+	answer := &wire.Attendance{Change: uint32(s.Device.Witness.FateOf(m.GetSeatDisk()).Change), Claims: m.GetClaims()}
 	if c := state.Council(); c != nil {
 		answer.Council = council.Renumbered(c, c.GetNumber())
 	}
-	if state.Seat(m.GetSeat()) == nil {
+	if state.Seat(m.GetSeat()) == nil || s.isSuperseded(m) {
 		answer.Change = uint32(store.Replaced)
 	}
 	if v := s.voter.Load(); v != nil {

@@ -136,16 +136,16 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 	})
 }
 
-// showDisks lets a reader refuse the word of a voter that was rolled back, as the leader itself would.
+// showDisks lets a reader refuse the word of a voter that was rolled back or ousted, as the other voters would.
 func (v *voter) showDisks(standing *wire.Standing, p *wire.Probe) {
 	own := v.Device.Witness.Stamp()
 	standing.Voting = standing.GetVoting() && own.GetDisk() == v.disk
-	switch {
-	case !p.GetReading():
-	case standing.GetLeading():
+	if !p.GetReading() {
+		return
+	}
+	standing.Stamp, standing.Claims = &wire.Stamp{Disk: own.GetDisk(), Run: own.GetRun(), StartedFrom: own.GetStartedFrom()}, v.liveClaims()
+	if standing.GetLeading() {
 		standing.Witnessed = v.Device.Witness.Seen(v.otherVoters())
-	default:
-		standing.Stamp = &wire.Stamp{Disk: own.GetDisk(), Run: own.GetRun(), StartedFrom: own.GetStartedFrom()}
 	}
 }
 

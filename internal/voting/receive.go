@@ -32,10 +32,13 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		return
 	case witness.Unchanged, witness.Restarted:
 	}
+	if s.learn(m.GetClaims()...) != nil {
+		return
+	}
 	s.admitting.RLock()
 	defer s.admitting.RUnlock()
-	if claim := s.claimOf(from); usurps(m, claim) {
-		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{Claim: claim, Stamp: s.Device.Witness.Stamp()}}})
+	if claims := s.claims(); usurps(m, claims) {
+		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{Claims: claims, Stamp: s.Device.Witness.Stamp()}}})
 	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
 	} else if len(m.GetRaft()) > 0 {

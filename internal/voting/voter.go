@@ -88,7 +88,7 @@ func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
 func (v *voter) Post(out consensus.Message) {
 	m := out.Peer
 	v.tellRoom(out.To, m, out.Lane == link.Steady)
-	m.Claim = v.claimOf(out.To)
+	m.Claims = v.liveClaims()
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
@@ -101,7 +101,8 @@ func (v *voter) Post(out consensus.Message) {
 // receive takes another storage member's message. Raft compares only terms, which a voter that was rolled back
 // unnoticed can have given to two leaders. So a follower also compares its pages with its leader's.
 func (v *voter) receive(from ids.Device, m *wire.Peer) {
-	if v.isOusted(m) {
+	if v.claims().Oust(v.seat, v.disk) {
+		v.Halt(consensus.Forgetful, errClaimed)
 		return
 	}
 	v.hearRoom(from, m)

@@ -2,10 +2,9 @@ package wire
 
 import "slices"
 
-// TakeSeat records a new Raft id on a disk. It has promised nothing, so the floor of an earlier seat goes,
-// as do the claims that were made on that.
+// TakeSeat records a new Raft id on a disk. It has promised nothing, so the floor of an earlier seat goes.
 func (m *Membership) TakeSeat(seat, disk uint64) {
-	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex, m.Claims = seat, disk, 0, 0, nil
+	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex = seat, disk, 0, 0
 }
 
 // Halted reports whether the device waits for its user to choose between two histories.

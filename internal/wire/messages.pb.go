@@ -804,7 +804,7 @@ type Standing struct {
 	Index    uint64   `protobuf:"varint,14,opt,name=index,proto3" json:"index,omitempty"`
 	Checksum *uint64  `protobuf:"fixed64,15,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	Denial   *Failure `protobuf:"bytes,16,opt,name=denial,proto3" json:"denial,omitempty"`
-	// To a probe that is reading: a follower's disk, run and started_from, or a leader's record of each other voter's
+	// To a probe that is reading: the voter's disk, run and started_from, and a leader's record of each other voter's
 	// disk, run and counter. A follower that the leader's record shows to have been rolled back doesn't count.
 	Stamp     *Stamp   `protobuf:"bytes,17,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Witnessed []*Stamp `protobuf:"bytes,18,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
@@ -813,7 +813,9 @@ type Standing struct {
 	// From a leader, to a probe that is writing: its node has more strands waiting than it can serve, so send nothing for a while.
 	Crowded bool `protobuf:"varint,24,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// From a leader that has room for an upload of the asker's: the id of the one that it holds, if any, and the next index.
-	Upload        *Upload `protobuf:"bytes,47,opt,name=upload,proto3" json:"upload,omitempty"`
+	Upload *Upload `protobuf:"bytes,47,opt,name=upload,proto3" json:"upload,omitempty"`
+	// To a probe that is reading, as in Peer. A voter whose disk is not the one that has claimed its seat doesn't count.
+	Claims        []*Claim `protobuf:"bytes,48,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +986,13 @@ func (x *Standing) GetCrowded() bool {
 func (x *Standing) GetUpload() *Upload {
 	if x != nil {
 		return x.Upload
+	}
+	return nil
+}
+
+func (x *Standing) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
 	}
 	return nil
 }
@@ -2139,8 +2148,8 @@ type Peer struct {
 	AskRoom bool `protobuf:"varint,21,opt,name=ask_room,json=askRoom,proto3" json:"ask_room,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
-	// The disk that last claimed the receiver's seat from the sender. Any other must leave that seat.
-	Claim         *Claim `protobuf:"bytes,40,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The latest claim that the sender knows on each seat in the group.
+	Claims        []*Claim `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2259,9 +2268,9 @@ func (x *Peer) GetCurbed() bool {
 	return false
 }
 
-func (x *Peer) GetClaim() *Claim {
+func (x *Peer) GetClaims() []*Claim {
 	if x != nil {
-		return x.Claim
+		return x.Claims
 	}
 	return nil
 }
@@ -2409,12 +2418,11 @@ func (x *StaleDisk) GetSeen() *Stamp {
 
 // Claim names the one disk that may speak for a seat.
 type Claim struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Device []byte                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
-	Seat   uint64                 `protobuf:"fixed64,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Disk   uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	// The claimant is a copy. If not, the claim only replaces an earlier one.
-	Copied        bool `protobuf:"varint,4,opt,name=copied,proto3" json:"copied,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seat  uint64                 `protobuf:"fixed64,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Disk  uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Higher than that of any earlier claim on the seat.
+	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2449,13 +2457,6 @@ func (*Claim) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Claim) GetDevice() []byte {
-	if x != nil {
-		return x.Device
-	}
-	return nil
-}
-
 func (x *Claim) GetSeat() uint64 {
 	if x != nil {
 		return x.Seat
@@ -2470,11 +2471,11 @@ func (x *Claim) GetDisk() uint64 {
 	return 0
 }
 
-func (x *Claim) GetCopied() bool {
+func (x *Claim) GetNumber() uint64 {
 	if x != nil {
-		return x.Copied
+		return x.Number
 	}
-	return false
+	return 0
 }
 
 // Call is a request that gets one Reply.
@@ -3513,7 +3514,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\x98\x05\n" +
+	"\tINSISTENT\x10\x02\"\xc8\x05\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3538,7 +3539,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x18\n" +
 	"\acrowded\x18\x18 \x01(\bR\acrowded\x12/\n" +
-	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06uploadB\v\n" +
+	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06upload\x12.\n" +
+	"\x06claims\x180 \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\v\n" +
 	"\t_checksum\"\x8b\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -3638,7 +3640,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xb7\x03\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xb9\x03\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3655,8 +3657,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"disk_pages\x18I \x01(\rR\tdiskPages\x12\x19\n" +
 	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12\x1b\n" +
-	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12,\n" +
-	"\x05claim\x18( \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
+	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12.\n" +
+	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
 	"\a_curbed\"\xa3\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
@@ -3669,12 +3671,11 @@ const file_messages_proto_rawDesc = "" +
 	"generation\"I\n" +
 	"\tStaleDisk\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12*\n" +
-	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"_\n" +
-	"\x05Claim\x12\x16\n" +
-	"\x06device\x18\x01 \x01(\fR\x06device\x12\x12\n" +
+	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"S\n" +
+	"\x05Claim\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06copied\x18\x04 \x01(\bR\x06copied\"\xdb\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xdb\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -3826,37 +3827,38 @@ var file_messages_proto_depIdxs = []int32{
 	21, // 19: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
 	21, // 20: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
 	8,  // 21: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	10, // 22: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	11, // 23: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	16, // 24: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	12, // 25: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
-	0,  // 26: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	14, // 27: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 28: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	16, // 29: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	19, // 30: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	21, // 31: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 32: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	23, // 33: strandline.wire.Peer.claim:type_name -> strandline.wire.Claim
-	21, // 34: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	30, // 35: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	28, // 36: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	27, // 37: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	29, // 38: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	29, // 39: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	26, // 40: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	25, // 41: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	23, // 42: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	4,  // 43: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
-	5,  // 44: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 45: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 46: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 47: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	23, // 22: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	10, // 23: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	11, // 24: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	16, // 25: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	12, // 26: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
+	0,  // 27: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	14, // 28: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 29: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	16, // 30: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	19, // 31: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	21, // 32: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 33: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	23, // 34: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	21, // 35: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	30, // 36: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	28, // 37: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	27, // 38: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	29, // 39: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	29, // 40: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	26, // 41: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	25, // 42: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	23, // 43: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	4,  // 44: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
+	5,  // 45: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 46: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 47: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 48: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

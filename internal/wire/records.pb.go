@@ -552,7 +552,7 @@ type Membership struct {
 	// The end of the best log at the roll call by which the seat was last taken again. No shorter log gets its vote.
 	FloorTerm  uint64 `protobuf:"varint,40,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
-	// The other voters' seats that a copy of their disk has taken over.
+	// The latest claim on each seat that a copy of a voter's disk has taken over.
 	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
 	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`

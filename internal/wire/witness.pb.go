@@ -413,10 +413,10 @@ type Attendance struct {
 	Council *Council `protobuf:"bytes,5,opt,name=council,proto3" json:"council,omitempty"`
 	// If the log holds a change of voters that is not yet applied: every device with a seat.
 	Joining [][]byte `protobuf:"bytes,6,rep,name=joining,proto3" json:"joining,omitempty"`
-	// The call's Claim will be honoured.
-	Claimed bool `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	// The log ends before the floor of an earlier roll call, so this voter waits for a better one to stand.
-	BelowFloor    bool `protobuf:"varint,8,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	BelowFloor bool `protobuf:"varint,8,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
+	// The claims that it honours, the call's among them.
+	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,18 +493,18 @@ func (x *Attendance) GetJoining() [][]byte {
 	return nil
 }
 
-func (x *Attendance) GetClaimed() bool {
-	if x != nil {
-		return x.Claimed
-	}
-	return false
-}
-
 func (x *Attendance) GetBelowFloor() bool {
 	if x != nil {
 		return x.BelowFloor
 	}
 	return false
+}
+
+func (x *Attendance) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
 }
 
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
@@ -646,7 +646,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\xfd\x01\n" +
+	"\vUNWITNESSED\x10\x03\"\x99\x02\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -655,10 +655,10 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x122\n" +
 	"\acouncil\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x18\n" +
-	"\ajoining\x18\x06 \x03(\fR\ajoining\x12\x18\n" +
-	"\aclaimed\x18\a \x01(\bR\aclaimed\x12\x1f\n" +
+	"\ajoining\x18\x06 \x03(\fR\ajoining\x12\x1f\n" +
 	"\vbelow_floor\x18\b \x01(\bR\n" +
-	"belowFloor\"B\n" +
+	"belowFloor\x12.\n" +
+	"\x06claims\x18\t \x03(\v2\x16.strandline.wire.ClaimR\x06claimsJ\x04\b\a\x10\b\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
@@ -692,21 +692,23 @@ var file_witness_proto_goTypes = []any{
 	(*OwnTicket)(nil),  // 6: strandline.wire.OwnTicket
 	(*Stamp)(nil),      // 7: strandline.wire.Stamp
 	(*Council)(nil),    // 8: strandline.wire.Council
-	(*Membership)(nil), // 9: strandline.wire.Membership
+	(*Claim)(nil),      // 9: strandline.wire.Claim
+	(*Membership)(nil), // 10: strandline.wire.Membership
 }
 var file_witness_proto_depIdxs = []int32{
-	7, // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
-	3, // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
-	7, // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
-	0, // 3: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
-	8, // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	6, // 5: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
-	9, // 6: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	3,  // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
+	7,  // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
+	0,  // 3: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
+	8,  // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	9,  // 5: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
+	6,  // 6: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	10, // 7: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
