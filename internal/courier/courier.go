@@ -16,7 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Options configure a Courier. Only Paths and JoinedAt are called under its lock.
+// Options configure a Courier. Only Paths, JoinedAt and Removed are called under its lock.
 type Options struct {
 	Strand ids.Strand
 	// Send never blocks, and may deliver to the local device before it returns.
@@ -26,6 +26,8 @@ type Options struct {
 	Council *wire.Council
 	// JoinedAt is the position at which this device joined.
 	JoinedAt func() uint64
+	// Removed reports whether this device knows of its removal.
+	Removed func() bool
 	// Learned is called with each newer council of the same history that voters prove.
 	Learned func(newest *wire.Council)
 	// Heard is called with each answer from a voter.
@@ -53,7 +55,7 @@ type Courier struct {
 // New returns a courier that knows no leader yet.
 func New(o Options) *Courier {
 	m := newMachine(time.Now(), ids.Nonce(), o.Council)
-	m.paths, m.joinedAt, m.jitter = o.Paths, o.JoinedAt, rand.N[time.Duration]
+	m.paths, m.joinedAt, m.removed, m.jitter = o.Paths, o.JoinedAt, o.Removed, rand.N[time.Duration]
 	return &Courier{options: o, chaining: task.NewLongLock(), machine: m}
 }
 

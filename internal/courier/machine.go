@@ -69,6 +69,7 @@ type request struct {
 type machine struct {
 	paths    Paths
 	joinedAt func() uint64
+	removed  func() bool
 	// jitter returns a random duration below its argument.
 	jitter func(time.Duration) time.Duration
 

@@ -148,6 +148,7 @@ func (s *story) start() {
 	}
 	s.m = newMachine(s.now, 1<<40, council.New(0, 0, voters...))
 	s.m.paths = s
+	s.m.removed = func() bool { return false }
 	s.m.joinedAt, s.m.jitter = func() uint64 { return 1 }, func(time.Duration) time.Duration { return 0 }
 	if s.line.HasArg("led") {
 		s.delay = 60 * time.Millisecond

@@ -3,6 +3,8 @@ package courier
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/task"
@@ -17,6 +19,9 @@ import (
 // minSilence is the shortest silence after which the leader is asked after. The other voters take longer than that to
 // replace one, so asking sooner would gain nothing.
 const minSilence = 450 * time.Millisecond
+
+// MaxIfRemoved bounds the bytes of a removed device's delivery. Voters drop a larger one unread, so it would be sent for ever.
+const MaxIfRemoved = wire.MaxUrgentBytes
 
 // watch is the state of the wait for a delivery's verdicts.
 type watch struct {
@@ -45,7 +50,7 @@ func (m *machine) startWatch(now time.Time, d *delivery) {
 	m.due(now, now.Add(min(m.verdictPatience(), freshFor)))
 }
 
-// reviewDelivery ends a delivery that has waited too long.
+// reviewDelivery ends a delivery that has waited too long, or can get no answer.
 func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 	end := m.searchEnds(d.began)
 	d.sawQuorum = d.sawQuorum || d.sends > 0 || m.proven(now, d.began)
@@ -56,6 +61,8 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 		end = task.Later(end, m.progressAt.Add(timing.Search+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
 	}
 	switch {
+	case m.removed() && proto.Size(d.submit) > MaxIfRemoved:
+		m.end(now, d, failure.New(failure.Removed, "this device has been removed from the strand"))
 	case m.due(now, end):
 		m.end(now, d, m.noQuorum(now))
 	case m.due(now, task.Later(d.aliveAt, m.busyAt).Add(timing.Pursuit)):

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -65,12 +66,13 @@ func goesAsCancellation(w *wire.QueuedWrite) bool {
 // errLeftBehind replaces the reason for a rejection on another history, which needn't be true of this one.
 var errLeftBehind = failure.New(failure.Rejected, "it was rejected on a history that the strand has left, and so was cancelled on this one")
 
-// setVerdict keeps the position of a write that the leader knows to have committed, but no longer where.
+// setVerdict keeps an earlier verdict that the leader upholds, since the leader may remember less of it.
 func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
-	if goesAsCancellation(w) && !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled" {
-		v = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
-	}
-	if w.GetVerdict() == nil || v.GetFailure() != nil || v.GetPosition() != 0 {
+	switch earlier := w.GetVerdict(); {
+	case earlier != nil && sequencer.Upholds(v, earlier):
+	case earlier.GetFailure() != nil && !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled":
+		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
+	default:
 		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure()}
 	}
 	w.Recheck = false

@@ -19,8 +19,8 @@ const (
 	// One message carries this many writes or bytes, whichever comes first.
 	writesPerMessage = 256
 	bytesPerMessage  = 512 << 10
-	// bytesIfRemoved is well within what voters take from a stranger. bytesPerWrite is more than a write adds to its program and key.
-	bytesIfRemoved, bytesPerWrite = 32 << 10, 128
+	// bytesIfRemoved is well within what the courier carries for a removed device. bytesPerWrite is more than a write adds to its program and key.
+	bytesIfRemoved, bytesPerWrite = courier.MaxIfRemoved / 2, 128
 
 	// More than smallBacklog writes start with just one, so that a leader whom a crowd has come back to can put off the rest.
 	smallBacklog = 8

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -226,17 +227,33 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 		}
 		return &wire.Verdict{Position: position}, err
 	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
-		return rejection(failure.NoQuorum, "the transaction did not commit, and now never will"), nil
+		return rejection(failure.NoQuorum, reasonForgotten), nil
 	default:
 		return rejection(failure.UnknownOutcome, "the device has already been told this transaction's outcome"), nil
 	}
 }
 
+// reasonForgotten stands for a rejection that its device has confirmed hearing on this history.
+const reasonForgotten = "the transaction did not commit, and now never will"
+
+// Upholds reports whether a leader's verdict is an earlier one, or as much of it as leaders remember.
+func Upholds(v, earlier *wire.Verdict) bool {
+	now, before := v.GetFailure(), earlier.GetFailure()
+	if now == nil || before == nil {
+		return now == before && v.GetPosition() == 0
+	}
+	return now.GetMessage() == reasonForgotten || proto.Equal(brief(now), brief(before))
+}
+
 // verdictOf leaves all but the smallest results for [head.answer] to find.
 func verdictOf(o *wire.Outcome) *wire.Verdict {
 	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure(), Results: o.GetResults(), ResultsLost: o.GetHasResults() && o.GetResults() == nil}
-	if verdict.GetFailure().Is(failure.Conflict) {
-		verdict.Failure = &wire.Failure{Code: string(failure.Conflict), Message: "something that the transaction saw has changed; run it again"}
+	if f := verdict.GetFailure(); f.Is(failure.Conflict) {
+		seer := "the transaction"
+		if f.GetStatement() > 0 {
+			seer = fmt.Sprintf("statement %d", f.GetStatement())
+		}
+		verdict.Failure = &wire.Failure{Code: f.GetCode(), Statement: f.GetStatement(), Message: "something that " + seer + " saw has changed; run the transaction again"}
 	}
 	return verdict
 }
@@ -294,11 +311,11 @@ func (m *memory) markDirty(s *session) {
 	}
 }
 
-// brief shortens a failure for storage. A conflict needs no text, since nobody reads it twice.
+// brief shortens a failure for storage. Conflicts are many and seldom asked for again, so they keep only their statement's number.
 func brief(f *wire.Failure) *wire.Failure {
 	switch {
 	case f.Is(failure.Conflict):
-		return &wire.Failure{Code: f.GetCode()}
+		return &wire.Failure{Code: f.GetCode(), Statement: f.GetStatement()}
 	case len(f.GetMessage()) > maxReason:
 		f = proto.CloneOf(f)
 		f.Message = wire.Text(f.GetMessage()[:maxReason])
