@@ -15,7 +15,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
-- A conflict that is sent again names no statement.
 - An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
 - A write of 490 MB kills a voter that is capped at 300 MB of memory, again at each start. Decoding would have to stream to the disk.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages. `status` and `doctor` don't warn when only refilling is refused.
