@@ -2,7 +2,10 @@ package strandline
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -62,10 +65,23 @@ type Eviction struct {
 	Told bool `json:"told"`
 }
 
+// EvictOption changes what [Node.Evict] does.
+type EvictOption func(*evictOptions)
+
+type evictOptions struct{ force bool }
+
+// Force has [Node.Evict] delete a strand even if that loses its data or stops its commits.
+func Force() EvictOption { return func(o *evictOptions) { o.force = true } }
+
 // Evict deletes a guest, given its name or id, or all that a creator has brought, given that device's id.
-// It needs no majority. If the strand has one only with this host, the first call fails, and a second deletes it.
+// It needs no majority. Without [Force] it fails with [ErrForbidden] if this host is the strand's only storage, or the strand
+// has a majority only with it. A creator's other strands are still deleted, and are returned with the error.
 // The strand or the creator can't use this host again until [Node.Unbar].
-func (n *Node) Evict(ctx context.Context, what string) ([]Eviction, error) {
+func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]Eviction, error) {
+	var options evictOptions
+	for _, set := range opts {
+		set(&options)
+	}
 	inner, what := n.node(), strings.TrimSpace(what)
 	creator, err := ids.ParseDevice(what)
 	var named ids.Strand
@@ -83,21 +99,49 @@ func (n *Node) Evict(ctx context.Context, what string) ([]Eviction, error) {
 		evicted []Eviction
 		err     error
 	}
-	evicted := []Eviction{}
+	evicted, failures := []Eviction{}, []error(nil)
 	for _, o := range eachStrand(n, func(s *Strand) outcome {
 		part := s.strand().Strand
 		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {
 			return outcome{}
 		}
-		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part) })
+		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part, options.force) })
 		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told}}, err}
 	}) {
 		if o.err != nil {
-			return nil, o.err
+			failures = append(failures, o.err)
+		} else {
+			evicted = append(evicted, o.evicted...)
 		}
-		evicted = append(evicted, o.evicted...)
 	}
-	return evicted, nil
+	switch {
+	case len(failures) == 0:
+		return evicted, nil
+	case creator.IsZero():
+		return nil, failures[0]
+	}
+	return evicted, partlyEvicted(evicted, failures)
+}
+
+// partlyEvicted says all that became of a creator's strands.
+func partlyEvicted(evicted []Eviction, failures []error) error {
+	deleted := "none of its strands"
+	if len(evicted) > 0 {
+		names := make([]string, len(evicted))
+		for i, e := range evicted {
+			names[i] = strconv.Quote(e.Strand)
+		}
+		deleted = strings.Join(names, ", ")
+	}
+	// The first error gives the code, and any other than unknown_outcome would say that nothing more will be deleted.
+	if i := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, ErrUnknownOutcome) }); i > 0 {
+		failures[0], failures[i] = failures[i], failures[0]
+	}
+	all := errors.Join(failures...)
+	if errors.Is(failures[0], context.Canceled) || errors.Is(failures[0], context.DeadlineExceeded) {
+		return fmt.Errorf("the creator is barred, and this host has deleted %s: %w", deleted, all)
+	}
+	return failure.New(failure.From(failures[0]).Code, "the creator is barred, and this host has deleted %s. %v", deleted, all)
 }
 
 // Unbar lets an evicted strand or creator use this host again, given its id.

@@ -12,4 +12,4 @@ and the bar already records that there was a first try, so no flag was needed.
 
 **Cost.** Such an eviction takes two commands, of 15 s each. The script's own eviction is now refused, and the strand goes on committing.
 
-**Test.** `TestAnEvictionThatWouldEndAMajorityIsRefusedOnce`.
+**Test.** `TestAnEvictionThatWouldEndAMajorityTakesForce`. A flag [was needed after all](bug-retried-eviction-deletes.md).

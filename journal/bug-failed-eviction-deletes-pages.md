@@ -8,6 +8,6 @@ A model found this, in the part `disks`.
 
 **Fix.** Once the pages have gone the eviction runs to its end, and a caller that can't wait gets `unknown_outcome`. Deleting them later was the other option, but "deleting would not free enough" would then follow a farewell that stands.
 
-**Cost.** A host with nothing free gives a strand that needs it 15 s to replace it, and no second chance.
+**Cost.** A host with nothing free [decides beforehand](bug-evict-deletes-only-storage.md) whether the strand needs it.
 
 **Test.** `TestAnEvictionThatHasDeletedThePagesIsNotRefused`.

@@ -3,13 +3,23 @@ package api
 import (
 	"context"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 func (s *Server) guests(ctx context.Context, _ call) (any, error) { return s.node.Guests(ctx) }
 
 func (s *Server) evict(ctx context.Context, c call) (any, error) {
-	evicted, err := s.node.Evict(ctx, c.PathValue("what"))
+	var opts []strandline.EvictOption
+	switch force := c.URL.Query().Get("force"); force {
+	case "true":
+		opts = append(opts, strandline.Force())
+	case "", "false":
+	default:
+		return nil, failure.New(failure.Invalid, `"force" is true or false, not %.40q`, force)
+	}
+	evicted, err := s.node.Evict(ctx, c.PathValue("what"), opts...)
 	return jsonapi.Evicted{Evicted: evicted}, err
 }
 

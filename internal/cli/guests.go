@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -10,6 +11,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 func (a *app) guestsCommand() *cobra.Command {
@@ -72,16 +74,22 @@ func (a *app) showGuests(g strandline.Guests) error {
 }
 
 func (a *app) evictCommand() *cobra.Command {
-	var agreed bool
+	var agreed, force bool
 	cmd := &cobra.Command{
 		Use: "evict STRAND|CREATOR", Short: "Delete a guest, or all of one creator's, and bar it from this host",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
-			if err := a.confirm(ctx, agreed, "This host's copy will be deleted. If the strand needs it for a majority, its commits will stop."); err != nil {
+			warning := "This host's copy will be deleted."
+			if force {
+				warning += " If it is the only one, the data will be lost. If the strand needs it for a majority, its commits will stop."
+			}
+			if err := a.confirm(ctx, agreed, warning); err != nil {
 				return err
 			}
-			evicted, err := node.Evict(ctx, clean(args[0]))
-			if err != nil {
+			evicted, err := node.Evict(ctx, clean(args[0]), force)
+			if errors.Is(err, failure.Forbidden) {
+				return withHint(err, "To delete it regardless, add --force.")
+			} else if err != nil {
 				return err
 			}
 			return a.answer(object{"evicted": evicted}, func() error {
@@ -93,6 +101,7 @@ func (a *app) evictCommand() *cobra.Command {
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "delete it even if this host is its only storage, or its majority needs this host")
 	yesFlag(cmd, &agreed)
 	return cmd
 }

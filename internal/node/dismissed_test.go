@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
 )
 
 func TestAGuestGrowsIntoTheRoomOfAStrandThatHasRemovedTheHost(t *testing.T) {
@@ -41,25 +43,55 @@ func TestAnEvictionOverASlowLinkLeavesTheStrandItsMajority(t *testing.T) {
 		for range 8 {
 			c.eventually("a commit", func() bool { _, err := founder.exec(increment); return err == nil })
 		}
-		if told, err := host.node.Evict(c.Context(), host.strand()); !told || err != nil {
+		if told, err := host.node.Evict(c.Context(), host.strand(), false); !told || err != nil {
 			c.Error("evicting gave", told, err)
 		}
 		founder.mustExec(increment)
 	})
 }
 
-func TestAnEvictionThatWouldEndAMajorityIsRefusedOnce(t *testing.T) {
+// evictByForceAlone checks that no repeat of an eviction deletes the host's guest, and that force does.
+func (d *device) evictByForceAlone(stillWorks func()) {
+	d.Helper()
+	for range 3 {
+		if _, err := d.node.Evict(d.Context(), d.strand(), false); !errors.Is(err, failure.Forbidden) {
+			d.Fatal("evicting gave", err)
+		}
+		stillWorks()
+	}
+	if told, err := d.node.Evict(d.Context(), d.strand(), true); told || err != nil || len(d.node.Strands()) > 0 {
+		d.Error("evicting by force gave", told, err)
+	}
+}
+
+func TestAnEvictionThatWouldEndAMajorityTakesForce(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin, hosts := c.devices[0], c.hostedOnly(0)
 		hosts[0].stop()
 		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
 		time.Sleep(time.Minute)
-		if _, err := hosts[1].node.Evict(c.Context(), hosts[1].strand()); !errors.Is(err, failure.Overloaded) {
-			c.Fatal("evicting gave", err)
-		}
-		admin.mustExec(increment)
-		if told, err := hosts[1].node.Evict(c.Context(), hosts[1].strand()); told || err != nil || len(hosts[1].node.Strands()) > 0 {
-			c.Error("evicting again gave", told, err)
-		}
+		hosts[1].evictByForceAlone(func() { admin.mustExec(increment) })
+	})
+}
+
+func TestEvictingAStrandsOnlyStorageTakesForce(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, host := c.devices[0], c.addHost()
+		c.awaitVoters(2, admin, host)
+		c.must(admin.op(roster.Grant(admin.id.String(), caps.MustParse("admin"))))
+		c.awaitVoters(1, host)
+		host.evictByForceAlone(func() { admin.mustExec(increment) })
+	})
+}
+
+func TestAHostThatIsTooFullToLeaveEndsNoMajority(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, host := c.devices[0], c.addHost()
+		c.awaitVoters(2, admin, host)
+		free := host.startWithFree(900 * megabyte)
+		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
+		free.Store(20 * megabyte)
+		time.Sleep(time.Minute)
+		host.evictByForceAlone(func() {})
 	})
 }

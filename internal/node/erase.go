@@ -66,13 +66,17 @@ func (n *Node) Forget(s *strand.Strand) error {
 
 // readyToErase fails if a strand can't be erased. On a full disk it deletes the pages at once, to make room for the records.
 func (n *Node) readyToErase(s *strand.Strand) error {
-	if slot := n.slotOf(s.ID()); slot == nil || slot.strand.Load() != s {
-		return strand.ErrClosed
-	}
-	if err := (erasure{}).check(s); err != nil {
+	if err := n.checkErasable(s); err != nil {
 		return err
 	}
 	return s.MakeRoom()
+}
+
+func (n *Node) checkErasable(s *strand.Strand) error {
+	if slot := n.slotOf(s.ID()); slot == nil || slot.strand.Load() != s {
+		return strand.ErrClosed
+	}
+	return erasure{}.check(s)
 }
 
 // erase deletes a strand's replica, or changes nothing. The caller holds n.changing.

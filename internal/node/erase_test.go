@@ -75,7 +75,7 @@ func TestAHostKilledAtAnyStepOfAnEvictionHoldsAllOrNothing(t *testing.T) {
 		holder.crash()
 		behind, held := lagging.fs, 0
 		images := host.imagesOf(func() {
-			_, err := host.node.Evict(c.Context(), host.strand())
+			_, err := host.node.Evict(c.Context(), host.strand(), false)
 			c.must(err)
 		})
 		for i, image := range images {
@@ -223,7 +223,7 @@ func TestAFormerHostThatJoinsAsAMemberIsNoGuest(t *testing.T) {
 		s, err := host.node.Join(c.Context(), admin.invite("write"), "member")
 		c.must(err)
 		for range 2 { // before it has the roster, and after
-			if _, err := host.node.Evict(c.Context(), s); !errors.Is(err, failure.Invalid) || !host.node.Creator(s).IsZero() {
+			if _, err := host.node.Evict(c.Context(), s, false); !errors.Is(err, failure.Invalid) || !host.node.Creator(s).IsZero() {
 				c.Fatal("the eviction gave", err)
 			}
 			c.must(s.WaitReady(c.Context()))

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -105,60 +106,69 @@ func (n *Node) Barred() (barred []string, err error) {
 }
 
 // Evict deletes a guest and bars it. It reports whether the strand has been told, and so counts on this host no more.
-func (n *Node) Evict(ctx context.Context, s *strand.Strand) (told bool, err error) {
+// Without force it refuses if the strand relies on this host, however often it is asked.
+func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (told bool, err error) {
 	if !n.IsGuest(s) {
 		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
 	}
 	if err := s.Preserve(nil); err != nil {
 		return false, err
 	}
-	pagesGoFirst := errors.Is(n.device.Disk.Writable(), failure.DiskFull)
-	if err := n.readyToErase(s); err != nil { // before the farewell and the bar, which would stand
+	if err := n.checkErasable(s); err != nil { // before the farewell and the bar, which would stand
 		return false, err
 	}
-	if pagesGoFirst { // so it is too late to refuse
-		ctx = context.WithoutCancel(ctx)
+	began := time.Now()
+	if errors.Is(n.device.Disk.Writable(), failure.DiskFull) {
+		// Nothing can be recorded until the pages have gone, and after that it is too late to refuse.
+		if ctx = context.WithoutCancel(ctx); !force {
+			if err := s.Reliance(ctx, began); err != nil {
+				return false, refuseEviction(s, err)
+			}
+		}
+		if err := n.readyToErase(s); err != nil {
+			return false, err
+		}
+		force = true
 	}
-	id := s.ID()
-	barredBefore, err := n.device.Disk.Get(hostKey(barPrefix, id[:]))
-	if err != nil {
-		return false, err
+	told = s.Removed() || farewell(ctx, s)
+	if !told && !force {
+		err = s.Reliance(ctx, began)
 	}
-	if !s.Removed() {
-		err = farewell(ctx, s)
-	}
-	if err != nil && ctx.Err() != nil {
+	if !told && ctx.Err() != nil {
 		return false, context.Cause(ctx) // the strand may have a majority, and count on this host for it
 	}
+	if err != nil {
+		return false, refuseEviction(s, err)
+	}
+	id := s.ID()
 	if err := n.Bar(id[:], true); err != nil {
 		return false, err
 	}
-	// Only the first time, since a guest must not keep its place by stalling.
-	if errors.Is(err, errNeeded) && barredBefore == nil && !pagesGoFirst {
-		return false, failure.New(failure.Overloaded, "%q still needs this host for its majority, so it was not deleted. Its admin can run `hosts remove`, "+
-			"or bring its other storage online. Evicting it again deletes it regardless, which stops its commits", s.Name())
-	}
-	return err == nil, n.Forget(s)
+	return told, n.Forget(s)
 }
 
-var errNeeded = errors.New("the strand answers, and has not let the host go")
+// refuseEviction has a code that no client retries.
+func refuseEviction(s *strand.Strand, why error) error {
+	return failure.New(failure.Forbidden, "%q was not deleted: %v. Its admin can add storage, bring the rest online, or run `hosts remove`. "+
+		"Only a forced eviction deletes it now", s.Name(), why)
+}
 
-// farewell has the host leave, if the strand has a majority and other storage. The strand may need the host's vote
-// to replace it, which takes many round trips. With no majority it fails sooner by itself.
-func farewell(ctx context.Context, s *strand.Strand) error {
+// farewell has the host leave, and reports whether it has. That takes a majority and other storage. The strand may need
+// the host's vote to replace it, which takes many round trips. With no majority it fails sooner by itself.
+func farewell(ctx context.Context, s *strand.Strand) bool {
 	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
-	_, err := s.Submit(ctx, strand.Request{Op: roster.Unseat(roster.Self), Harmless: true})
-	if err != nil && !errors.Is(err, failure.Overloaded) {
-		return err
-	}
-	for task.Sleep(ctx, timing.FirstRetry) {
-		_, err = s.Submit(ctx, strand.Request{Op: roster.Remove(roster.Self), Harmless: true})
-		if err == nil || !errors.Is(err, failure.Overloaded) && ctx.Err() == nil { // it is overloaded until the host's vote has gone
-			return err
+	// They are overloaded until other storage has a copy, and until the host's vote has gone.
+	for _, op := range [][]byte{roster.Unseat(roster.Self), roster.Remove(roster.Self)} {
+		_, err := s.Submit(ctx, strand.Request{Op: op, Harmless: true})
+		for errors.Is(err, failure.Overloaded) && task.Sleep(ctx, timing.FirstRetry) {
+			_, err = s.Submit(ctx, strand.Request{Op: op, Harmless: true})
+		}
+		if err != nil {
+			return s.Removed()
 		}
 	}
-	return errNeeded
+	return true
 }
 
 // RenewHostAddress makes the present host address useless for bringing more strands.

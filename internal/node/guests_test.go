@@ -57,7 +57,7 @@ func TestAHostEvictsAStrandWithOrWithoutItsMajority(t *testing.T) {
 				if err := host.strand().Poll(c.Context()); (err == nil) != online || host.strand().Leaderless() == online {
 					c.Fatal("polling gave", err)
 				}
-				told, err := host.node.Evict(c.Context(), host.strand())
+				told, err := host.node.Evict(c.Context(), host.strand(), false)
 				if _, usage := host.node.HostUsage(); err != nil || told != online || usage.Strands != 0 {
 					c.Fatal("evicting gave", told, err, usage)
 				}
@@ -80,7 +80,7 @@ func TestAHostEvictsAStrandWithOrWithoutItsMajority(t *testing.T) {
 
 func TestAHostsOwnStrandIsNoGuest(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
-		if _, err := c.devices[0].node.Evict(c.Context(), c.devices[0].strand()); !errors.Is(err, failure.Invalid) {
+		if _, err := c.devices[0].node.Evict(c.Context(), c.devices[0].strand(), false); !errors.Is(err, failure.Invalid) {
 			c.Fatal("evicting gave", err)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -14,9 +15,9 @@ func (c *Client) Guests(ctx context.Context) (strandline.Guests, error) {
 	return call[strandline.Guests](ctx, c, http.MethodGet, "/v1/host/guests", nil)
 }
 
-// Evict deletes and bars a guest, or all of one creator's.
-func (c *Client) Evict(ctx context.Context, what string) ([]strandline.Eviction, error) {
-	reply, err := call[jsonapi.Evicted](ctx, c, http.MethodDelete, "/v1/host/guests/"+url.PathEscape(what), nil)
+// Evict deletes and bars a guest, or all of one creator's. Without force, the node keeps those that rely on it.
+func (c *Client) Evict(ctx context.Context, what string, force bool) ([]strandline.Eviction, error) {
+	reply, err := call[jsonapi.Evicted](ctx, c, http.MethodDelete, "/v1/host/guests/"+url.PathEscape(what)+"?force="+strconv.FormatBool(force), nil)
 	return reply.Evicted, err
 }
 

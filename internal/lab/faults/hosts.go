@@ -72,10 +72,13 @@ func (f *fault) evict(host *machine) {
 		f.bed.Host(host.process).Cut(netlab.Both)
 	}
 	var id string
+	force := false
 	evicted := f.await(f.ctx, check.Converges, host.name+" to evict", func(ctx context.Context) error {
-		evictions, err := host.client.Evict(ctx, f.strand)
+		evictions, err := host.client.Evict(ctx, f.strand, force)
 		if f.note("%s: %+v, or %v", host.name, evictions, err); err == nil {
 			id = evictions[0].ID
+		} else if errors.Is(err, failure.Forbidden) {
+			force = true // the operator insists, though the strand needs the host
 		} else if unheard && errors.Is(err, failure.Invalid) && host.awaitsVerdicts(ctx) {
 			f.bed.Host(host.process).Cut(0) // an eviction must not take a write that has no verdict, and a verdict needs a majority
 		}
