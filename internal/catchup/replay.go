@@ -140,13 +140,19 @@ func (r *replay) run(ctx context.Context) error {
 
 // ask requests the next piece. The end is known only when a piece comes back short, so some requests lie beyond it.
 func (r *replay) ask(ctx context.Context) {
-	p := piece{offset: r.asked, length: uint32(r.anchor.chunk() * logBytesPerPage)}
+	weight := r.anchor.chunk()
+	// A short log is over too soon to need steady replies. A whole crowd asks for one after it has dozed through an
+	// overload, by the link that was overloaded.
+	if r.size <= shortLog {
+		weight = min(2*weight, maxGet)
+	}
+	p := piece{offset: r.asked, length: uint32(weight * logBytesPerPage)}
 	r.asked += uint64(p.length)
 	request := &catchuppb.Request{
 		Remaining: uint32(max(1, r.remaining)), // the donor frees the seat when the stream ends
 		Kind:      &catchuppb.Request_Tail{Tail: &catchuppb.Tail{After: r.after, Offset: p.offset, Length: p.length}},
 	}
-	r.start(ctx, r.anchor, logWeight(uint64(p.length)), func(ask asker) (piece, error) {
+	r.start(ctx, r.anchor, weight, func(ask asker) (piece, error) {
 		reply, err := ask(request)
 		if p.Piece = reply.GetPiece(); err == nil && (p.Piece == nil || len(p.GetData()) > int(p.length)) {
 			err = errBadReply

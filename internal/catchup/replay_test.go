@@ -212,3 +212,17 @@ func TestALaggingDonorDoesntUndoWhatTheLogGained(t *testing.T) {
 		}
 	})
 }
+
+// A crowd that has dozed through an overload asks for about this much each, at about the same time.
+func TestAShortLogTakesFewRequests(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		phone, donor := &follower{device: w.add().commit(2000, 0)}, w.add().commit(2000, 0).logging()
+		for size := uint64(0); size < 256<<10; size, _ = donor.log.SizeAfter(phone.Applied()) {
+			donor.commit(2000, 1)
+		}
+		phone.mustReach(donor, time.Second, Options{Trusted: list(donor), Replica: phone})
+		if n := phone.bulkRequests.Load(); n > 28 || phone.installs > 0 {
+			t.Errorf("%d requests, and %d sets of pages", n, phone.installs)
+		}
+	})
+}
