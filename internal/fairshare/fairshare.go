@@ -50,6 +50,9 @@ func (r *Room) Add(s Source, amount int) {
 	}
 }
 
+// IsModest reports whether a source holds no more than it could keep of a full room, whoever else came.
+func (r *Room) IsModest(s Source) bool { return r.held[s] <= r.share }
+
 // Yielder returns the source that must give way for a newcomer to have an amount of a full room, if any must.
 func (r *Room) Yielder(newcomer Source, amount int) (yielder Source, ok bool) {
 	most := r.held[newcomer] + amount

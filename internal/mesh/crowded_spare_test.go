@@ -58,3 +58,18 @@ func TestAHomeTakesASparesPlaceAtOnceAndTheSpareComesBack(t *testing.T) {
 		a.reach(t, x.id, time.Second)
 	})
 }
+
+func TestARestartedVoterGetsItsPlaceBackAtAFullRelay(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		only := []string{startRelay(t, relay.Config{MaxReservations: 2}).Address()}
+		x := startDevice(t, "x", relayedOnly).join(only, true, "a").awaitHomes(t, 1)
+		a := startDevice(t, "a", relayedOnly).join(only, false, "x").awaitHomes(t, 1)
+		a.reach(t, x.id, time.Second)
+		x.Close()
+		startDevice(t, "phone", relayedOnly).join(only, false).awaitHomes(t, 1)
+		x = startDevice(t, "x", relayedOnly).join(only, true, "a")
+		time.Sleep(time.Minute)
+		a.reach(t, x.id, time.Second)
+		x.awaitHomes(t, 1)
+	})
+}

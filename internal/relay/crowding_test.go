@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -28,6 +29,57 @@ func TestOneAddressCannotKeepEveryReservation(t *testing.T) {
 		}
 		if !r.visitor("phone").connect(false).reaches(voter) || r.Load().Reservations != room {
 			t.Errorf("the voter's standing is %v, at a relay with %+v", voter.latest().Standing, r.Load())
+		}
+	})
+}
+
+func (v *visitor) callsStorage(to *visitor) bool {
+	to.take()
+	call := callTo(to, 100)
+	call.ToStorage = true
+	v.send(call)
+	frames, _ := to.take()
+	return len(frames) == 1
+}
+
+func TestStorageThatIsCalledTakesAPhonesPlaceAtAFullRelay(t *testing.T) {
+	for name, hosts := range map[string][3]string{
+		"at one address": {household, household, household},
+		"at their own":   {"10.0.1.1", "10.0.1.2", "10.0.1.3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRelay(t, Config{MaxReservations: 2}, func(t *testing.T, r *rig) {
+				caller := r.visitor("caller").connect(false)
+				first, phone := r.visitorAt(hosts[0], "first").connect(true), r.visitorAt(hosts[1], "phone").connect(true)
+				late := r.visitorAt(hosts[2], "late").connect(true)
+				if caller.reaches(late) || !caller.callsStorage(first) || !caller.callsStorage(late) {
+					t.Fatal("only a call for storage should win a place")
+				}
+				if late.latest().Standing != hop.Reserved || phone.latest().Standing != hop.Full || phone.ping(true).Standing != hop.Full {
+					t.Errorf("the standings are %v and %v", late.latest().Standing, phone.latest().Standing)
+				}
+				if caller.callsStorage(phone) || !caller.reaches(first) || !caller.reaches(late) || r.Load().Reservations != 2 {
+					t.Errorf("storage gave way, or the relay has %+v", r.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestKeysThatCallEachOtherStorageWinOnlyTheirShare(t *testing.T) {
+	const room = 8
+	withRelay(t, Config{MaxReservations: room}, func(t *testing.T, r *rig) {
+		for i := range room {
+			r.visitorAt(fmt.Sprint("10.0.1.", i+1), i).connect(true)
+		}
+		accomplice, won := r.visitorAt(hoarder, "accomplice").connect(false), 0
+		for i := range room {
+			if accomplice.callsStorage(r.visitorAt(hoarder, room+i).connect(true)) {
+				won++
+			}
+		}
+		if won > 1 {
+			t.Errorf("they won %d places", won)
 		}
 	})
 }

@@ -143,12 +143,7 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 }
 
 func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
-	var to *guest
-	if f.Type == hop.TypeCall {
-		to = t.registry.reservation(f.Device)
-	} else {
-		to = t.registry.guest(f.Conn)
-	}
+	to := t.receiver(f)
 	if to == nil || to.superseded.Load() {
 		f.Type, f.Body = hop.TypeAbsent, append(t.scratch[:0], 0)
 		if t.registry.hasTurnedAway(t.now) || t.leaving.Load() || t.bans.has(f.Device) {
@@ -172,6 +167,23 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 	}
 	from.bytes.Add(int64(len(f.Body)))
 	t.offer(from, to, f)
+}
+
+// receiver returns the connection that a frame is for, or nil.
+func (t *turn) receiver(f *hop.Frame) *guest {
+	if f.Type != hop.TypeCall {
+		return t.registry.guest(f.Conn)
+	}
+	if to := t.registry.reservation(f.Device); to != nil || !f.ToStorage {
+		return to
+	}
+	seated, displaced := t.registry.seatStorage(f.Device)
+	for _, g := range []*guest{seated, displaced} {
+		if g != nil {
+			t.status(g, 0, false)
+		}
+	}
+	return seated
 }
 
 // offer sends a frame that counts against the bandwidth cap, now or in its turn.

@@ -19,6 +19,8 @@ const (
 	leastConnections = 3000
 	// connectionsPerDevice allows for a few restarts before the silent connections have been forgotten.
 	connectionsPerDevice = 4
+	// maxLooks bounds the reservations that one call makes a full relay look through.
+	maxLooks = 64
 )
 
 // registry finds connections by id, and reservations by device. Its limits go by key and not by IP address, since
@@ -200,6 +202,46 @@ func (r *registry) reserve(g *guest, at fairshare.Source, ping hop.Ping, now tim
 		r.spares[g] = struct{}{}
 	}
 	return displaced
+}
+
+// seatStorage gives a place to a device that has been refused one, now that a caller says that it stores a strand.
+// A phone does nearly as well without a place, since it is the one that calls. It returns nil if nothing has changed.
+func (r *registry) seatStorage(device ids.Device) (seated, displaced *guest) {
+	r.mu.RLock()
+	waits := r.refused(device) != nil // most such calls are for devices that are off
+	r.mu.RUnlock()
+	if !waits {
+		return nil, nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if seated = r.refused(device); seated == nil {
+		return nil, nil
+	}
+	if len(r.reservations) < r.maxReservations {
+		r.grant(seated)
+		return seated, nil
+	}
+	// Anyone can have a second key say that, so it wins no address more than its share.
+	modest, looks := r.reserved.IsModest(seated.source), 0
+	for _, holder := range r.reservations {
+		if !holder.storage.Load() && (modest || holder.source == seated.source) {
+			r.pass(holder, hop.Full, seated)
+			return seated, holder
+		}
+		if looks++; looks == maxLooks {
+			break
+		}
+	}
+	return nil, nil
+}
+
+// refused returns the newest connection of a device that has no reservation, if that has been told that there is no room.
+func (r *registry) refused(device ids.Device) *guest {
+	if own := r.byDevice[device]; r.reservations[device] == nil && len(own) > 0 && own[len(own)-1].standing == hop.Full {
+		return own[len(own)-1]
+	}
+	return nil
 }
 
 // pass ends one connection's reservation, for a reason, and gives its place to another.
