@@ -52,7 +52,9 @@ func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now 
 	if b.entries == nil {
 		b.entries, b.usage, b.room = map[Tag][]entry{}, map[ids.Device]int{}, fairshare.NewRoom(boardBytes)
 		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}}
+		b.lasting.marks, b.lasting.larger = newStock(maxMarks), newStock(lastingBytes)
 	}
+	old := b.entryAt(place{publisher, f.Tag})
 	b.remove(f.Tag, func(e entry) bool { return e.publisher == publisher })
 	if len(f.Sealed) == 0 {
 		return true
@@ -60,7 +62,7 @@ func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now 
 	b.filed++
 	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
 	switch {
-	case f.Tag.lasts() && b.makeRoomToLast(fresh):
+	case f.Tag.lasts() && b.makeRoomToLast(&fresh, old):
 		fresh.expires = now.Add(LastingLifetime).Unix()
 		b.lasting.add(place{publisher, f.Tag}, fresh)
 	case !f.Tag.lasts() && b.makeRoom(fresh):
@@ -134,6 +136,14 @@ func (b *Board) Bytes() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.bytes
+}
+
+// entryAt returns the zero entry if there is none.
+func (b *Board) entryAt(p place) entry {
+	if i := slices.IndexFunc(b.entries[p.tag], func(e entry) bool { return e.publisher == p.publisher }); i >= 0 {
+		return b.entries[p.tag][i]
+	}
+	return entry{}
 }
 
 func (b *Board) removeEntry(tag Tag, unwanted entry) {

@@ -27,6 +27,35 @@ func TestOneSourceCannotKeepAFullBoard(t *testing.T) {
 	}
 }
 
+func TestOneSourceCannotFillTheRoomForMarksOrTickets(t *testing.T) {
+	const hoarder, accomplice, voter fairshare.Source = 1, 2, 3
+	for name, size := range map[string]int{"marks": markSealed, "tickets": MaxSealed} {
+		t.Run(name, func(t *testing.T) {
+			b, sealed, next := new(Board), make([]byte, size), 0
+			file := func(from fairshare.Source, n int) bool {
+				device, tag := ids.Device{byte(n), byte(n >> 8), byte(n >> 16)}, Tag(append([]byte(lastingPrefix), make([]byte, 10)...))
+				copy(tag[len(lastingPrefix):], device[:3])
+				return b.File(device, from, Filing{tag, sealed}, epoch)
+			}
+			for ; file(hoarder, next); next++ {
+			}
+			if !file(hoarder, 0) {
+				t.Error("a record could not be renewed")
+			}
+			for ; file(accomplice, next); next++ {
+				file(hoarder, next)
+			}
+			if !file(voter, next) {
+				t.Fatal("the voter's record was refused")
+			}
+			restarted := new(Board)
+			if restarted.Restore(b.AllLasting()); restarted.Bytes() != b.Bytes() {
+				t.Errorf("a restart kept %d of %d bytes", restarted.Bytes(), b.Bytes())
+			}
+		})
+	}
+}
+
 func TestNoPublisherDecidesWhichRecordIsFollowedFirst(t *testing.T) {
 	var answer []Filing
 	for i := range byte(2) {

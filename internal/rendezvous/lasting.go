@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/strandline/strandline/internal/fairshare"
 	"github.com/strandline/strandline/internal/ids"
 )
 
@@ -40,10 +41,24 @@ func (t Tag) lasts() bool    { return bytes.HasPrefix(t[:], []byte(lastingPrefix
 type lasting struct {
 	// tags holds each publisher's, oldest first.
 	tags map[ids.Device][]Tag
-	// It holds so many marks, and so many bytes of larger records.
-	marks, bytes int
+	// marks are counted by number, and the larger records by bytes.
+	marks, larger *stock
 	// unsaved are those that have been filed or removed since the last call of Changes.
 	unsaved map[place]struct{}
+}
+
+// stock is the room for one kind of lasting record. None is ever evicted, since a stranger could then destroy evidence.
+// So the last quarter is kept for the sources that have filed little since the relay started.
+type stock struct {
+	size, used int
+	room       *fairshare.Room
+}
+
+func newStock(size int) *stock { return &stock{size: size, room: fairshare.NewRoom(size / 4)} }
+
+// admits lets in any record of an unknown source that fits, since only the relay's own file has those.
+func (s *stock) admits(from fairshare.Source, amount int) bool {
+	return s.used+amount <= s.size*3/4 || s.used+amount <= s.size && (from == 0 || s.room.IsModest(from))
 }
 
 type place struct {
@@ -66,25 +81,34 @@ func (l *lasting) drop(p place, e entry) {
 }
 
 func (l *lasting) count(e entry, sign int) {
-	if len(e.sealed) <= markSealed {
-		l.marks += sign
-	} else {
-		l.bytes += sign * e.cost()
-	}
+	s, amount := l.stockFor(e)
+	s.used += sign * amount
+	s.room.Add(e.source, sign*amount)
 }
 
-// makeRoomToLast reports whether a lasting record may be filed. It displaces its publisher's oldest if need be.
-func (b *Board) makeRoomToLast(e entry) bool {
+// stockFor returns the room that a record takes from, and how much.
+func (l *lasting) stockFor(e entry) (_ *stock, amount int) {
+	if len(e.sealed) <= markSealed {
+		return l.marks, 1
+	}
+	return l.larger, e.cost()
+}
+
+// makeRoomToLast reports whether a lasting record may be filed in the place of an old one, which may be the zero entry.
+// It displaces its publisher's oldest if need be.
+func (b *Board) makeRoomToLast(e *entry, old entry) bool {
 	if len(e.sealed) > MaxSealed {
 		return false
 	}
 	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher {
-		b.remove(own[0], func(old entry) bool { return old.publisher == e.publisher })
+		b.remove(own[0], func(oldest entry) bool { return oldest.publisher == e.publisher })
 	}
-	if len(e.sealed) <= markSealed {
-		return b.lasting.marks < maxMarks
+	s, amount := b.lasting.stockFor(*e)
+	if held, had := b.lasting.stockFor(old); old.sealed != nil && held == s && amount <= had {
+		e.source = old.source // or one address could hand its records to another, and file more
+		return true
 	}
-	return b.lasting.bytes+e.cost() <= lastingBytes
+	return s.admits(e.source, amount)
 }
 
 // Changes returns what has happened to the lasting records since the last call, for [Board.Restore].
@@ -113,11 +137,7 @@ func (b *Board) AllLasting() (log []byte) {
 
 // appendSaved adds the record at a place, which is empty if it has been removed.
 func (b *Board) appendSaved(log []byte, p place) []byte {
-	var e entry
-	if i := slices.IndexFunc(b.entries[p.tag], func(e entry) bool { return e.publisher == p.publisher }); i >= 0 {
-		e = b.entries[p.tag][i]
-	}
-	start := len(log)
+	e, start := b.entryAt(p), len(log)
 	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(e.expires))
 	log = append(binary.BigEndian.AppendUint16(log, uint16(len(e.sealed))), e.sealed...)
 	return binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
