@@ -29,7 +29,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
 - A node never starts if a file of its records that has only one sector can't be read, since that looks like a disk that has dropped out.
 - Only writes that hang are given up on. A call still waits for a read that hangs, `Close` for a write, and a leader for its own log file on that disk.
-- A restarted voter can lose its place at a full relay to phones. Any holder of a relay's pass can fill its room for marks and tickets.
 - The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
 - A running device misses a change of relays if it is out of reach for the leader's 25 s of calls, or the leader crashes as the change commits. It learns at its next check, if the old relay is still there.
 - While three or more copies of one relay run, a member may take up to 19 s to commit after a further move.
@@ -40,7 +39,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Tests
 
 - `TestHubsOvertakeACrowdOnASlowLeg` took 1.08 s against its 1 s in one run of 500. Its link drops packets from a full queue in an order that goroutines decide, and this is the tail that [congestion.md](congestion.md) measured. `FuzzFrames` (20,000 runs) and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` (84, on a loaded machine) did not repeat their one failure each.
-- `TestANarrowLinkKeepsItsGoodputUnderOverload` failed about one run in six on a loaded machine, before these fixes too, with too many checks for 40 phones. Each overdue transaction of a burst drew its own message. They now share one, and the worst of 44 runs drew 0.17 for each transaction, against a limit of 0.2. At twice the capacity most of the rest come in a burst near the end, whose cause was not found.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 - The recoveries of `strandlab faults` always name the lost voters, so they never wait for one.
 
