@@ -53,6 +53,9 @@ type conn struct {
 	// mayDefineTemporary is set while the statement in hand is a temporary table's, view's or index's definition.
 	mayDefineTemporary bool
 
+	// stale is set while a [Writer] runs a program.
+	stale staleTables
+
 	transaction
 	reader  programReader
 	out     output

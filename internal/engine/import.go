@@ -227,7 +227,7 @@ func (f *plainFile) becomeStrand(exported bool) error {
 	problems, err := f.query(`PRAGMA integrity_check(1)`)
 	if err == nil && text(problems[0][0]) != "ok" {
 		// Functions such as round() differ between versions of SQLite.
-		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS;`+f.partialRebuilds(), problems)
+		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS; REINDEX decimal;`+f.partialRebuilds(), problems)
 	}
 	if err == nil && exported && text(problems[0][0]) != "ok" {
 		// An export can't be torn, but earlier releases could leave a strand's index out of step with its table.

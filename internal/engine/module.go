@@ -142,6 +142,20 @@ func (m module) screenDateModifiers(allow func(sqlite3.Context, []sqlite3.Value)
 	return nil
 }
 
+// afterFunction calls amend whenever the named C function has set the result of a SQL function.
+func (m module) afterFunction(name string, amend func(ctx sqlite3.Context, result sqlite3.Value, args []sqlite3.Value)) error {
+	type function = func(ctx, argc, argv int32)
+	return intercept(m, name, func(original function) function {
+		return func(ctx, argc, argv int32) {
+			original(ctx, argc, argv)
+			// A context starts with the pointer to its result, and so passes for a list of one value.
+			m.CallWithContextValues(ctx, 1, ctx, func(_ sqlite3.Context, result ...sqlite3.Value) {
+				m.CallWithContextValues(ctx, argc, argv, func(c sqlite3.Context, args ...sqlite3.Value) { amend(c, result[0], args) })
+			})
+		}
+	})
+}
+
 // SQLite takes a CHECK for a fact about its row, and skips it wherever that can't have changed. Here a check may ask
 // who writes, so the next two functions close both shortcuts.
 

@@ -45,8 +45,18 @@ func openPages(t *testing.T, file []byte) *testStrand {
 	return openStrand(t, head)
 }
 
+func (s *testStrand) checkIndexes(at Scrub) Scrub {
+	for at.ChecksIndexes() {
+		var err error
+		at, _, err = s.writer.CheckIndexes(background, at)
+		must(s.t, err)
+		s.cut()
+	}
+	return at
+}
+
 func (s *testStrand) scrub() {
-	for at := (Scrub{}); !at.Done(); {
+	for at := s.checkIndexes(Scrub{}); !at.Done(); {
 		var err error
 		at, err = s.writer.Scrub(at)
 		must(s.t, err)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
-	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 )
@@ -20,79 +19,75 @@ import (
 
 // Scrub says how far a scrub has got. The zero value is its start.
 type Scrub struct {
-	// Table is the root page of the index or virtual table's part that is next, which a rename doesn't change. Row is its next row id.
+	// Table is the root page of the virtual table's part that is next, which a rename doesn't change. Row is its next row id.
 	Table, Row int64
 	// Page is the next page, once the tables are done.
 	Page int64
+	// Unchecked is the root page of the next table whose indexes are to be checked, which comes before the rest.
+	// Stale is that of the first whose indexes could not be rebuilt, or 0.
+	Unchecked, Stale int64
 }
 
 // scrubbed is the value of a field that is done.
 const scrubbed = math.MaxInt64
 
 // Done reports whether nothing is left.
-func (s Scrub) Done() bool { return s.Table == scrubbed && s.Page == scrubbed }
+func (s Scrub) Done() bool { return !s.ChecksIndexes() && s.Table == scrubbed && s.Page == scrubbed }
 
-// NewStrandsScrub returns what is left to do in a new strand. An import clears its pages, but leaves virtual tables as they are.
+// NewStrandsScrub returns what is left to do in a new strand. An import checks its indexes and clears its pages, but leaves virtual tables as they are.
 func NewStrandsScrub(s System) (Scrub, error) {
 	found, err := s.Query(nextTableToScrub, int64(0))
 	if len(found) == 0 {
-		return Scrub{Table: scrubbed, Page: scrubbed}, err
+		return Scrub{Table: scrubbed, Page: scrubbed, Unchecked: scrubbed}, err
 	}
-	return Scrub{Page: scrubbed}, err
+	return Scrub{Page: scrubbed, Unchecked: scrubbed}, err
 }
 
 const (
 	// One step takes so many rows of a virtual table's part, or so many pages.
 	rowsPerScrub, pagesPerScrub = 1024, 256
 
-	// No larger index is built again, since all writes wait for that.
-	maxRenewedBytes, maxRenewedRows = 16 << 20, 1 << 20
+	// No larger FTS5 index is built again, since all writes wait for that.
+	maxRenewedBytes = 16 << 20
 
-	// The third column is the table of an index that may be stale. A table WITHOUT ROWID is its own index.
-	nextTableToScrub = `WITH changed AS (SELECT name FROM main.sqlite_schema WHERE regexpi('decimal_(add|sub|mul|cmp)|collate\W+decimal', sql) OR instr(sql, '%J'))
-		SELECT rootpage, name, NULL FROM main.sqlite_schema WHERE type = 'table' AND rootpage >= max(?1, 1) AND substr(name, -5) IN ('_data', '_node')
-			AND substr(name, 1, length(name) - 5) IN (SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0)
-		UNION ALL SELECT rootpage, name, tbl_name FROM main.sqlite_schema WHERE rootpage >= max(?1, 1) AND (name IN changed OR tbl_name IN changed)
-			AND (type = 'index' OR sql LIKE '%without%rowid%') ORDER BY rootpage LIMIT 1`
+	nextTableToScrub = `SELECT rootpage, name FROM main.sqlite_schema WHERE type = 'table' AND rootpage >= max(?, 1) AND substr(name, -5) IN ('_data', '_node')
+		AND substr(name, 1, length(name) - 5) IN (SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0) ORDER BY rootpage LIMIT 1`
 )
 
 var scrubbedPart = map[string]string{"fts5": leavesSuffix, "rtree": nodesSuffix, "rtree_i32": nodesSuffix, "geopoly": nodesSuffix}
 
-// Scrub takes a scrub one step further. It passes over a table that is too broken to be read, and an index that can't be built again.
+// Scrub takes a scrub one step further, once [Writer.CheckIndexes] is done. It passes over a table that is too broken to be read.
 func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
-	err := w.System(func(System) error {
-		return w.conn.guard(context.Background(), func() (err error) {
-			if at.Table == scrubbed {
-				next, err = w.conn.scrubPages(at)
-			} else {
-				next, err = w.conn.scrubRows(at)
-			}
-			return err
-		})
+	err := w.guarded(context.Background(), func(c *conn) (err error) {
+		if at.Table == scrubbed {
+			next, err = c.scrubPages(at)
+		} else {
+			next, err = c.scrubRows(at)
+		}
+		return err
 	})
 	if f, ok := errors.AsType[*failure.Error](err); ok && (f.SQLite != 0 || f.Code == failure.TooLarge) && !IsShortage(err) && at.Table != scrubbed {
-		return Scrub{Table: at.Table + 1, Page: at.Page}, nil
+		return at.atTable(at.Table + 1), nil
 	}
 	return next, err
 }
 
-// scrubRows mends an index or some R*Tree nodes, or notes some FTS5 leaves for the commit to mend.
+func (s Scrub) atTable(root int64) Scrub {
+	s.Table, s.Row = root, 0
+	return s
+}
+
+// scrubRows mends some R*Tree nodes, or notes some FTS5 leaves for the commit to mend.
 func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	found, err := c.query(nextTableToScrub, at.Table)
 	if len(found) == 0 {
-		return Scrub{Table: scrubbed, Page: at.Page}, err
+		return at.atTable(scrubbed), err
 	}
 	table := text(found[0][1])
 	if root, _ := found[0][0].(int64); root != at.Table {
-		return Scrub{Table: root, Page: at.Page}, nil
+		return at.atTable(root), nil
 	}
-	next, end := Scrub{Table: at.Table + 1, Page: at.Page}, int64(math.MaxInt64)
-	if indexed, isIndex := found[0][2].(string); isIndex {
-		if at.Page != scrubbed { // an import or a restore has built it with today's functions
-			err = c.reindex(table, indexed)
-		}
-		return next, err
-	}
+	next, end := at.atTable(at.Table+1), int64(math.MaxInt64)
 	owner, part := table[:len(table)-len(leavesSuffix)], table[len(table)-len(leavesSuffix):]
 	if module, err := c.moduleOf(owner); scrubbedPart[module] != part {
 		return next, err
@@ -124,16 +119,6 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 		c.noteLeaf(table, id)
 	}
 	return next, err
-}
-
-// reindex builds an ordinary index again, unless it is too large.
-func (c *conn) reindex(index, table string) error {
-	more, err := c.query("SELECT 1 FROM main."+sqlite3.QuoteIdentifier(table)+" LIMIT 1 OFFSET ?", int64(maxRenewedRows))
-	if err != nil || len(more) > 0 {
-		return err
-	}
-	c.file.maxWritten, c.written = maxRenewedBytes/pages.Size, addName(c.written, caps.Fold(table))
-	return c.exec("REINDEX main." + sqlite3.QuoteIdentifier(index))
 }
 
 // renewIndex drops the old words of edited documents, unless that would hold the strand up for long. Only an index with

@@ -21,6 +21,9 @@ type transaction struct {
 
 	leaves rowSet // see noteLeaf
 
+	used   []string // see noteUses
+	mended []int64  // the stale tables that are so no longer
+
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
 
@@ -82,6 +85,9 @@ func (c *conn) commit() error {
 		if err := c.scrubVirtualTables(); err != nil {
 			return err
 		}
+	}
+	if err := c.refuseStaleTables(); err != nil {
+		return err
 	}
 	if err := c.exec("COMMIT"); err != nil {
 		return err
@@ -199,6 +205,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 	c.world.statement++
 	c.world.refusal = nil
 	if p, err = c.prepare(sql, (*conn).admit); err == nil {
+		c.noteUses(p)
 		if mayContinue && c.mustBeAtomic(p) {
 			e, err = c.performAtomically(p, args)
 		} else {

@@ -1,9 +1,9 @@
 package engine
 
 import (
+	"errors"
 	"math"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -23,6 +23,8 @@ func TestAScrubRebuildsIndexesWhoseFunctionsHaveChanged(t *testing.T) {
 		"collation":   `CREATE TABLE t(a COLLATE rtrim UNIQUE)` + rows + redefine("rtrim", `"decimal"`),
 		"primary key": `CREATE TABLE t(a COLLATE rtrim PRIMARY KEY, b) WITHOUT ROWID; CREATE INDEX i ON t(b)` + rows + redefine("rtrim", "decimal"),
 		"julian day":  `CREATE TABLE t(a); CREATE INDEX i ON t(strftime('%Y', a))` + rows + redefine("%Y", "%J"),
+		"date":        `CREATE TABLE t(a); CREATE INDEX i ON t(date(a, '+00:00'))` + rows + redefine("+00:00", "+24:00"),
+		"pattern":     `CREATE TABLE t(a CHECK (require(strand_member() = 'ann', 'no'))); CREATE INDEX i ON t(a) WHERE a REGEXP '^1'; PRAGMA ignore_check_constraints = ON` + rows + redefine("^1", "^e|9"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := writtenByPlainSQLite(t, script)
@@ -36,18 +38,83 @@ func TestAScrubRebuildsIndexesWhoseFunctionsHaveChanged(t *testing.T) {
 	}
 }
 
-func TestAScrubPassesOverAnIndexThatItCannotRebuild(t *testing.T) {
-	s := writtenByPlainSQLite(t, `CREATE TABLE twice(a COLLATE rtrim UNIQUE); INSERT INTO twice VALUES('0.01'), ('1e-2');
-		CREATE TABLE large(a COLLATE rtrim, b); CREATE INDEX wide ON large(a, b); INSERT INTO large SELECT value, zeroblob(1 << 20) FROM generate_series(1, 17);
-		CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9')`+redefine("rtrim", "decimal"))
+func TestAScrubRebuildsOnlyStaleIndexesAndLargeOnesToo(t *testing.T) {
+	s := writtenByPlainSQLite(t, `CREATE TABLE sound(a); CREATE INDEX start ON sound(substr(a, 1, 3)); INSERT INTO sound VALUES('A');
+		CREATE TABLE large(a COLLATE rtrim, b); CREATE INDEX wide ON large(a, b); INSERT INTO large SELECT CAST(value AS TEXT), zeroblob(1 << 20) FROM generate_series(1, 17)`+
+		redefine("rtrim", "decimal"))
 	var changed []string
-	for at := (Scrub{}); at.Table != scrubbed; changed = append(changed, s.cut()...) {
-		var err error
-		at, err = s.writer.Scrub(at)
-		must(t, err)
+	for at := (Scrub{}); at.ChecksIndexes(); changed = append(changed, s.cut()...) {
+		next, stale, err := s.writer.CheckIndexes(background, at)
+		must(t, errors.Join(stale, err))
+		at = next
 	}
-	equal(t, slices.Compact(changed), []string{"t"})
-	s.want(`SELECT a FROM t ORDER BY a`, "9 10")
+	equal(t, changed, []string{"large"})
+	s.want(`PRAGMA integrity_check`, "ok")
+}
+
+// withCollision has a unique index whose keys are now equal, and whose order has changed.
+func withCollision(t *testing.T) *testStrand {
+	return writtenByPlainSQLite(t, `CREATE TABLE twice(a); CREATE UNIQUE INDEX i ON twice(a COLLATE rtrim); INSERT INTO twice VALUES('0.01'), ('0.5'), ('1e-2');
+		CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9');
+		CREATE VIEW v AS SELECT 1 AS a; CREATE TRIGGER v INSTEAD OF INSERT ON v BEGIN INSERT INTO twice VALUES(NEW.a); END`+redefine("rtrim", "decimal"))
+}
+
+func TestNoWriteUsesAnIndexThatCannotBeRebuilt(t *testing.T) {
+	for _, remedy := range []string{
+		`DROP INDEX i`,
+		`DELETE FROM twice WHERE rowid = 1; REINDEX twice`,
+		`CREATE TABLE once(a); INSERT INTO once SELECT a FROM twice NOT INDEXED; DROP VIEW v; DROP TABLE twice; ALTER TABLE once RENAME TO twice`,
+	} {
+		s := withCollision(t)
+		at := s.checkIndexes(Scrub{})
+		s.want(`SELECT a FROM t ORDER BY a`, "9 10")
+		s.exec(`INSERT INTO t VALUES('11'); ALTER TABLE twice RENAME TO other`)
+		wantFailure(t, s.try(admin, `DELETE FROM other WHERE a = '0.50' COLLATE decimal`), failure.Rejected, "an index of other")
+		s.exec(`ALTER TABLE other RENAME TO twice`)
+
+		s = openStrand(t, s.head) // as the next leader does
+		s.checkIndexes(at.Again())
+		for _, write := range []string{
+			`INSERT INTO twice VALUES('7')`, `INSERT INTO v VALUES('7')`, `INSERT INTO t SELECT max(a) FROM twice`, `CREATE TABLE u(a); INSERT INTO twice VALUES('7')`,
+		} {
+			wantFailure(t, s.try(admin, write), failure.Rejected, "UNIQUE constraint failed")
+		}
+		s.exec(remedy)
+		s.exec(`INSERT INTO twice VALUES('7')`)
+		s.want(`PRAGMA integrity_check`, "ok")
+		equal(t, s.checkIndexes(at.Again()).Stale, int64(0))
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// A reader can't tell which version of SQLite built an index.
+func TestAReadDoesNotUseAStaleIndex(t *testing.T) {
+	s := withCollision(t)
+	if s.scrub(); show(s.query(`SELECT a FROM twice ORDER BY a COLLATE decimal`)) != "0.01 0.5 1e-2" {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
+
+// The results are those of SQLite 3.54.1.
+func TestDecimalArithmeticGivesZeroTheSignThatStoredDataHas(t *testing.T) {
+	s := newStrand(t, "")
+	for call, want := range map[string]string{
+		`add('-1.50', '1.5')`: "-0.00", `add('1.50', '-1.5')`: "0.00", `add(-7, 7)`: "-0", `add(' -1e-2', 0.01)`: "-0.00", `add('-0e5', '-0.0')`: "0.0",
+		`sub('-2.5', '-2.5')`: "-0.0", `sub('2.5', '2.5')`: "0.0", `sub(0, 0)`: "0", `add('-10', '0')`: "-10", `add('-10', '20')`: "10",
+		`mul('0', '-10')`: "-0", `mul('-4.88', '0.00')`: "-0.00", `mul('-0', '3')`: "0", `mul('-0', '-3')`: "-0", `mul(NULL, '-3')`: "<nil>",
+	} {
+		s.want(`SELECT decimal_`+call, want)
+	}
+}
+
+func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "app.db")
+	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
+		return f.exec(`CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9'), ('1e-2')` + redefine("rtrim", "decimal"))
+	}))
+	s := newStrand(t, "")
+	must(t, s.restoreFrom(t, path, true))
+	s.want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
 }
 
 func TestATransactionThatSawAnEarlierReleasesPowCommits(t *testing.T) {

@@ -27,13 +27,14 @@ type Writer struct {
 	conn   *pooled       // nil until it is next needed, after one was spoiled or given back
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
+	stale  staleTables
 	closed bool
 }
 
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
 // before the next call. Nothing else may change head.
 func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
-	w := &Writer{tables: map[string]struct{}{}, pool: p}
+	w := &Writer{tables: map[string]struct{}{}, stale: staleTables{}, pool: p}
 	w.batch.Base = head
 	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
 	if err := w.connect(); err != nil {
@@ -72,7 +73,13 @@ func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget
 		if err := w.connect(); err != nil {
 			return Outcome{Err: err}
 		}
+		w.conn.stale = w.stale
 		o := w.conn.runProgram(ctx, env, program, false, b)
+		if w.conn.stale = nil; o.Wrote {
+			for _, root := range w.conn.mended {
+				delete(w.stale, root)
+			}
+		}
 		w.settle(o.Wrote)
 		return o
 	})
@@ -86,6 +93,11 @@ func (w *Writer) System(fn func(System) error) error {
 	err := w.conn.runSystem(fn, true)
 	w.settle(err == nil)
 	return err
+}
+
+// guarded is System for the engine's own work.
+func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
+	return w.System(func(System) error { return w.conn.guard(ctx, func() error { return fn(w.conn.conn) }) })
 }
 
 // settle keeps or drops the pages of the transaction that has just ended.

@@ -110,8 +110,11 @@ func (h *head) hasWaiting() bool {
 
 // runNext gives one waiting job its verdict, and reports whether there was one. An error is a fault of this machine.
 func (h *head) runNext() (bool, error) {
-	if h.open != nil && h.open.full(h.writer) || !h.hasWaiting() {
+	if h.open != nil && h.open.full(h.writer) {
 		return false, nil
+	}
+	if checked, err := h.checkIndexes(); checked || err != nil || !h.hasWaiting() {
+		return checked, err
 	}
 	if h.turn.take(h.ctx); h.ctx.Err() != nil {
 		return false, h.ctx.Err()

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/strandline/strandline/internal/engine"
 )
@@ -18,7 +19,14 @@ const (
 type scrubbing struct {
 	engine.Scrub
 	batch *batch
+	// A step that this machine lacked the means for is tried again from retryAt on, unless that is zero.
+	retryAt time.Time
 }
+
+// scrubRetry keeps a step that fails slowly from holding up every batch.
+const scrubRetry = time.Minute
+
+func (s *scrubbing) resting() bool { return s.Done() || !s.retryAt.IsZero() }
 
 func storeScrub(s engine.System, at engine.Scrub) error {
 	state, err := binary.Append(nil, binary.BigEndian, at)
@@ -31,26 +39,70 @@ func storeScrub(s engine.System, at engine.Scrub) error {
 func storedScrub(s engine.System) (at engine.Scrub, _ error) {
 	rows, err := s.Query(selectScrub)
 	if len(rows) > 0 {
-		_, err = binary.Decode(column[[]byte](rows[0], 0), binary.BigEndian, &at)
+		state := make([]byte, binary.Size(at)) // what a shorter row lacks has not begun
+		copy(state, column[[]byte](rows[0], 0))
+		_, err = binary.Decode(state, binary.BigEndian, &at)
 	}
-	return at, err
+	return at.Again(), err
+}
+
+// checkIndexes takes one of the steps that every job waits for, and reports whether there was one.
+func (h *head) checkIndexes() (bool, error) {
+	s := &h.memory.scrub
+	if !s.retryAt.IsZero() && time.Now().After(s.retryAt) {
+		s.Scrub, s.retryAt = s.Again(), time.Time{}
+	}
+	if !s.ChecksIndexes() {
+		return false, nil
+	}
+	h.turn.release() // it may take minutes, and only its own strand need wait for that
+	if err := h.openBatch(time.Now()); err != nil {
+		return false, err
+	}
+	h.beginWork()
+	next, stale, err := h.writer.CheckIndexes(h.ctx, s.Scrub)
+	h.mu.Lock()
+	h.endWork()
+	h.mu.Unlock()
+	if err != nil {
+		return false, err
+	}
+	if stale != nil {
+		h.Logger.Warn("writes that use a table will be refused", "error", stale)
+	}
+	if engine.IsShortage(stale) {
+		s.retryAt = time.Now().Add(scrubRetry)
+	}
+	return true, h.advanceScrub(next)
 }
 
 // scrub takes a step for each batch, and goes on until the batch has changed so many pages.
 func (h *head) scrub(maxPages int) error {
 	s := &h.memory.scrub
-	for ; !s.Done() && (s.batch != h.open || h.writer.Dirty() < maxPages); s.batch = h.open {
+	for ; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages); s.batch = h.open {
 		next, err := h.writer.Scrub(s.Scrub)
+		if engine.IsShortage(err) { // the batch's own writes may need less, and make room
+			h.Logger.Warn("the scrub of old data is put off", "error", err)
+			s.retryAt = time.Now().Add(scrubRetry)
+			break
+		}
 		if err == nil {
-			err = h.writer.System(func(sys engine.System) error { return storeScrub(sys, next) })
+			err = h.advanceScrub(next)
 		}
 		if err != nil {
 			return err
 		}
-		s.Scrub = next
 	}
-	if s.Done() {
+	if s.resting() {
 		s.batch = nil
 	}
 	return nil
+}
+
+func (h *head) advanceScrub(next engine.Scrub) error {
+	err := h.writer.System(func(s engine.System) error { return storeScrub(s, next) })
+	if err == nil {
+		h.memory.scrub.Scrub = next
+	}
+	return err
 }

@@ -39,7 +39,7 @@ func (h *head) sweep(running *job, maxPages int) error {
 
 // resumeSweep takes an unfinished sweep a step further between batches, and reports whether there was one.
 func (h *head) resumeSweep() (bool, error) {
-	if !h.unswept && h.memory.scrub.Done() || h.open != nil {
+	if !h.unswept && h.memory.scrub.resting() || h.open != nil {
 		return false, nil
 	}
 	if h.turn.take(h.ctx); h.ctx.Err() != nil {

@@ -1,0 +1,27 @@
+# Results that differ between SQLite 3.54 and 3.55
+
+Both releases have SQLite 3.54.1. An index holds what its functions gave when each row was written, so every changed result can make one stale.
+The two versions' code was compared function by function, and half a million random calls were run in both. FTS5's tokenizers are the same. These are not:
+
+| What | 3.54 | 3.55 |
+|---|---|---|
+| `decimal_add('-1.50', '1.5')`, and so `_sub` and `_mul` | `-0.00` | `0.00` |
+| `decimal_cmp` and `COLLATE decimal`, with a negative exponent | `1e-2` is over `0.5` | Right |
+| The date modifier `+24:00`; years below 0; `floor` after some modifiers | Adds nothing; other text; an earlier day | Right |
+| `strftime('%J')`, `printf('%.0e', 250.0)` | | The last digit, rarely |
+| `printf('%#08x')` | The width leaves out `0x` | Counts it |
+| `round(x)` just below a half | Up | Down |
+| The text `inf` as a number | 0 | Infinity |
+| `substr` of an empty blob | NULL | An empty blob |
+| `REGEXP` with `^` before an alternative, or with more after `$` | Misses matches | Right |
+| JSON5's hexadecimal numbers of 64 bits, and some malformed JSONB | | Other values |
+
+Only the first comes of ordinary values, and neither of its results is a wrong number. So [it stays as it was](bug-old-phone-misreads-rebuilt-index.md). For the rest, the leader [checks and rebuilds indexes](bug-write-runs-before-reindex.md) before any write.
+
+| Option | Why not |
+|---|---|
+| Go back to 3.54 | Its FTS5 [corrupts an index](bug-edited-document-outlives-delete.md) in plain use. One Go module holds both FTS5 and SQLite, so they can't be of two versions |
+| Keep all of 3.54's results | Most were wrong answers, and dates and patterns would have to be written again |
+| Check every index on an expression or with a condition | It takes seconds for each million rows, and `lower(email)` has not changed |
+
+**Still open.** `TestAReadDoesNotUseAStaleIndex` is expected to fail. A read through such an index can be wrong on a device of another release than the one that built it: before the leader's rebuild, on an old phone after it, and while keys collide. A reader can't tell without scanning the table, and a released one can't be changed.
