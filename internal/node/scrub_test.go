@@ -12,7 +12,8 @@ import (
 )
 
 func TestAStrandOfAnEarlierReleaseIsScrubbedOnceItIsUsed(t *testing.T) {
-	const done = `SELECT count(*) FROM strand_private_sessions WHERE name = CAST('scrub' AS BLOB) AND hex(state) GLOB '7FFF*7FFFFFFFFFFFFFFF'`
+	const done = `SELECT count(*) FROM strand_private_sessions WHERE name = CAST('scrub' AS BLOB) AND
+		hex(state) GLOB '7FFFFFFFFFFFFFFF*7FFFFFFFFFFFFFFF7FFFFFFFFFFFFFFF0000000000000000'`
 	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, net: simnet.New(healthy)}
 		defer c.stop()
