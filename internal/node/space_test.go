@@ -79,3 +79,17 @@ func TestAStrandThatDoesNotFitIsNotJoinedAndTheLinkStaysGood(t *testing.T) {
 		c.must(s.WaitReady(c.Context()))
 	})
 }
+
+func TestASmallStrandThatHasRunOutOfRoomStaysSmallThroughItsOverdrafts(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		admin, member := c.devices[0], c.devices[1]
+		member.mustExec(grow(15 * megabyte))
+		admin.leaveFree(120 * megabyte)
+		member.fill(100 << 10)
+		member.fill(4 << 10)
+		for range 100 {
+			admin.invite("write")
+		}
+		member.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+	})
+}

@@ -17,6 +17,9 @@ const (
 	reserve = 64 << 20
 	// SmallStrand is the size in bytes up to which a strand may use space that is kept from larger ones.
 	SmallStrand = 16 << 20
+	// A small strand that may grow no more still does a little, by its leader's records and its admins' changes.
+	// It counts as small for that much longer, or it would lose the space in which it commits.
+	smallOverdraft = 3 << 20
 	// writeCost is how many times a new byte is on the disk for a while: in Pebble's log, in a table, and in a page.
 	writeCost = 3
 	// unknownSpace stands for the free space of a file system that won't say.
@@ -44,7 +47,7 @@ const (
 )
 
 func reserveFor(strandBytes int64) quarters {
-	if strandBytes > SmallStrand {
+	if strandBytes > SmallStrand+smallOverdraft {
 		return largeReserve
 	}
 	return smallReserve
