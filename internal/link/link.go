@@ -111,6 +111,8 @@ type RelayState struct {
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`
+	// Displaced says that another running copy of this device has its place at the relay.
+	Displaced bool `json:"-"`
 	// Replacement is a whole address, with its pass, to list in place of this one. Either the relay has named it as its
 	// successor, or it has refused the listed pass and taken this one at the same host.
 	Replacement string `json:"-"`

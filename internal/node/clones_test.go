@@ -174,7 +174,7 @@ func TestARelayThatHasLostAMarkVouchesForNothing(t *testing.T) {
 	})
 }
 
-func TestAMovedOnlyVoterGoesOnOnceItReachesItsRelay(t *testing.T) {
+func TestAMovedOnlyVoterGoesOnOnceItReachesItsRelays(t *testing.T) {
 	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
 		d := c.devices[0]
 		c.join("write")
@@ -188,8 +188,11 @@ func TestAMovedOnlyVoterGoesOnOnceItReachesItsRelay(t *testing.T) {
 			d.wantNoQuorum()
 			d.stop()
 		}
-		r.setDown(0, false)
 		d.start()
+		for i := range r.addresses {
+			d.wantNoQuorum()
+			r.setDown(i, false)
+		}
 		d.awaitCount(0)
 	})
 }

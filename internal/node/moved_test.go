@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,4 +150,42 @@ func TestAnOnlyVoterCanBeMovedAgainAtAnyMomentOfItsFirstRun(t *testing.T) {
 			time.Sleep(5 * time.Second)
 		}
 	})
+}
+
+func TestAnOnlyVotersBackupWaitsForTheRelayThatSawItsLaterWork(t *testing.T) {
+	for name, relayReturns := range map[string]bool{"the relay comes back": true, "the original does": false} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				c.join("write")
+				d.stop()
+				backup := d.snapshot()
+				r.setDown(0, true)
+				d.start()
+				d.commitsWithin(time.Minute)
+				time.Sleep(5 * time.Second)
+				d.stop()
+				original := d.fs
+				for i := range r.addresses {
+					r.setDown(i, i != 0)
+				}
+				d.restore(backup)
+				time.Sleep(time.Minute)
+				d.wantNoQuorum()
+				if !slices.ContainsFunc(d.strand().Status().Warnings, func(w string) bool { return strings.Contains(w, "every relay") }) {
+					c.Error("its status doesn't say what it waits for")
+				}
+				if relayReturns {
+					r.setDown(1, false)
+					r.setDown(2, false)
+					time.Sleep(5 * time.Minute)
+					d.wantNoQuorum()
+				}
+				d.stop()
+				d.fs = original
+				d.start()
+				d.awaitCount(1)
+			})
+		})
+	}
 }

@@ -69,7 +69,7 @@ func (c *Conn) Lag(now time.Time) time.Duration {
 func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
 	s := link.RelayState{
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
-		Crowded: now.Before(c.busyUntil), Problem: c.problem,
+		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced,
 	}
 	if !c.relayTimeAt.IsZero() {
 		s.Time = c.relayTime.Add(now.Sub(c.relayTimeAt))

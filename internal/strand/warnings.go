@@ -29,6 +29,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
 	warn(s.seat.Unwitnessed(), "this device has restarted, and no relay within reach can show that its disk is not an old one. It votes once "+
 		"its relays answer, or all the storage members are running. If both are gone for good, an admin can run `strandline recover`")
+	warn(s.seat.AwaitsEveryRelay(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of "+
+		"the strands that it stores has shown that the folder is no old backup. If one is gone for good, an admin can run `strandline recover`")
 	if cause := s.seat.Failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}

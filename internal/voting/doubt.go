@@ -59,7 +59,7 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	defer cancel()
 	before, disk, voters := s.Membership(), s.Device.Witness.Disk(), s.Courier.Voters()
 	fate := s.Device.Witness.FateOf(before.GetSeatDisk())
-	if fate.Rivalled {
+	if !s.copyOf(before.GetSeatDisk(), voters).mayCallRoll() {
 		return
 	}
 	if fate.Spared && !s.shared.OldSeats[before.GetSeat()] && s.claims().On(before.GetSeat()) == nil {
@@ -92,6 +92,7 @@ func (s *Seat) Reclaim(ctx context.Context) {
 		err = s.Remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
 	}
 	s.vouchedFor.Store(err == nil)
+	s.contested.Store(nil)
 	s.Log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
 }
 
@@ -108,7 +109,9 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 			s.Log.Debug("not every storage device answered the roll call", "error", err)
 			return nil, false
 		}
-		return answers, answers.vouchesFor(s.Device.Self, voters, s.copyOf(m.GetSeatDisk(), voters).mayResume(claim == nil || answers.honour(claim)))
+		standing := s.copyOf(m.GetSeatDisk(), voters)
+		standing.changing = answers.changing()
+		return answers, answers.vouchesFor(s.Device.Self, voters, standing.mayResume(claim == nil || answers.honour(claim)))
 	}
 	answers, vouched := ask(nil)
 	if m.GetSeatDisk() != 0 && s.isSuperseded(m) {
@@ -124,39 +127,6 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 		answers, vouched = ask(&wire.Claim{Seat: m.GetSeat(), Disk: disk, Number: held.On(m.GetSeat()).GetNumber() + 1})
 	}
 	return answers, vouched && s.Device.Witness.Disk() == disk // news of the disk may have come meanwhile
-}
-
-// copyStanding is what a copy of a voter's disk, or one that is known to be old, knows of its original.
-type copyStanding struct {
-	voters int
-	// alone says that the strand has no other device.
-	alone bool
-	// The original has been seen to run, has just come to a relay, never said that it stopped, or stopped where the copy starts.
-	rivalled, displaced, unstopped, moved bool
-}
-
-func (s *Seat) copyOf(disk uint64, voters *wire.Council) copyStanding {
-	w, r := s.Device.Witness, s.Replica.State().Roster
-	return copyStanding{
-		voters: len(voters.GetDevices()), alone: r != nil && len(r.Devices) == 1,
-		rivalled: w.FateOf(disk).Rivalled, displaced: w.WasDisplaced(), unstopped: w.MayHaveRival(disk), moved: w.WasMoved(disk),
-	}
-}
-
-// mayResume reports whether the copy may stand in for its original, given whether the other voters honour its claim.
-// Among fewer than three voters, one that is cloned is no minority. An only voter has no other log to fall back on,
-// so if any other device relies on it, it needs its relays' word that the copy is no old backup.
-func (c copyStanding) mayResume(claimed bool) bool {
-	switch {
-	case c.rivalled:
-		return false
-	case c.voters == 1:
-		return !c.unstopped && (c.moved || c.alone)
-	case c.voters == 2:
-		return !c.displaced && (claimed || !c.unstopped)
-	default:
-		return true
-	}
 }
 
 // roll is the answers to a roll call.
@@ -214,6 +184,16 @@ func (r roll) honour(claim *wire.Claim) bool {
 		}
 	}
 	return true
+}
+
+// changing reports whether some log holds a change of voters that is not yet applied.
+func (r roll) changing() bool {
+	for _, p := range r {
+		if len(p.GetJoining()) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // joining returns the devices that may be about to join the voters, and have not answered.

@@ -62,6 +62,8 @@ type Seat struct {
 	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
 	vouchedFor, seeking atomic.Bool
 	askers              askers
+	// contested is when the device first found its seat in doubt because of another copy, or nil.
+	contested atomic.Pointer[time.Time]
 	// askedAt is the replica's index when a subscriber last asked for news.
 	askedAt atomic.Uint64
 	arrears arrears

@@ -77,7 +77,13 @@ func (w *Witness) judgeNews(mark *wire.Mark, lineage uint64) {
 func (w *Witness) mayMark() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.count.Load() > w.startedFrom && (w.promised.Load() || !w.disowned && w.Checked(false))
+	return w.count.Load() > w.startedFrom && (w.promised.Load() || !w.disowned && w.seemsLatest())
+}
+
+// seemsLatest reports whether the relays have said enough for a node that has not voted to file a mark. That of a copy
+// shuts its original out, so a copy waits for them all.
+func (w *Witness) seemsLatest() bool {
+	return w.HeardAll() || w.Checked(false) && !w.lineage().GetUnused()
 }
 
 // Worked notes that the node has made a promise worth witnessing.

@@ -150,6 +150,9 @@ func (w *Witness) Checked(onlyVoter bool) bool {
 	return m.reached(allAnswered) || m.reached(markShown|patienceOver) || onlyVoter && m.reached(allTried)
 }
 
+// HeardAll reports whether every relay has answered in this run. Any one may be alone in having seen the node's latest work.
+func (w *Witness) HeardAll() bool { return w.marks.reached(allAnswered) }
+
 // Asked reports whether the relays have had their chance to answer, though they may not have taken it.
 func (w *Witness) Asked(onlyVoter bool) bool {
 	return w.Checked(onlyVoter) || w.marks.reached(patienceOver)
@@ -174,7 +177,7 @@ func (w *Witness) Displaced() {
 func (m *marks) reached(p progress) bool { return progress(m.progress.Load())&p == p }
 
 func (m *marks) advance(p progress) {
-	settled := m.w.Checked(false)
+	settled := m.w.Checked(false) && (p&allAnswered == 0 || m.w.HeardAll())
 	if progress(m.progress.Or(uint32(p)))&p != p && !settled {
 		m.w.counter.Kick() // which leaves this run's first mark, if it may now
 		m.w.changed()

@@ -149,7 +149,7 @@ func (w *Witness) save(slack time.Duration) {
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
 func (w *Witness) raise(slack time.Duration) error {
 	batch := w.disk.NewBatch()
-	mayMark := w.lineage().GetMarker() != w.run && (w.Checked(false) || w.promised.Load()) && w.marks.answered() != nil
+	mayMark := w.lineage().GetMarker() != w.run && (w.seemsLatest() || w.promised.Load()) && w.marks.answered() != nil
 	w.mu.Lock()
 	if mayMark {
 		w.amend(func(l *wire.Lineage) { l.Marker, l.Unused = w.run, false })

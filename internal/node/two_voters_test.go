@@ -1,0 +1,60 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/strand"
+)
+
+func TestOneOfTwoVotersTakesItsSeatBackOnceTheOtherCopyHasStopped(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		other := w.found(w.newNode(w.relays[0]))
+		first := w.admit(other, w.newNode(), "write,storage")
+		w.awaitVoters(2, other, first)
+		backup := first.image()
+		other.commitsWithin(time.Minute)
+		time.Sleep(5 * time.Second)
+		first.restore(backup.CrashClone(vfs.CrashCloneCfg{}))
+		other.commitsWithin(time.Minute)
+
+		second := w.newNode()
+		second.restore(backup)
+		time.Sleep(2 * time.Minute)
+		claim := other.strand().Membership().GetClaims()[0]
+		for range 10 {
+			time.Sleep(30 * time.Second)
+			_, _ = other.exec("UPDATE t SET pad = random()") // its messages may reach either copy
+		}
+		if now := other.strand().Membership().GetClaims()[0]; now.GetNumber() != claim.GetNumber() {
+			w.Fatal("the seat changed hands between two running copies")
+		}
+		if claim.GetDisk() != second.strand().Membership().GetSeatDisk() {
+			w.Fatal("the second copy doesn't have the seat")
+		}
+		w.kill(second)
+		time.Sleep(2 * time.Minute)
+		first.wantCount(strand.Fresh, 2)
+		other.mustExec(increment)
+	})
+}
+
+func TestOneOfTwoVotersCanBeRestoredFromAnImageWithItsClock(t *testing.T) {
+	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
+		other, restored := c.devices[0], c.devices[1]
+		taken, image := time.Now(), restored.image()
+		time.Sleep(time.Hour)
+		restored.stop()
+		restored.start()
+		other.commitsWithin(time.Minute)
+		time.Sleep(5 * time.Second)
+		restored.crash()
+		restored.fs = image
+		restored.clockError.Store(int64(time.Until(taken)))
+		restored.start()
+		restored.awaitCount(1)
+		other.mustExec(increment)
+	})
+}
