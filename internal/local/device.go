@@ -42,6 +42,8 @@ type Device struct {
 	Suspended, Metered atomic.Bool
 	// NetworkChanged is broadcast after either of those has changed.
 	NetworkChanged task.Signal
+
+	ledger ledger
 }
 
 // MaxRecalls is half of the elections that a node runs at once.

@@ -39,6 +39,7 @@ type Strand struct {
 	// mustReach, unless 0, is an index that only a copy can bring the replica to.
 	mustReach atomic.Uint64
 	probing   atomic.Bool
+	grants    grants
 }
 
 // Hooks are how a [Strand] tells its owner of events. None may block.

@@ -142,25 +142,96 @@ func TestPagesThatOtherStrandsHaveYetToSaveCountAgainstTheDisk(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there.
+// guestsOf makes strands that vote on their founders and on a host.
+func (c *cluster) guestsOf(host *device, count int) (founders []*device) {
+	for range count {
+		founder := c.newFounder()
+		c.must(founder.enlist(host, 0))
+		c.awaitVoters(2, founder)
+		founders = append(founders, founder)
+	}
+	time.Sleep(time.Minute)
+	return founders
+}
+
+// growAtOnce returns how many of the writes commit. The others must be refused for room.
+func (c *cluster) growAtOnce(founders []*device, bytes int) int {
+	var writes sync.WaitGroup
+	var committed atomic.Int32
+	for _, founder := range founders {
+		writes.Go(func() {
+			if _, err := founder.exec(grow(bytes)); err == nil {
+				committed.Add(1)
+			} else if !errors.Is(err, failure.DiskFull) {
+				c.Error("a write gave", err)
+			}
+		})
+	}
+	writes.Wait()
+	return int(committed.Load())
+}
+
 func TestStrandsThatGrowAtOnceShareAHostsRoom(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		const limit = 2 * megabyte
 		host := c.newHost(node.HostQuota{Bytes: limit})
-		founders := []*device{c.newFounder(), c.newFounder(), c.newFounder()}
-		for _, founder := range founders {
-			c.must(founder.enlist(host, 0))
-			c.awaitVoters(2, founder)
-		}
+		committed := c.growAtOnce(c.guestsOf(host, 3), 1_500_000)
 		time.Sleep(time.Minute)
-		var writes sync.WaitGroup
-		for _, founder := range founders {
-			writes.Go(func() { _, _ = founder.exec(grow(1_500_000)) })
+		if _, usage := host.node.HostUsage(); usage.Bytes >= 2*limit || committed == 0 {
+			c.Fatal(committed, "writes committed, and the host has", usage.Bytes)
 		}
-		writes.Wait()
+	})
+}
+
+func TestBusyStrandsThatGrowAtOnceShareAHostsRoom(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		host := c.newHost(node.HostQuota{Bytes: 12 * megabyte})
+		founders := c.guestsOf(host, 4)
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return 50 * time.Millisecond, false
+		})
+		var others sync.WaitGroup
+		for _, founder := range founders {
+			for i := range 20 { // so that the host's word on its room is on the way as the leader asks for it
+				others.Go(func() {
+					time.Sleep(time.Duration(i) * 10 * time.Millisecond)
+					_, _ = founder.exec(increment)
+				})
+			}
+		}
+		time.Sleep(120 * time.Millisecond)
+		if committed := c.growAtOnce(founders, 8*megabyte); committed != 1 {
+			c.Error(committed, "writes committed, where one has room")
+		}
+		others.Wait()
+	})
+}
+
+func TestStrandsThatGrowAtOnceShareAVotersDisk(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		host := c.newHost(node.HostQuota{Bytes: 1 << 30})
+		free := host.startWithFree(900 * megabyte)
+		founders := c.guestsOf(host, 4)
+		free.Store(115 * megabyte) // a third of what is above 96 MB may be added
 		time.Sleep(time.Minute)
-		if _, usage := host.node.HostUsage(); usage.Bytes < 2*limit {
-			c.Fatal(faultIsGone)
+		if committed := c.growAtOnce(founders, 5*megabyte); committed != 1 {
+			c.Error(committed, "writes committed, where one has room")
+		}
+	})
+}
+
+func TestRoomThatWasKeptForAWriteIsFreeOnceThatHasEnded(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		host := c.newHost(node.HostQuota{Bytes: 20 * megabyte})
+		founders := c.guestsOf(host, 3)
+		founders[0].startWithFree(100 * megabyte)
+		c.eventually("a commit", func() bool { _, err := founders[0].exec(increment); return err == nil })
+		_, err := founders[0].exec(grow(15 * megabyte)) // for which the host has room, and the founder has none
+		c.wantCode(err, failure.DiskFull)
+		time.Sleep(time.Second)
+		for range 2 {
+			founders[1].mustExec(grow(4 * megabyte))
+			founders[2].mustExec(grow(4 * megabyte))
 		}
 	})
 }

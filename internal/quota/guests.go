@@ -17,11 +17,14 @@ type guest struct {
 	bytes   int64
 	// dismissedBytes, which are not among those, belong to its strands that have removed this host.
 	dismissedBytes int64
+	// granted is how much more its strands may grow by their grants.
+	granted int64
 }
 
 func (q *Quota) charge(creator ids.Device, change guest) {
 	g := q.guests[creator]
 	g.strands, g.bytes, g.dismissedBytes = g.strands+change.strands, g.bytes+change.bytes, g.dismissedBytes+change.dismissedBytes
+	g.granted += change.granted
 	if q.guests[creator] = g; g.strands == 0 {
 		delete(q.guests, creator)
 	}

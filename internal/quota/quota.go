@@ -38,6 +38,8 @@ type Quota struct {
 	shares map[ids.Strand]share
 	guests map[ids.Device]guest // by creator
 	total  int64
+	// granted is how much more all the strands may grow by their grants.
+	granted int64
 	// dismissed is the part of the total that belongs to strands which have removed this host.
 	dismissed guest
 }
@@ -46,6 +48,8 @@ type share struct {
 	// creator is zero for a strand of the host's own member, or if it is not known.
 	creator ids.Device
 	bytes   int64
+	// grant is the size that a write which is on its way would bring it to.
+	grant int64
 	// ceiling is set when the strand has grown without room. It is the size past which even a curbed strand is stopped.
 	ceiling int64
 	// curbed says that the strand's leader is keeping it from growing past this host's room.
@@ -55,6 +59,8 @@ type share struct {
 	// dismissed says that the strand has removed this host. Its bytes then count against nobody, as they can be deleted.
 	dismissed bool
 }
+
+func (s share) granted() int64 { return max(s.grant-s.bytes, 0) }
 
 // grace is how far a curbed strand may pass its room: by the writes that were under way when its leader learned of
 // the room, by an admin's deletions, and by the leader's own records.
@@ -66,7 +72,7 @@ func New(l Limits) *Quota {
 }
 
 // room returns the largest size that a counted strand may have.
-func (q *Quota) room(id ids.Strand) int64 { return min(q.hostRoom(id), q.creatorRoom(id)) }
+func (q *Quota) room(id ids.Strand) int64 { return min(q.hostRoom(id, 0), q.creatorRoom(id)) }
 
 func (q *Quota) creatorRoom(id ids.Strand) int64 {
 	held := q.shares[id]
@@ -76,11 +82,12 @@ func (q *Quota) creatorRoom(id ids.Strand) int64 {
 	return q.BytesEach - q.guests[held.creator].bytes + held.bytes
 }
 
-func (q *Quota) hostRoom(id ids.Strand) int64 {
+// hostRoom counts so many bytes that were granted to others as taken.
+func (q *Quota) hostRoom(id ids.Strand, granted int64) int64 {
 	if q.Bytes == 0 {
 		return math.MaxInt64
 	}
-	taken, average := max(q.total-q.dismissed.bytes-q.shares[id].bytes, 0), int64(math.MaxInt64)
+	taken, average := max(q.total-q.dismissed.bytes-q.shares[id].bytes, 0)+granted, int64(math.MaxInt64)
 	if others := int64(len(q.shares) - q.dismissed.strands - 1); others > 0 {
 		average = taken / others
 	}
@@ -90,14 +97,31 @@ func (q *Quota) hostRoom(id ids.Strand) int64 {
 
 func (q *Quota) fits(id ids.Strand, bytes int64) bool { return bytes <= q.room(id) }
 
-// Room returns the size in bytes to which a strand may grow.
+// Room returns the size in bytes to which a strand may grow, beside what others have been granted.
 func (q *Quota) Room(id ids.Strand) int64 {
 	if q == nil {
 		return math.MaxInt64
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.room(id)
+	held, ofCreator := q.shares[id], q.creatorRoom(id)
+	if ofCreator != math.MaxInt64 {
+		ofCreator -= q.guests[held.creator].granted - held.granted()
+	}
+	return min(q.hostRoom(id, q.granted-held.granted()), ofCreator)
+}
+
+// Grant notes the size that a counted strand is about to reach, or 0 if it is not about to grow.
+func (q *Quota) Grant(id ids.Strand, bytes int64) {
+	if q == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if held, known := q.shares[id]; known && held.grant != bytes {
+		held.grant = bytes
+		q.set(id, held)
+	}
 }
 
 func (q *Quota) set(id ids.Strand, s share) {
@@ -110,7 +134,8 @@ func (q *Quota) set(id ids.Strand, s share) {
 }
 
 func (q *Quota) tally(s share, sign int) {
-	change := guest{strands: sign, bytes: int64(sign) * s.bytes}
+	change := guest{strands: sign, bytes: int64(sign) * s.bytes, granted: int64(sign) * s.granted()}
+	q.granted += change.granted
 	if s.dismissed {
 		q.dismissed.strands, q.dismissed.bytes = q.dismissed.strands+sign, q.dismissed.bytes+change.bytes
 		change.bytes, change.dismissedBytes = 0, change.bytes
@@ -157,7 +182,7 @@ func (q *Quota) reserve(id ids.Strand, bytes int64) error {
 	switch {
 	case !known || bytes <= held.bytes:
 		return nil
-	case bytes > q.hostRoom(id):
+	case bytes > q.hostRoom(id, 0):
 		return ErrFull
 	case bytes > q.creatorRoom(id):
 		return ErrShare

@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -8,11 +9,23 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/task"
 )
 
 // Unlimited is the room of a voter that has named no limit.
 const Unlimited = math.MaxUint32
+
+// OrUnlimited reads a room as it is sent, where 0 stands for no limit.
+func OrUnlimited(named uint32) uint32 { return cmp.Or(named, Unlimited) }
+
+// AdminOverdraft is how many pages an admin may add past the voters' room, since a deletion may need a few before it
+// frees any: for a trigger's rows, say, or a full-text index.
+const AdminOverdraft = 1 << 20 / pages.Size
+
+// Want is the size in pages to which a write would bring a strand, and how many of those would be in use.
+// Either is 0 if the write adds nothing to it.
+type Want struct{ Pages, Used uint32 }
 
 // Rooms holds the size, in pages, to which each voter has said that one strand may grow on it.
 // The zero value is ready, and it is safe for concurrent use.
@@ -24,18 +37,23 @@ type Rooms struct {
 
 type report struct {
 	pages uint32
-	at    time.Time
+	// at is when it last answered a question about that.
+	at time.Time
 	// silent says that the voter has since failed to answer in time.
 	silent bool
 }
 
-// Note records what a voter has just said.
-func (r *Rooms) Note(voter ids.Device, pages uint32) {
+// Note records what a voter has just said. What is no answer may have left it before it heard the question.
+func (r *Rooms) Note(voter ids.Device, pages uint32, answers bool) {
 	r.mu.Lock()
 	if r.reports == nil {
 		r.reports = map[ids.Device]report{}
 	}
-	r.reports[voter] = report{pages: pages, at: time.Now()}
+	said := report{pages: pages, at: r.reports[voter].at}
+	if answers {
+		said.at = time.Now()
+	}
+	r.reports[voter] = said
 	r.mu.Unlock()
 	r.reported.Broadcast()
 }
@@ -73,7 +91,7 @@ func (r *Rooms) Limit(voters []ids.Device, away func(ids.Device) bool) uint32 {
 	return present[len(present)-majority]
 }
 
-// Await waits for reports made since a time, until they settle whether a majority has room for a size or ctx ends.
+// Await waits for answers given since a time, until they settle whether a majority has room for a size or ctx ends.
 func (r *Rooms) Await(ctx context.Context, voters []ids.Device, since time.Time, pages uint32) {
 	unsettled := r.reported.Until(ctx, func() bool {
 		r.mu.Lock()

@@ -92,13 +92,18 @@ func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, cha
 		j.tried.noKeptResults, recordsNeedRoom = resultsNeedRoom, false
 	}
 	size, grows := changes.Count, changes.Count > before.Count()
-	if j.tried.adds = max(used, was) - was; !grows && !recordsNeedRoom {
-		return used > was && s.lacksDisk(used, false)
-	}
-	if recordsNeedRoom {
+	if j.tried.adds = max(used, was) - was; recordsNeedRoom {
 		size, used = size+1, used+1
 	}
-	s.Room.Refresh(s.ctx, size)
+	want := &j.tried.want
+	if used > was {
+		want.Used = used
+	}
+	if !grows && !recordsNeedRoom {
+		return used > was && s.lacksDisk(*want, false)
+	}
+	want.Pages = size
+	s.Room.Refresh(s.ctx, *want)
 	switch {
 	case grows && size > s.roomFor(allowed), recordsNeedRoom && size > s.Room.MaxPages():
 		return true
@@ -106,5 +111,5 @@ func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, cha
 		s.Room.MakeWay(s.ctx) // the device then sends it to a voter that has room
 		return true
 	}
-	return used > was && s.lacksDisk(used, true)
+	return used > was && s.lacksDisk(*want, true)
 }

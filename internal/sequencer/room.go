@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -14,17 +15,17 @@ import (
 type Room interface {
 	// MaxPages returns the largest size for which a majority of the voters last had room.
 	MaxPages() uint32
-	// Refresh asks the voters again, and returns once it is known whether they have room for the wanted size.
-	Refresh(ctx context.Context, wanted uint32)
+	// Refresh asks the voters again, and returns once it is known whether they have room for a write. Those that do keep it for that.
+	Refresh(ctx context.Context, w quota.Want)
+	// Withdraw tells them that the write has been refused.
+	Withdraw(w quota.Want)
 	// OwnPages returns the size for which the leader last had room itself.
 	OwnPages() uint32
 	// MakeWay asks another voter to lead, and waits a moment for ctx, which is the tenure's, to end.
 	MakeWay(ctx context.Context)
 }
 
-// adminOverdraft is how many pages an admin may add past the voters' room, since a deletion may need a few before it
-// frees any: for a trigger's rows, say, or a full-text index.
-const adminOverdraft = 1 << 20 / pages.Size
+const adminOverdraft = quota.AdminOverdraft
 
 // roomFor returns the size to which the voters let a member bring the strand.
 func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
@@ -49,13 +50,13 @@ func (s *Sequencer) disksHold(used uint32) bool {
 	return used <= min(s.Disks.MaxPages(), s.Disks.OwnPages())
 }
 
-// lacksDisk asks the voters whether they have room for so many pages in use, unless they have just said that they do.
-func (s *Sequencer) lacksDisk(used uint32, justAsked bool) bool {
-	if !justAsked || !s.disksHold(used) {
-		s.Disks.Refresh(s.ctx, used)
+// lacksDisk asks the voters whether they have room for a write's pages in use, unless they have just said that they do.
+func (s *Sequencer) lacksDisk(w quota.Want, justAsked bool) bool {
+	if !justAsked || !s.disksHold(w.Used) {
+		s.Disks.Refresh(s.ctx, w)
 	}
-	holds := s.disksHold(used)
-	if !holds && used <= s.Disks.MaxPages() {
+	holds := s.disksHold(w.Used)
+	if !holds && w.Used <= s.Disks.MaxPages() {
 		s.Disks.MakeWay(s.ctx)
 	}
 	return !holds
@@ -63,10 +64,18 @@ func (s *Sequencer) lacksDisk(used uint32, justAsked bool) bool {
 
 // refuseForRoom gives no verdict, so a queued write waits until there is room.
 func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
+	h.giveRoomBack(j)
 	room := min(h.Room.MaxPages(), h.Room.OwnPages(), h.Disks.MaxPages(), h.Disks.OwnPages())
 	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+
 		"Delete something to make room, or have an admin replace them with larger hosts", float64(room)*pages.Size/1e6), j)
 	return nil, errNoVerdict
+}
+
+// giveRoomBack follows a write that has been on trial, and will not commit.
+func (h *head) giveRoomBack(j *job) {
+	if j.tried != nil && j.tried.want != (quota.Want{}) {
+		h.Room.Withdraw(j.tried.want)
+	}
 }
 
 // invitationPages is enough for the largest invitation, and for the member that it admits.

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -42,6 +43,8 @@ type trial struct {
 	noRoom, noKeptResults bool
 	// adds is how many more pages it leaves in use.
 	adds uint32
+	// want is the room that the voters were asked to keep for it.
+	want quota.Want
 	// seed gives the second run the same random bytes, which may have been staged.
 	seed  [32]byte
 	stage *stage
@@ -174,6 +177,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	case tried.noRoom:
 		return h.refuseForRoom(j)
 	case tried.failure != nil:
+		h.giveRoomBack(j)
 		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position}, nil
 	case tried.shortage != nil:
 		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
@@ -185,6 +189,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	diskTaken := h.diskTaken(j.tried)
 	if st := j.tried.stage; st != nil {
 		if !h.stages.admits(st) {
+			h.giveRoomBack(j)
 			h.refuse(errMuchStaged, j)
 			return nil, errNoVerdict
 		}
@@ -210,6 +215,9 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	}
 	if outcome.OutOfPages && cramped {
 		return h.refuseForRoom(j)
+	}
+	if !outcome.Wrote {
+		h.giveRoomBack(j)
 	}
 	return h.concludeProgram(j, outcome)
 }

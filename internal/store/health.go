@@ -116,12 +116,14 @@ func (h *health) beyond(kept quarters) int64 {
 	return h.free - int64(kept)*h.quarter
 }
 
-// Spare returns by how many bytes commits may make a strand of a size grow.
-func (h *health) Spare(strandBytes int64) int64 { return h.spare(strandBytes, 0, growthMargin) }
+// Spare returns by how many bytes commits may make a strand of a size grow, while others grow by so many.
+func (h *health) Spare(strandBytes, others int64) int64 {
+	return h.spare(strandBytes, writeCost*others, growthMargin)
+}
 
 // SpareForUse returns by how many bytes the pages that a strand has in use may grow at the very most.
-func (h *health) SpareForUse(strandBytes int64) int64 {
-	return h.spare(strandBytes, h.unsaved.Load(), useMargin)
+func (h *health) SpareForUse(strandBytes, others int64) int64 {
+	return h.spare(strandBytes, h.unsaved.Load()+writeCost*others, useMargin)
 }
 
 // AddUnsaved counts bytes that a coming checkpoint will add to the disk. A negative number takes them back.

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,7 +26,8 @@ const roomPatience = time.Second
 // It does so in an append even before its tenure, which may begin only once the receiver has taken that.
 func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 	m.RoomPages, m.DiskPages = v.Room(), v.DiskRoom()
-	v.noteRoom(v.Device.Self, m)
+	m.AnswersRoom = new(m.GetAnswersRoom())
+	v.noteRoom(v.Device.Self, m, true)
 	if isAppend || v.sequencer.Load() != nil {
 		limit := gauge{v, &v.rooms}.MaxPages()
 		v.leaderless.Store(false)
@@ -39,19 +39,40 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 
 // hearRoom takes in what [voter.tellRoom] has added.
 func (v *voter) hearRoom(from ids.Device, m *wire.Peer) {
-	v.noteRoom(from, m)
+	v.noteRoom(from, m, m.AnswersRoom == nil || m.GetAnswersRoom())
 	if m.Curbed != nil { // so it is from a leader
 		v.leaderless.Store(false)
 		v.Device.Quota.Curb(v.ID, m.GetCurbed())
 	}
-	if m.GetAskRoom() {
-		v.Send(from, link.Urgent, new(wire.Peer))
+	if v.heedWant(m); m.GetAskRoom() {
+		v.Send(from, link.Urgent, &wire.Peer{AnswersRoom: new(true)})
 	}
 }
 
-func (v *voter) noteRoom(of ids.Device, m *wire.Peer) {
-	v.disks.Note(of, cmp.Or(m.GetDiskPages(), quota.Unlimited)) // first, so that whoever awaits the room has both
-	v.rooms.Note(of, cmp.Or(m.GetRoomPages(), quota.Unlimited))
+func (v *voter) heedWant(m *wire.Peer) {
+	switch w := (quota.Want{Pages: m.GetWantPages(), Used: m.GetWantUsed()}); {
+	case w == quota.Want{}:
+	case m.GetAskRoom():
+		v.Grant(w)
+	default:
+		v.WithdrawGrant(w)
+	}
+}
+
+// sendWant asks all the voters for room, or gives it back, and returns them. It notes this voter's own room too.
+func (v *voter) sendWant(w quota.Want, ask bool) []ids.Device {
+	message := func() *wire.Peer { return &wire.Peer{AskRoom: ask, WantPages: w.Pages, WantUsed: w.Used} }
+	v.heedWant(message())
+	voters := council.Devices(v.Replica.State().Council())
+	for _, voter := range voters {
+		v.Send(voter, link.Urgent, message())
+	}
+	return voters
+}
+
+func (v *voter) noteRoom(of ids.Device, m *wire.Peer, answers bool) {
+	v.disks.Note(of, quota.OrUnlimited(m.GetDiskPages()), answers) // first, so that whoever awaits the room has both
+	v.rooms.Note(of, quota.OrUnlimited(m.GetRoomPages()), answers)
 }
 
 // gauge is a [sequencer.Room] for one of the two limits that voters report.
@@ -64,7 +85,7 @@ type gauge struct {
 func (g gauge) MaxPages() uint32 {
 	voters := council.Devices(g.Replica.State().Council())
 	if len(voters) == 1 { // an only voter sends no message that would note its room
-		g.noteRoom(g.Device.Self, &wire.Peer{RoomPages: g.Room(), DiskPages: g.DiskRoom()})
+		g.noteRoom(g.Device.Self, &wire.Peer{RoomPages: g.Room(), DiskPages: g.DiskRoom()}, true)
 	}
 	return g.reports.Limit(voters, g.shared.Liveness.Away)
 }
@@ -73,15 +94,18 @@ func (g gauge) MaxPages() uint32 {
 func (g gauge) OwnPages() uint32 { return g.reports.Of(g.Device.Self) }
 
 // Refresh implements [sequencer.Room].
-func (g gauge) Refresh(ctx context.Context, wanted uint32) {
+func (g gauge) Refresh(ctx context.Context, w quota.Want) {
 	ctx, cancel := context.WithTimeout(ctx, roomPatience)
 	defer cancel()
-	voters, asked := council.Devices(g.Replica.State().Council()), time.Now()
-	for _, voter := range voters {
-		g.Send(voter, link.Urgent, &wire.Peer{AskRoom: true}) // which notes this voter's own room too
+	asked, wanted := time.Now(), w.Pages
+	if g.reports == &g.disks {
+		wanted = w.Used
 	}
-	g.reports.Await(ctx, voters, asked, wanted)
+	g.reports.Await(ctx, g.sendWant(w, true), asked, wanted)
 }
+
+// Withdraw implements [sequencer.Room].
+func (g gauge) Withdraw(w quota.Want) { g.sendWant(w, false) }
 
 // callOnCramped follows a device's failure to find a majority. If that is because one voter is gone and another has just
 // been outgrown, an idle leader must find the first silent and tell the second that it is keeping to its room.
@@ -90,7 +114,7 @@ func (v *voter) callOnCramped() {
 		return
 	}
 	v.Once(&v.calling, func(ctx context.Context) {
-		gauge{v, &v.rooms}.Refresh(ctx, v.Replica.Pages().Count())
+		gauge{v, &v.rooms}.Refresh(ctx, quota.Want{Pages: v.Replica.Pages().Count()})
 		for _, voter := range v.otherVoters() {
 			v.Send(voter, link.Urgent, new(wire.Peer))
 		}

@@ -119,6 +119,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 	if err := v.Replica.Apply(entries); err != nil {
 		return nil, err
 	}
+	v.UseGrants()
 	if q := v.sequencer.Load(); q != nil {
 		q.Applied()
 	}

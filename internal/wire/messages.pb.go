@@ -810,6 +810,7 @@ type Standing struct {
 	Witnessed []*Stamp `protobuf:"bytes,18,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// As in Peer.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
+	DiskPages uint32 `protobuf:"varint,77,opt,name=disk_pages,json=diskPages,proto3" json:"disk_pages,omitempty"`
 	// From a leader, to a probe that is writing: its node has more strands waiting than it can serve, so send nothing for a while.
 	Crowded bool `protobuf:"varint,24,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// From a leader that has room for an upload of the asker's: the id of the one that it holds, if any, and the next index.
@@ -972,6 +973,13 @@ func (x *Standing) GetWitnessed() []*Stamp {
 func (x *Standing) GetRoomPages() uint32 {
 	if x != nil {
 		return x.RoomPages
+	}
+	return 0
+}
+
+func (x *Standing) GetDiskPages() uint32 {
+	if x != nil {
+		return x.DiskPages
 	}
 	return 0
 }
@@ -2146,6 +2154,12 @@ type Peer struct {
 	DiskPages uint32 `protobuf:"varint,73,opt,name=disk_pages,json=diskPages,proto3" json:"disk_pages,omitempty"`
 	// Asks for a message in return, for the sake of its room_pages and disk_pages.
 	AskRoom bool `protobuf:"varint,21,opt,name=ask_room,json=askRoom,proto3" json:"ask_room,omitempty"`
+	// Whether this message is that return. Earlier releases leave it out, and any message of theirs passes for one.
+	AnswersRoom *bool `protobuf:"varint,74,opt,name=answers_room,json=answersRoom,proto3,oneof" json:"answers_room,omitempty"`
+	// The size, and the pages in use, to which a write would bring the strand. With ask_room, the receiver keeps that room
+	// from its other strands if it has so much. Without, the write has been refused, and the room is given back.
+	WantPages uint32 `protobuf:"varint,75,opt,name=want_pages,json=wantPages,proto3" json:"want_pages,omitempty"`
+	WantUsed  uint32 `protobuf:"varint,76,opt,name=want_used,json=wantUsed,proto3" json:"want_used,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
@@ -2259,6 +2273,27 @@ func (x *Peer) GetAskRoom() bool {
 		return x.AskRoom
 	}
 	return false
+}
+
+func (x *Peer) GetAnswersRoom() bool {
+	if x != nil && x.AnswersRoom != nil {
+		return *x.AnswersRoom
+	}
+	return false
+}
+
+func (x *Peer) GetWantPages() uint32 {
+	if x != nil {
+		return x.WantPages
+	}
+	return 0
+}
+
+func (x *Peer) GetWantUsed() uint32 {
+	if x != nil {
+		return x.WantUsed
+	}
+	return 0
 }
 
 func (x *Peer) GetCurbed() bool {
@@ -3514,7 +3549,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xc8\x05\n" +
+	"\tINSISTENT\x10\x02\"\xe7\x05\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3537,7 +3572,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05stamp\x18\x11 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x124\n" +
 	"\twitnessed\x18\x12 \x03(\v2\x16.strandline.wire.StampR\twitnessed\x12\x1d\n" +
 	"\n" +
-	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x18\n" +
+	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x1d\n" +
+	"\n" +
+	"disk_pages\x18M \x01(\rR\tdiskPages\x12\x18\n" +
 	"\acrowded\x18\x18 \x01(\bR\acrowded\x12/\n" +
 	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06upload\x12.\n" +
 	"\x06claims\x180 \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\v\n" +
@@ -3640,7 +3677,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xb9\x03\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xae\x04\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3656,9 +3693,14 @@ const file_messages_proto_rawDesc = "" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x1d\n" +
 	"\n" +
 	"disk_pages\x18I \x01(\rR\tdiskPages\x12\x19\n" +
-	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12\x1b\n" +
-	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12.\n" +
-	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
+	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12&\n" +
+	"\fanswers_room\x18J \x01(\bH\x00R\vanswersRoom\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
+	"\twant_used\x18L \x01(\rR\bwantUsed\x12\x1b\n" +
+	"\x06curbed\x18\x16 \x01(\bH\x01R\x06curbed\x88\x01\x01\x12.\n" +
+	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\x0f\n" +
+	"\r_answers_roomB\t\n" +
 	"\a_curbed\"\xa3\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
