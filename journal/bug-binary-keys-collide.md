@@ -13,3 +13,5 @@ Taking keys as bytes was the other choice. A repeat whose first attempt an earli
 **Cost.** A program with binary keys must encode them.
 
 **Tests.** `TestKeysThatCouldBeTakenForOthersAreRefused`.
+
+**A key of an earlier release that holds U+FFFD** can't be repeated or withdrawn, and must not be. Its row doesn't say whether `Müller-1` or `Möller-1` made it, so any answer from it may be the other payment's. The refusal commits nothing.

@@ -8,6 +8,6 @@ Found by a model, in the part `review-b`, while reading the change that gave key
 
 **Fix.** A row under a number says whether its places are known. A part whose places are free looks for rows that don't say so, and if there are any, it is judged as the repeat of an earlier release's request is.
 
-**Cost.** Two bytes in each key's row, and up to 33 lookups for each write of a keyed request of several. A long request looks only within 16 numbers of its own, so a repeat that skips over 16 transactions more or fewer than an attempt under both releases could still miss one.
+**Cost.** Two bytes in each key's row.
 
 **Tests.** `TestARequestThatTwoReleasesBeganIsFinishedOnce`, `TestAWriteWaitsForEveryRowWithNoPlacesToBeAccountedFor`, `TestAWithdrawalCountsTheCommitsOfBothReleases`.

@@ -8,6 +8,6 @@ Found by a model, in the part `review-b`.
 
 **Fix.** A part says how many one-shot transactions of its attempt have committed. Each of those has a row. If the key has no more rows than that, none can be this write's, and it runs.
 
-**Cost.** One field, which an older leader ignores. A write is still `invalid` if an earlier one of its request was rejected, or was interactive, on the other side of the upgrade, or if the device that began the request was not yet upgraded and the leader was. It commits nothing then.
+**Cost.** One field, which an older leader ignores. A write is still `invalid` if the device that began the request was not yet upgraded and the leader was. It commits nothing then.
 
 **Test.** `TestARequestThatTwoReleasesBeganIsFinishedOnce`.

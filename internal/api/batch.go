@@ -13,14 +13,14 @@ import (
 
 // batch runs steps one by one, but for each chain among them, which it sends to the leader whole.
 func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome {
-	outcomes := make([]hrana.Outcome, len(steps))
+	outcomes, undecided := make([]hrana.Outcome, len(steps)), make([]bool, len(steps))
 	var (
 		ending  chain
 		scanned int
 	)
 	for i := 0; i < len(steps); i++ {
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
-			i = s.checkSkipped(ctx, steps, i, outcomes)
+			i = s.checkSkipped(ctx, steps, i, outcomes, undecided)
 			continue
 		}
 		s.reach(&steps[i].Stmt, &steps[i].Stmt)

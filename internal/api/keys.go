@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"maps"
+	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -42,11 +43,28 @@ type keyring struct {
 		number  int
 		earlier bool // its BEGIN came in an earlier request
 	}
-	// numbered counts the transactions so far. Of the one-shot ones, twins counts those with the same statements, and
-	// committed those that did.
+	// numbered counts the transactions so far, and committed those that did. twins counts the one-shot ones with the same statements.
 	numbered  int
-	twins     map[uint64]uint32
 	committed uint32
+	twins     map[uint64]uint32
+	// astray says that the last number was another transaction's in an earlier attempt.
+	astray bool
+}
+
+// nextNumber numbers a transaction for a leader that knows of no parts, as the second release did. Once the numbers have
+// gone astray, a later one may be free though its write has committed, so the rest keep to the one that is taken.
+func (k *keyring) nextNumber() int {
+	if !k.astray {
+		k.numbered++
+	}
+	return k.numbered
+}
+
+// noteOutcome follows a one-shot transaction.
+func (k *keyring) noteOutcome(err error) {
+	if k.astray = k.astray || failure.IsKeyUsed(err); err == nil {
+		k.committed++
+	}
 }
 
 // newKeyring counts a request's places.
@@ -154,8 +172,8 @@ func (k *keyring) oneShotKey(statements []strandline.Statement) []strandline.Opt
 	if k.divisible { // its first place must be its own
 		k.skipped = 0
 	}
-	key := k.keyFor(k.at, k.skipped, k.numbered+1, part)
-	k.numbered, k.skipped = k.numbered+1, 0
+	key := k.keyFor(k.at, k.skipped, k.nextNumber(), part)
+	k.skipped = 0
 	return []strandline.Option{strandline.Key(key)}
 }
 
@@ -182,8 +200,7 @@ func (s *stream) keyTransaction(begunEarlier bool) {
 	if s.tx == nil || s.keyed || s.key == "" {
 		return
 	}
-	s.numbered++
-	s.open.first, s.open.number, s.keyed, s.open.earlier = s.at.first, s.numbered, true, begunEarlier
+	s.open.first, s.open.number, s.keyed, s.open.earlier = s.at.first, s.nextNumber(), true, begunEarlier
 	s.skipped = cmp.Or(s.skipped, s.at.first) // until it turns out to need its key
 	s.open.skipped = s.skipped
 	if begunEarlier || !s.ends[s.at.last] {
@@ -201,13 +218,19 @@ func (s *stream) keyRemainder() {
 // checkSkipped asks after the writes that a batch is about to skip, from steps[first] on, outside any transaction. Their
 // condition may fail just because they committed in an earlier attempt, and the client would then take them for undone.
 // It returns the last step that it has dealt with.
-func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int, outcomes []hrana.Outcome) (last int) {
+//
+// A step that is skipped for another's passing failure has not been decided against, so a repeat may run it. undecided marks those.
+func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int, outcomes []hrana.Outcome, undecided []bool) (last int) {
 	s.reach(&steps[first].Stmt, &steps[first].Stmt) // an open transaction then asks as it ends
-	if s.key == "" || !s.autocommit() || first > 0 && isPassing(outcomes[first-1].Err) {
+	if s.key == "" {
+		return first
+	}
+	isOpen := func(step int) bool { return step < first && (undecided[step] || isPassing(outcomes[step].Err)) }
+	if undecided[first] = steps[first].If.RestsOn(isOpen); undecided[first] || !s.autocommit() {
 		return first
 	}
 	last = first
-	for last+1 < len(steps) && !steps[last+1].If.Holds(outcomes[:last+1], true) {
+	for last+1 < len(steps) && !steps[last+1].If.Holds(outcomes[:last+1], true) && !steps[last+1].If.RestsOn(isOpen) {
 		last++
 	}
 	s.reach(&steps[first].Stmt, &steps[last].Stmt)
@@ -229,5 +252,6 @@ func isPassing(e *hrana.Error) bool {
 		return false
 	}
 	err := e.Failure()
-	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.Overloaded) || errors.Is(err, failure.UnknownOutcome)
+	passing := []failure.Code{failure.NoQuorum, failure.Overloaded, failure.UnknownOutcome, failure.CatchingUp, failure.DiskFull}
+	return failure.BeginAgain(err) || slices.Contains(passing, failure.From(err).Code)
 }

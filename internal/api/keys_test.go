@@ -68,14 +68,18 @@ func TestAScriptThatFailsKeepsItsStartOnce(t *testing.T) {
 // commitWithoutParts commits a write as releases that only numbered a request's writes did.
 func (d *device) commitWithoutParts(t *testing.T, key string, number int, paidKey string) {
 	t.Helper()
-	inner, before := node.Unwrap(d.node), d.payments(t, paidKey)
-	id := must(inner.Strand("bank")).ID()
-	program := must(engine.OneShot([]engine.Statement{{SQL: payment(paidKey)}}, engine.OneShotOptions{}))
-	m := &wire.Submit{Incarnation: ids.Nonce(), Floor: 1, JoinedAt: 1, Transactions: []*wire.Transaction{{Sequence: 1, Program: program, Key: wire.NumberedKey(key, number)}}}
-	for d.payments(t, paidKey) == before {
-		inner.Receive(inner.Device(), link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Submit{Submit: m}}))
-		time.Sleep(10 * time.Millisecond)
+	for before := d.payments(t, paidKey); d.payments(t, paidKey) == before; time.Sleep(10 * time.Millisecond) {
+		d.sendWithoutParts(wire.NumberedKey(key, number), payment(paidKey))
 	}
+}
+
+// sendWithoutParts doesn't wait. The write runs before the device's later ones.
+func (d *device) sendWithoutParts(numberedKey, sql string) {
+	inner := node.Unwrap(d.node)
+	id := must(inner.Strand("bank")).ID()
+	program := must(engine.OneShot([]engine.Statement{{SQL: sql}}, engine.OneShotOptions{}))
+	m := &wire.Submit{Incarnation: ids.Nonce(), Floor: 1, JoinedAt: 1, Transactions: []*wire.Transaction{{Sequence: 1, Program: program, Key: numberedKey}}}
+	inner.Receive(inner.Device(), link.Urgent, wire.Marshal(&wire.Envelope{Strand: id[:], Body: &wire.Envelope_Submit{Submit: m}}))
 }
 
 func TestARequestThatAnEarlierReleaseRanDoesNotCommitAgain(t *testing.T) {
@@ -137,4 +141,24 @@ func TestAWithdrawalFailsNoTransactionOfARepeatThatCommitsNothing(t *testing.T) 
 	must(d.Strand("bank").Withdraw(t.Context(), "k"))
 	send()
 	equal(t, []int64{d.payments(t, "a"), d.payments(t, "undone")}, []int64{1, 0})
+}
+
+func TestARepeatRunsWhatItsFirstAttemptSkippedForAConflict(t *testing.T) {
+	d := startPayments(t)
+	db := d.DB("bank", client.Fresh)
+	attempt := func(meanwhile string) []hrana.Outcome {
+		begun, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{executing("BEGIN"), executing("SELECT balance FROM accounts")}}, "")
+		check(err)
+		must(db.Exec(t.Context(), meanwhile))
+		rest := batchOf(stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.After(0), "COMMIT"),
+			stepIf(hrana.After(1), payment("b")), stepIf(hrana.After(2), payment("c")), stepIf(hrana.Cond{}, payment("d")))
+		reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: begun.Baton, Requests: []hrana.Request{rest}}, "k")
+		check(err)
+		return reply.Responses[0].Steps
+	}
+	wantCode(t, errorOf(attempt(debit)[1].Err), failure.Conflict)
+	for _, step := range attempt("SELECT 1") {
+		check(errorOf(step.Err))
+	}
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b"), d.payments(t, "c"), d.payments(t, "d")}, []int64{1, 1, 1, 1})
 }

@@ -69,9 +69,7 @@ func (s *stream) commitAlone(ctx context.Context, statements []strandline.Statem
 		statements = append(each(prelude, bare), statements...)
 	}
 	reply, err := s.strand.Batch(ctx, statements, opts...)
-	if err == nil {
-		s.committed++
-	}
+	s.noteOutcome(err)
 	if f := failure.From(err); f != nil && f.Statement > 0 {
 		renumbered := *f
 		renumbered.Statement = max(f.Statement-len(prelude), 0)
@@ -155,6 +153,9 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
 	if failed := failure.From(err).Statement; refused && failed > 0 && !needsState {
 		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)
+		if s.aborted || engine.Writes(texts[failed-1]) {
+			s.nextNumber() // the second release went on to try that statement alone
+		}
 	}
 	return true, err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // runsInside reports whether a transaction passes a statement on to the database.
@@ -84,6 +85,9 @@ func (s *stream) commit(ctx context.Context) error {
 
 // commitWith ends the open transaction after its last statements.
 func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (strandline.Reply, error) {
+	if s.open.first != 0 { // its key is this request's
+		ctx = txn.CountingKeyedCommit(ctx, &s.committed)
+	}
 	reply, err := s.tx.CommitWith(ctx, last)
 	stamp := s.tx.Stamp()
 	if (err == nil || reply.Position != 0) && (s.optimistic || reply.Position != stamp.Position) { // the leader has judged what it read

@@ -3,7 +3,16 @@ package failure
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
+
+// keyUsed starts that refusal in every release.
+const keyUsed = "this idempotency key was already used for a different transaction"
+
+// IsKeyUsed reports whether err is [KeyUsed].
+func IsKeyUsed(err error) bool {
+	return errors.Is(err, Invalid) && strings.HasPrefix(From(err).Message, keyUsed)
+}
 
 // KeyUsed refuses a transaction whose idempotency key has another's outcome.
 func KeyUsed(committed bool, position uint64) *Error {
@@ -11,7 +20,7 @@ func KeyUsed(committed bool, position uint64) *Error {
 	if committed {
 		outcome = fmt.Sprintf("committed at position %d", position)
 	}
-	return New(Invalid, "this idempotency key was already used for a different transaction, or for one that read other answers, which %s", outcome)
+	return New(Invalid, "%s, or for one that read other answers, which %s", keyUsed, outcome)
 }
 
 // OfOneAttempt words the failure of an attempt that couldn't ask for its idempotency key's outcome.

@@ -29,10 +29,10 @@ const (
 	lastPlace = math.MaxUint32
 	// maxUses bounds the rows of one key that are read at a time.
 	maxUses = 4096
+	// maxNumber bounds the numbers of one key that are read.
+	maxNumber = math.MaxInt16
 	// numberGap is how many numbers in a row may have been given to transactions that left no row.
 	numberGap = 64
-	// numberDrift is how far a transaction's number may differ between attempts, which skip different ones.
-	numberDrift = 16
 )
 
 // withdrawn is the digest of a withdrawal, which has no program.
@@ -171,14 +171,8 @@ func (m *memory) unplacedUses(member, key string, tx *wire.Transaction) ([]use, 
 	if err != nil {
 		return nil, err
 	}
-	if n := wire.KeyNumber(tx.GetKey()); len(parts) > 0 { // a long request can't read all its rows for each write
-		near, _, err := m.numberedUses(member, key, max(n-numberDrift, 1), min(n+numberDrift, int(min(part.GetPlaces(), maxUses))), 0)
-		if len(near) == 0 || err != nil {
-			return nil, err
-		}
-	}
-	unplaced, placed, err := m.numberedUses(member, key, 1, int(min(part.GetPlaces(), maxUses)), numberGap)
-	if err != nil {
+	unplaced, placed, err := m.usesByNumber(member, key, part, len(parts) > 0)
+	if err != nil || len(unplaced) == 0 && len(parts) > 0 {
 		return nil, err
 	}
 	isWhole := len(parts) == 0 && len(placed) > 0
@@ -202,15 +196,51 @@ func (m *memory) unplacedUses(member, key string, tx *wire.Transaction) ([]use, 
 		}
 	}
 	mayBeOwn := slices.ContainsFunc(unplaced, func(u use) bool { return u.digest == withdrawn || u.digest == own && !u.twin })
-	if !isWhole && !mayBeOwn && len(earlier)+len(unplaced) <= int(part.GetCommitted()) {
-		return nil, nil
+	if isWhole || mayBeOwn {
+		return unplaced, nil
+	}
+	if before, err := m.cameBefore(slices.Concat(earlier, unplaced), tx); before || err != nil {
+		return nil, err
 	}
 	return unplaced, nil
 }
 
+// cameBefore reports whether an attempt's earlier transactions account for all of its key's rows.
+func (m *memory) cameBefore(uses []use, tx *wire.Transaction) (bool, error) {
+	if len(uses) >= min(wire.KeyNumber(tx.GetKey()), maxUses) { // there may be more than were read
+		return false, nil
+	}
+	var commits uint32
+	for _, u := range uses {
+		verdict, err := m.verdictOfUse(u)
+		if err != nil {
+			return false, err
+		} else if verdict.GetFailure() == nil {
+			commits++
+		}
+	}
+	return commits <= tx.GetPart().GetCommitted(), nil
+}
+
+// usesByNumber returns the rows under any number that another attempt may have given a part. A long request can't read them
+// all for each write. So once it has parts, and no more use for the placed rows, it is enough to have found no others.
+func (m *memory) usesByNumber(member, key string, part *wire.KeyPart, hasParts bool) (unplaced, placed []use, err error) {
+	name, last := string(nameOf(member, key)), int(min(part.GetPlaces(), maxUses))
+	if hasParts && m.placedThrough[name] >= last {
+		return nil, nil, nil
+	}
+	if unplaced, placed, err = m.numberedUses(member, key, 1, last, numberGap); len(unplaced) == 0 && err == nil {
+		if m.placedThrough == nil || len(m.placedThrough) >= maxUses {
+			m.placedThrough = map[string]int{}
+		}
+		m.placedThrough[name] = last
+	}
+	return unplaced, placed, err
+}
+
 // numberedUses returns the rows under a key's numbers, in order. Beyond the last, it goes on for gap after any that it finds.
 func (m *memory) numberedUses(member, key string, from, last, gap int) (unplaced, placed []use, _ error) {
-	for n := from; n <= last && len(unplaced)+len(placed) < maxUses; n++ {
+	for n := from; n <= min(last, maxNumber) && len(unplaced) < maxUses; n++ {
 		name := nameOf(member, wire.NumberedKey(key, n))
 		found, err := m.usesBetween(name, name, 1)
 		if err != nil {
@@ -289,6 +319,9 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
 	}
 	placed := tx.GetPart() != nil || wire.KeyNumber(tx.GetKey()) == 1
 	kept.Placed, bare.Placed = placed, placed
+	if !placed {
+		delete(m.placedThrough, string(nameOf(member, wire.RequestKey(tx.GetKey()))))
+	}
 	name, own := nameOf(member, tx.GetKey()), standsFor(tx)
 	return m.writer.System(func(s engine.System) error {
 		if tx.GetPart() == nil {

@@ -87,6 +87,8 @@ type memory struct {
 	saved    time.Time
 	// latest is the voters' upper bound on the real time, as of the open batch.
 	latest time.Time
+	// placedThrough holds, by key, the number through which it has been found to have no row without places.
+	placedThrough map[string]int
 	recentResults
 	scrub scrubbing
 }

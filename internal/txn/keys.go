@@ -22,11 +22,21 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	receipt, err := t.finish(ctx, commit)
 	switch err = t.manager.explainClosing(err); {
 	case t.sentKey:
+		if count, ok := ctx.Value(countKey{}).(*uint32); ok && err == nil {
+			*count++
+		}
 		return receipt, err
 	case err != nil:
 		return receipt, t.unasked(err)
 	}
 	return receipt, t.CheckKey(ctx)
+}
+
+type countKey struct{}
+
+// CountingKeyedCommit has [Tx.Finish] add to count if the transaction commits writes, which makes that its key's outcome.
+func CountingKeyedCommit(ctx context.Context, count *uint32) context.Context {
+	return context.WithValue(ctx, countKey{}, count)
 }
 
 // unasked words an error that came before the key could be asked for its outcome.

@@ -4,7 +4,11 @@
 // Values are nil, int64, float64, string or []byte. Decoded messages never alias their input.
 package hrana
 
-import "github.com/strandline/strandline"
+import (
+	"slices"
+
+	"github.com/strandline/strandline"
+)
 
 // The HTTP headers that Strandline adds to the protocol.
 const (
@@ -98,6 +102,14 @@ func After(step int) Cond {
 		return Cond{}
 	}
 	return Cond{Kind: StepOK, Step: step}
+}
+
+// RestsOn reports whether c looks at a step that matches.
+func (c *Cond) RestsOn(matches func(step int) bool) bool {
+	if c.Kind == StepOK || c.Kind == StepFailed {
+		return matches(c.Step)
+	}
+	return slices.ContainsFunc(c.Of, func(part Cond) bool { return part.RestsOn(matches) })
 }
 
 // IsAfter reports whether c, inside a transaction, holds exactly when step succeeded.
