@@ -8,6 +8,6 @@ Found by a model that reviewed the changes to recovery (`review-e`).
 
 **Fix.** A device that is removed and yet its history's only voter opens the appeal again when it starts.
 
-**Cost.** None. A removed member that had followed such a recovery is not mended, since its folder looks like that of any removed device.
+**Cost.** None.
 
 **Test.** `TestARemovedAdminThatAnEarlierReleaseLeftOnItsOwnHistorySettlesItsOutbox`.

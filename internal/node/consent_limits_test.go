@@ -148,3 +148,33 @@ func TestAStolenVoterDoesNotCallBackADeviceWithNoCopy(t *testing.T) {
 		admin.awaitFresh(2)
 	})
 }
+
+func TestARemovedMemberThatAnEarlierReleaseLeftOnAFalseHistorySettlesItsOutbox(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone, exAdmin := c.devices[0], c.devices[1], c.join("admin")
+		phone.stop()
+		exAdmin.stop()
+		voter.remove(phone)
+		voter.remove(exAdmin)
+		voter.stop()
+		exAdmin.start()
+		exAdmin.mustRecover(voter)
+		phone.start()
+		phone.follow(exAdmin)
+		first := phone.queue(increment)
+		phone.settled(first)
+		phone.awaitFresh(1)
+		c.must(phone.strand().Admission().Remember(func(m *wire.Membership) { m.Removed, m.OpenAppeals = true, nil }))
+		exAdmin.stop()
+		phone.stop()
+		phone.start()
+		second := phone.queue(increment)
+		voter.start()
+		c.eventually("verdicts", func() bool { return phone.strand().Outbox().Waiting() == 0 })
+		for _, id := range []string{first, second} {
+			if w := phone.settled(id); !errors.Is(w.Reason, failure.Removed) {
+				c.Errorf("settled as %+v", w)
+			}
+		}
+	})
+}

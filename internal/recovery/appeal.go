@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -57,18 +58,51 @@ func (a *Arbiter) appealAgainst(voters, recovery *wire.Council) *wire.OpenAppeal
 	return newAppeal(a.Membership(), a.State().Roster, a.Self, voters, recovery)
 }
 
-// reopenAppeal mends a folder in which an earlier release noted that the founder had been removed, and left it on its
-// own history. Only an appeal can have told an only voter that, and the same ruling now takes it back.
+// reopenAppeal mends a folder in which an earlier release noted an appeal's ruling that the device had been removed, and left it
+// on the history that was disputed. Only an appeal can have told an only voter that, and the same ruling now takes it back.
+// Any other device may have been removed in the usual way, so it asks without opening one.
 func (a *Arbiter) reopenAppeal() {
-	m, voters, chain := a.Membership(), a.Voters.Voters(), a.State().Config.GetCouncils()
-	own := council.SinceRecovery(chain)
-	if !m.GetRemoved() || len(m.GetOpenAppeals()) > 0 || len(own) == 0 || len(own) == len(chain) ||
-		council.History(own[0]) != council.History(voters) || !slices.Equal(council.Devices(voters), []ids.Device{a.Self}) {
-		return
+	switch d := a.closedAppeal(); {
+	case d == nil:
+	case slices.Equal(council.Devices(a.Voters.Voters()), []ids.Device{a.Self}):
+		d.SinceMs = a.Now().UnixMilli()
+		_ = a.Remember(func(m *wire.Membership) { m.OpenAppeals = []*wire.OpenAppeal{d} }) // the next start tries again
+	default:
+		a.Go(&a.reopening, a.askIfRemovedBefore)
 	}
-	d := a.appealAgainst(chain[len(chain)-len(own)-1], own[0])
-	d.SinceMs = a.Now().UnixMilli()
-	_ = a.Remember(func(m *wire.Membership) { m.OpenAppeals = []*wire.OpenAppeal{d} }) // the next start tries again
+}
+
+// closedAppeal returns the appeal that a removed device may once have had against the recovery that it is on, or nil.
+func (a *Arbiter) closedAppeal() *wire.OpenAppeal {
+	m, state := a.Membership(), a.State()
+	chain := state.Config.GetCouncils()
+	own := council.SinceRecovery(chain)
+	if !m.GetRemoved() || len(m.GetOpenAppeals()) > 0 || len(own) == 0 || len(own) == len(chain) || state.Removed(a.Self) ||
+		council.History(own[0]) != council.History(a.Voters.Voters()) {
+		return nil
+	}
+	return a.appealAgainst(chain[len(chain)-len(own)-1], own[0])
+}
+
+// askIfRemovedBefore heeds only the ruling that an earlier release would have left half done. It asks ever more rarely,
+// since the former voters are most likely gone.
+func (a *Arbiter) askIfRemovedBefore(ctx context.Context) {
+	for failures := 1; a.Awake(ctx) == nil; failures++ {
+		from, d := a.Voters.Voters(), a.closedAppeal()
+		if d == nil {
+			return
+		}
+		switch h := a.hear(ctx, d); h.ruling {
+		case removed:
+			_ = a.Move(ctx, Move{From: from, To: a.whereNow(h), Relays: h.relays, Removed: true}) // or the next hearing finds the same
+		case undecided:
+		default:
+			return
+		}
+		if !task.Sleep(ctx, task.Backoff(failures, timing.Answer, timing.Rarely)) {
+			return
+		}
+	}
 }
 
 // appeal keeps asking the voters that were said to be lost, for as long as an appeal is open. It doesn't block.

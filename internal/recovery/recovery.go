@@ -56,7 +56,7 @@ type Options struct {
 // Arbiter decides which history of a strand a device is on. It is safe for concurrent use.
 type Arbiter struct {
 	Options
-	checking, appealing, summoning atomic.Bool
+	checking, appealing, reopening, summoning atomic.Bool
 	moved, shown                   task.Signal
 	// contested says that an open appeal had that ruling at its last hearing.
 	contested atomic.Bool
