@@ -1,9 +1,11 @@
 package api_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 // The first attempt's row gives the repeat's another hidden row id, which neither is shown.
@@ -19,4 +21,24 @@ func TestAKeyedRepeatThatInsertsWithNoRowIDGetsTheFirstOutcome(t *testing.T) {
 	}
 	equal(t, pay(), pay())
 	equal(t, must(db.Exec(t.Context(), "SELECT count(*) FROM receipts")).Rows(), [][]any{{int64(1)}})
+}
+
+func TestAKeyedRepeatGoesOnFromARejectionAsItsFirstAttemptDid(t *testing.T) {
+	t.Parallel()
+	for _, level := range []client.Level{client.Fresh, client.Remote} {
+		d := startBank(t)
+		pay := func(key, first string) (uint64, error) {
+			tx := d.DB("bank", level).BeginImmediate()
+			tx.SetKey(key)
+			if _, err := tx.Exec(t.Context(), first); !errors.Is(err, failure.Rejected) {
+				return 0, errors.Join(err, tx.Rollback(t.Context()))
+			}
+			must(tx.Exec(t.Context(), debit))
+			reply, err := tx.Commit(t.Context())
+			return reply.Position, err
+		}
+		equal(t, must(pay("k", overdraw)), must(pay("k", overdraw)))
+		d.wantBalances(t, 90, 100)
+		wantCode(t, errOf(pay("k", overdraw+"0")), failure.Invalid)
+	}
 }

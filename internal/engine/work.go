@@ -39,3 +39,25 @@ func shownTakings(encoded []byte) (shown []byte) {
 	}
 	return shown
 }
+
+// HashesOfFailures has a hash for each of a record's first n failed statements, of all that the application had sent and been
+// shown by then. last is that of its last statement, or 0 unless that failed.
+func HashesOfFailures(program []byte, n int) (hashes []uint64, last uint64) {
+	var r programReader
+	if r.open(program) != nil || r.mode == modeOneShot {
+		return nil, 0
+	}
+	h := xxh3.New()
+	for s, ok := r.next(); ok; s, ok = r.next() {
+		for _, field := range [][]byte{s.sql, s.args, s.seen} {
+			_, _ = h.Write(appendCount(nil, len(field))) // never fails
+			_, _ = h.Write(field)
+		}
+		if last = 0; s.failed {
+			if last = h.Sum64(); len(hashes) < n {
+				hashes = append(hashes, last)
+			}
+		}
+	}
+	return hashes, last
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,6 +30,8 @@ const (
 	lastPlace = math.MaxUint32
 	// maxUses bounds the rows of one key that are read at a time.
 	maxUses = 4096
+	// maxSurvived bounds the failed statements of one commit that are remembered.
+	maxSurvived = 16
 	// maxNumber bounds the numbers of one key that are read.
 	maxNumber = math.MaxInt16
 	// numberGap is how many numbers in a row may have been given to transactions that left no row.
@@ -66,6 +69,12 @@ func standsFor(tx *wire.Transaction) uint64 {
 type keyName []byte
 
 func nameOf(member, key string) keyName { return shortName([]byte(member), []byte(key)) }
+
+// survivalOf names the row which says that a key's transaction went on from a failed statement, and committed.
+// No key holds the byte between the two.
+func survivalOf(member, key string, failed uint64) keyName {
+	return nameOf(member, string(binary.BigEndian.AppendUint64([]byte(wire.RequestKey(key)+"\xff"), failed)))
+}
 
 // part puts the last place first, so that a search for a place lands on the row that may span it.
 func (n keyName) part(first, last uint32) keyName {
@@ -272,6 +281,12 @@ func (m *memory) verdictOfUse(u use) (*wire.Verdict, error) {
 
 // recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.
 func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
+	if tx.GetCause() == wire.Cause_CAUSE_QUESTION && tx.GetDigest() != 0 {
+		name := survivalOf(member, tx.GetKey(), tx.GetDigest())
+		if same, err := m.usesBetween(name, name, 1); len(same) > 0 || err != nil {
+			return nil, err // so the repeat goes on too, and gets the outcome at its end
+		}
+	}
 	find := m.usesOfWhole
 	if tx.GetPart() != nil {
 		find = m.usesOfPart
@@ -324,6 +339,9 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
 	}
 	name, own := nameOf(member, tx.GetKey()), standsFor(tx)
 	return m.writer.System(func(s engine.System) error {
+		if err := m.recordSurvivals(s, member, tx, v); err != nil {
+			return err
+		}
 		if tx.GetPart() == nil {
 			return m.insertUse(s, name, own, kept)
 		}
@@ -334,6 +352,20 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
 		// A voter that knows of no parts may lead next, and looks under the numbered key.
 		return cmp.Or(m.insertUse(s, name, own, bare), m.insertUse(s, nameOf(member, wire.RequestKey(tx.GetKey())).part(first, last), own, kept))
 	})
+}
+
+// recordSurvivals lets a repeat tell the failures that its first attempt also met from those that it has caused.
+func (m *memory) recordSurvivals(s engine.System, member string, tx *wire.Transaction, v *wire.Verdict) error {
+	if v.GetFailure() != nil || strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
+		return nil
+	}
+	survived, _ := engine.HashesOfFailures(tx.GetProgram(), maxSurvived)
+	for _, failed := range survived {
+		if err := m.insertUse(s, survivalOf(member, tx.GetKey(), failed), failed, new(wire.Verdict)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sealKey keeps the rest of a request from committing under a key that has an outcome.

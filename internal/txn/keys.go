@@ -58,16 +58,18 @@ func (t *Tx) CheckKey(ctx context.Context) error {
 	if !t.AsksKey() {
 		return nil
 	}
-	return t.manager.submitter.CheckKey(ctx, t.options.Key)
+	return t.manager.submitter.checkKey(ctx, t.options.Key, 0)
 }
 
 // Explain gives the key's outcome in place of a statement's rejection, which in a repeat may be the doing of its own first
 // attempt, as when that has spent the balance. A duplicate is left as it is: callers expect those, and go on.
+// So is a rejection that the first attempt went on from.
 func (t *Tx) Explain(ctx context.Context, err error) error {
-	if !errors.Is(err, failure.Rejected) || engine.IsDuplicate(err) {
+	if !errors.Is(err, failure.Rejected) || engine.IsDuplicate(err) || !t.AsksKey() {
 		return err
 	}
-	switch outcome := t.CheckKey(ctx); {
+	_, failed := engine.HashesOfFailures(t.record().Program(false), 0)
+	switch outcome := t.manager.submitter.checkKey(ctx, t.options.Key, failed); {
 	case outcome == nil || errors.Is(outcome, failure.Rejected):
 		return err
 	case errors.Is(outcome, failure.Invalid):
@@ -76,9 +78,10 @@ func (t *Tx) Explain(ctx context.Context, err error) error {
 	return failure.OfOneAttempt(err)
 }
 
-// CheckKey fails unless a key is known to have no outcome. It leaves the key as it is.
-func (s *Submitter) CheckKey(ctx context.Context, key string) error {
-	question := new(wire.Transaction)
+// checkKey fails unless a key is known to have no outcome, or a commit that went on from a failed statement with the given
+// hash, which may be 0. It leaves the key as it is.
+func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) error {
+	question := &wire.Transaction{Digest: failed}
 	if err := question.SetKey(key); err != nil {
 		return err
 	}
