@@ -57,7 +57,7 @@ type Options struct {
 type Arbiter struct {
 	Options
 	checking, appealing, reopening, summoning atomic.Bool
-	moved, shown                   task.Signal
+	moved, shown                              task.Signal
 	// contested says that an open appeal had that ruling at its last hearing.
 	contested atomic.Bool
 	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.
