@@ -5,10 +5,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
-- In a strand of mixed versions: a request's numbering may shift by more than 16 between attempts, so that a write repeats; a new device that repeats a failing script to an old leader may commit its start again; strands' names can still swap under an old leader.
-- A keyed request that spans the upgrade of its leader stays `invalid` if an earlier write of it was rejected or interactive. Nothing commits.
+- In a strand of mixed versions: strands' names can still swap under an old leader.
 - An only voter's backup, made after a stop in good order, passes for a move if the one relay that answers has missed all its later work, for however long that relay was away. Found by reading.
-- A removed member that followed a false recovery under an earlier release isn't mended by the upgrade.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 - A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
 - With `libsql`, an `exec` that holds a whole transaction and fails in it leaves the client outside any, where SQLite would leave it open. If the error is caught, later statements commit alone.
@@ -45,10 +43,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Wrong refusals and messages
 
 - Go refuses `?` after `sql.Named`, as in `SELECT :b, ?`.
-- If a keyed transaction commits after a rejected statement, its exact repeat gets `invalid` for that statement.
 - A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica.
 - Under `OR REPLACE`, or a key's `ON CONFLICT REPLACE`, a write is refused if its triggers both fill and delete from the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
-- Keys that hold U+FFFD, which earlier releases took, can't be repeated or withdrawn. Steps that were skipped after an overload or a conflict can be `invalid` in the repeat.
 - A strand's only member can't delete it.
 - The `libsql` package sends no named arguments.
