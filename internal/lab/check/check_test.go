@@ -432,6 +432,10 @@ var stories = []struct {
 		s.pay(1)
 	}},
 	{"no_quorum beside a majority", Answered, func(s *story, flawed bool) { s.refuseAmidReads(failure.NoQuorum, Remote, flawed) }},
+	{"no_quorum beside a majority, with no copy", Answered, func(s *story, flawed bool) {
+		s.fault("a", JoinedWithoutCopy, time.Hour)
+		s.refuseAmidReads(failure.NoQuorum, Remote, flawed)
+	}},
 	{"catching_up on a current replica", Answered, func(s *story, flawed bool) { s.refuseAmidReads(failure.CatchingUp, Fresh, flawed) }},
 	{"a node with a copy asks a voter unbidden", Monotonic, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "b", "a"), NoCopy, time.Second)

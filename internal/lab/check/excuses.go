@@ -29,7 +29,7 @@ func (c *checker) checkExcuses() {
 		switch {
 		case op.Kind != Pay && op.Kind != Read && op.Kind != Look && op.Kind != Decline:
 		case op.Code != failure.NoQuorum && op.Code != failure.CatchingUp:
-		case c.suffered(op.Node, op.Start-doubtPeriod, op.End, Down, DiskLost, NoCopy, JoinedWithoutCopy, NoMajority): // each can be over between two proofs
+		case c.suffered(op.Node, op.Start-doubtPeriod, op.End, Down, DiskLost, NoCopy, NoMajority): // each can be over between two proofs
 		case op.Code == failure.NoQuorum:
 			c.expect(!throughout(majority[op.Node], op), Answered, "a node said that it had no majority, and reached one all the while", op)
 		default:

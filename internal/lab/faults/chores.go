@@ -119,9 +119,11 @@ func (f *fault) queueLarge() error {
 		if _, err := u.db(client.Fresh).Exec(ctx, create); err != nil {
 			return err
 		}
-		reply, err := u.db(client.Fresh).Exec(ctx, `SELECT bytes FROM parcels WHERE transfer = ?`, t.ID)
-		if err == nil && len(reply.Rows()) > 0 && !reflect.DeepEqual(reply.Rows(), [][]any{{value}}) {
-			f.breach(check.Durable, "a value of %d bytes was queued, and another committed", len(value))
+		// This gives a row once the payment has committed. Only a later parcel may have taken the place of its value.
+		reply, err := u.db(client.Fresh).Exec(ctx, `SELECT EXISTS(SELECT 1 FROM parcels JOIN ledger USING(transfer)
+			WHERE seq > paid.seq OR seq = paid.seq AND bytes = ?) FROM ledger AS paid WHERE transfer = ?`, value, t.ID)
+		if err == nil && len(reply.Rows()) > 0 && !reflect.DeepEqual(reply.Rows(), [][]any{{int64(1)}}) {
+			f.breach(check.Durable, "a value of %d bytes was queued, and its payment committed without it", len(value))
 		}
 		return err
 	})

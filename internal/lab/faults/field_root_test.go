@@ -13,7 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/netlab"
 )
 
-// These scenarios mount file systems, and so need root.
+// These scenarios mount file systems, and so need root, or wait too long for the quick tests.
 
 // A crash skipped entries, or lost what was acknowledged but not synced:
 // github.com/etcd-io/etcd/blob/main/Documentation/postmortems/v3.5-data-inconsistency.md,
@@ -124,4 +124,28 @@ func TestLiveQueryCatchesUpAfterAHungDisk(t *testing.T) {
 	end()
 	s.awaitWhole(s.ctx, watcher)
 	time.Sleep(check.LiveLimit + time.Second)
+}
+
+// The other recoveries name the lost voters. Unnamed, they must be waited for until their relays say that they are gone.
+func TestRecoveryWaitsOutVotersThatNobodyNames(t *testing.T) {
+	s := newStage(t, true)
+	admin := s.admin()
+	var last check.Op
+	s.without([]*machine{admin}, func() {
+		last = s.commit(s.devices[1])
+		s.must(failureOf(s.read(s.devices[1].node, check.Fresh)))
+		s.stayDead(s.voters...)
+	})
+	recovery, err := admin.strand.Recover(s.ctx)
+	s.must(err)
+	if recovery.Adopted < last.Position {
+		t.Errorf("with %d committed, the recovery is %+v", last.Position, recovery)
+	}
+	for _, m := range s.voters {
+		s.must(s.takeDown(s.ctx, m, kill, func() error { return nil }))
+	}
+	if !s.follow(s.session, admin, append(s.voters, s.devices[1])...) {
+		t.Fatal("not all have followed")
+	}
+	s.commit(s.devices[1])
 }
