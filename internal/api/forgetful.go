@@ -81,10 +81,12 @@ func closesUnasked(requests []hrana.Request) bool {
 // cutsOff recognizes a statement that the libsql package prepared outside the transaction in which it now runs.
 // The answer must be an HTTP error. After any other, the client drops its baton, and the rest of its transaction would commit alone.
 func cutsOff(p hrana.Pipeline) bool {
-	return strings.HasPrefix(p.Baton, openBaton) && closesUnasked(p.Requests) && !slices.ContainsFunc(p.Requests[0].Steps, func(step hrana.Step) bool {
-		kind := engine.Classify(step.Stmt.SQL)
-		return kind == engine.Commit || kind == engine.Rollback
-	})
+	return strings.HasPrefix(p.Baton, openBaton) && closesUnasked(p.Requests) && !slices.ContainsFunc(p.Requests[0].Steps, endsTransaction)
+}
+
+// beginsAnew recognizes how the libsql package sends BEGIN. Its application then takes any earlier transaction to be over.
+func beginsAnew(requests []hrana.Request) bool {
+	return len(requests) > 1 && requests[1].Op == hrana.GetAutocommit && len(requests[0].Steps) > 0 && engine.Classify(requests[0].Steps[0].Stmt.SQL).IsBegin()
 }
 
 // firstFailure says why a batch that was to end its transaction has not.

@@ -81,9 +81,14 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 			return err
 		}
 	}
+	keyed := r.Header.Get(hrana.KeyHeader) != ""
 	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
+	if isExpiry(err) && (!keyed || !mayCommit(pipeline)) && isForgetful(r.Header.Get(clientHeader)) && beginsAnew(pipeline.Requests) {
+		pipeline.Baton = "" // its ROLLBACK may have been sent while the node was down, and will never come again
+		stream, err = s.streams.take("", strand, p.level)
+	}
 	if isExpiry(err) {
-		return answerExpired(w, pipeline, r.Header.Get(hrana.KeyHeader) != "", err)
+		return answerExpired(w, pipeline, keyed, err)
 	} else if err != nil {
 		return err
 	}
@@ -137,11 +142,15 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 
 func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, p hrana.Pipeline, header http.Header) (hrana.Reply, error) {
 	requests := p.Requests
-	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests)}
+	isGo := strings.HasPrefix(asked.Get(clientHeader), goClient)
+	if isGo {
+		stream.dropAddedRollback(requests)
+	}
+	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isForgetful(asked.Get(clientHeader))}
 	stream.keyTransaction(true)
 	responses := make([]hrana.Response, len(requests))
 	handle := stream.handleAll
-	if isForgetful(asked.Get(clientHeader)) {
+	if stream.forgetful {
 		handle = stream.handleForgetful
 	}
 	if strings.HasPrefix(p.Baton, openBaton) && closesUnasked(requests) {
@@ -154,6 +163,9 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 		handle(ctx, requests[1:], responses[1:])
 	} else {
 		handle(ctx, requests, responses)
+	}
+	if isGo {
+		stream.failPartOfScript(requests, responses)
 	}
 	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {

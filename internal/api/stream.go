@@ -44,6 +44,7 @@ type turn struct {
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
 	ran        bool       // a statement has reached the database, since the last setting was changed
 	scripted   bool       // the batch in progress is a script, whose results nobody sees
+	forgetful  bool       // see [isForgetful]
 	replyBytes int
 	last       strandline.Stamp
 	stamped    bool
@@ -141,6 +142,9 @@ func (s *stream) resolve(q *hrana.Stmt) (strandline.Statement, error) {
 			return statement, failure.New(failure.Invalid, "no SQL text is stored under sql_id %d", q.ID)
 		}
 	}
+	if s.forgetful && usesUnknownRowID(statement) {
+		return statement, errUnknownRowID
+	}
 	return statement, nil
 }
 
@@ -218,6 +222,11 @@ func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
 	}
 	result := &hrana.Result{Columns: r.Columns, RowsAffected: r.RowsAffected()}
 	result.LastInsertID, result.HasLastInsertID = r.LastInsertID()
+	if s.forgetful && s.tx != nil && !result.HasLastInsertID && result.RowsAffected > 0 {
+		if statement, _ := s.resolve(q); engine.Inserts(statement.SQL) { // it has just run
+			result.LastInsertID, result.HasLastInsertID = unknownRowID, true
+		}
+	}
 	if !q.NoRows {
 		result.Rows = r.Rows
 	} else if s.tx != nil { // its commit validates neither

@@ -1,6 +1,11 @@
 package engine
 
-import "slices"
+import (
+	"errors"
+	"slices"
+
+	"github.com/strandline/strandline/internal/failure"
+)
 
 // Record is what a transaction has run and shown so far. It only grows, so a copy stands for the transaction
 // as it was, and [Pool.Resume] can go on from there.
@@ -34,6 +39,14 @@ func (t *Record) Statements() int { return t.statements }
 // End ends the transaction early because of err, which it returns.
 func (t *Record) End(err error) error {
 	t.err = err
+	return err
+}
+
+// Unfit returns the error of a statement that could not be recorded. Passing a limit ends the transaction, as it does anywhere else.
+func (t *Record) Unfit(err error) error {
+	if errors.Is(err, failure.TooLarge) {
+		t.err = err
+	}
 	return err
 }
 

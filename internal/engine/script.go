@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -230,6 +231,9 @@ func (l *lexer) acceptExplain() bool {
 	_ = l.accept("query") && l.accept("plan")
 	return true
 }
+
+// Inserts reports whether a statement is an INSERT or a REPLACE.
+func Inserts(sql string) bool { return shapeOf(sql).verb == caps.Insert }
 
 // Writes reports, from its text alone, whether a statement may change the database, or prepares for one that does.
 func Writes(sql string) bool {

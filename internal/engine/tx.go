@@ -67,7 +67,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 		err = t.record.checkRoom(s.SQL, t.args, len(t.takings)*maxTakingSize)
 	}
 	if err != nil {
-		return nil, atStatement(err, c.world.statement+1) // nothing ran, and the data had no part in it
+		return nil, t.Unfit(atStatement(err, c.world.statement+1)) // nothing ran, and the data had no part in it
 	}
 	var p *prepared
 	var e effect

@@ -64,7 +64,7 @@ func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefe
 	if unrun := r.DropOpen(); unrun > 0 {
 		return results[:len(results)-unrun], engine.AllowanceOf(ctx).Refusal
 	}
-	return results, unfit
+	return results, r.Unfit(unfit)
 }
 
 // add opens statements, up to one that can't be encoded.

@@ -1,0 +1,133 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+const goDriver, nativeClient = "libsql-remote-go-9d5d30", "libsql-remote-0.9.30"
+
+// connection sends requests as one of libSQL's clients does, and keeps its baton likewise.
+type connection struct {
+	*testing.T
+	d             *device
+	client, baton string
+}
+
+func (c *connection) send(requests ...string) reply {
+	c.Helper()
+	body := fmt.Sprintf(`{"baton": %q, "requests": [%s]}`, c.baton, strings.Join(requests, ","))
+	got := c.d.raw(c, "POST", "/strands/bank/v3/pipeline", body, "X-Libsql-Client-Version", c.client)
+	if got.status == 200 {
+		var next struct{ Baton string }
+		check(json.Unmarshal([]byte(got.body), &next))
+		c.baton = next.Baton
+	}
+	return got
+}
+
+const (
+	getAutocommit, closeStream = `{"type": "get_autocommit"}`, `{"type": "close"}`
+	overdraw                   = "UPDATE accounts SET balance = -1"
+)
+
+func sending(sql string) string { return fmt.Sprintf(`{"type": "execute", "stmt": {"sql": %q}}`, sql) }
+
+// batching runs each text if the one before succeeded, or else unconditionally. Ready-made steps may follow.
+func batching(conditional bool, texts []string, more ...string) string {
+	var steps []string
+	for i, text := range texts {
+		condition := "null"
+		if conditional && i > 0 {
+			condition = fmt.Sprintf(`{"type": "ok", "step": %d}`, i-1)
+		}
+		steps = append(steps, fmt.Sprintf(`{"stmt": {"sql": %q}, "condition": %s}`, text, condition))
+	}
+	return `{"type": "batch", "batch": {"steps": [` + strings.Join(append(steps, more...), ",") + `]}}`
+}
+
+// asGoDriver is a call of several statements.
+func asGoDriver(texts ...string) string {
+	return batching(true, texts, fmt.Sprintf(`{"stmt": {"sql": "ROLLBACK"}, "condition": {"type": "not", "cond": {"type": "ok", "step": %d}}}`, len(texts)-1))
+}
+
+func TestAFailedCallOfTheGoDriverLeavesItsTransactionOpen(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: goDriver}
+	for _, calls := range [][]string{
+		{sending("BEGIN"), asGoDriver(debit, overdraw, credit)},
+		{sending("BEGIN"), asGoDriver(overdraw, "COMMIT")},
+		{asGoDriver("BEGIN", debit, overdraw)},
+	} {
+		for _, call := range append(calls, sending(credit), sending("ROLLBACK")) {
+			c.send(call)
+		}
+		c.d.wantBalances(t, 100, 100)
+	}
+	c.send(asGoDriver("BEGIN", debit, overdraw, "COMMIT"), getAutocommit) // a whole transaction
+	c.send(sending("ROLLBACK"))
+	c.send(asGoDriver("BEGIN", debit, overdraw, "COMMIT")).want(t, 200, "CHECK", `"blank-`)
+}
+
+func TestALargeScriptOfTheGoDriverCommitsWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: goDriver}
+	c.send(sending("BEGIN"))
+	c.send(batching(false, []string{debit, credit}))
+	c.send(batching(false, []string{overdraw, credit})).want(t, 200, `"results":[{"type":"error"`, "CHECK")
+	c.send(sending("COMMIT")).want(t, 200, "cannot commit")
+	c.d.wantBalances(t, 100, 100)
+}
+
+func TestAStatementThatIsTooLargeEndsItsTransaction(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	for _, level := range []string{"strands", "remote"} {
+		steps := batching(false, []string{"BEGIN IMMEDIATE", debit, credit + " AND '" + strings.Repeat("x", 1<<20) + "' > ''", "COMMIT"})
+		d.raw(t, "POST", "/"+level+"/bank/v3/pipeline", `{"requests": [`+steps+`]}`).want(t, 200, "TOO_LARGE")
+		d.wantBalances(t, 100, 100)
+	}
+}
+
+func TestARowIDThatIsNotKnownCannotBeUsed(t *testing.T) {
+	t.Parallel()
+	const id = "-9007199254740881"
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(sending("BEGIN"))
+	c.send(sending("INSERT INTO accounts(balance) VALUES (0)")).want(t, 200, `"last_insert_rowid":"3"`)
+	c.send(sending(credit)).want(t, 200, `"last_insert_rowid":null`)
+	c.send(sending("INSERT INTO ledger VALUES ('a', 1)")).want(t, 200, `"last_insert_rowid":"`+id+`"`)
+	for _, use := range []string{
+		`"sql": "SELECT ?", "args": [{"type": "integer", "value": "` + id + `"}]`,
+		`"sql": "SELECT :id", "named_args": [{"name": "id", "value": {"type": "float", "value": ` + id + `}}]`,
+		`"sql": "SELECT ` + id + `"`,
+	} {
+		c.send(`{"type": "execute", "stmt": {`+use+`}}`).want(t, 200, "is no row id")
+	}
+	c.send(`{"type": "execute", "stmt": {"sql": "SELECT ?", "args": [{"type": "blob", "base64": "AQ"}]}}`).want(t, 200, `"rows"`)
+}
+
+func TestTheNativeClientCanBeginAfterItsRollbackWasLost(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient, baton: "open-before-a-restart"}
+	c.send(batching(true, []string{credit}), getAutocommit).want(t, 400)
+	for _, sql := range []string{"BEGIN", debit} {
+		c.send(batching(true, []string{sql}), getAutocommit).want(t, 200)
+	}
+	c.send(batching(true, []string{"COMMIT"}), getAutocommit, closeStream).want(t, 200)
+	c.d.wantBalances(t, 90, 100)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// The client gives up its baton with the failed call, and nothing else tells its next request from another's.
+func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(batching(true, []string{"BEGIN", overdraw, "COMMIT"}), getAutocommit, closeStream).want(t, 200, "CHECK")
+	c.baton = ""
+	c.send(batching(true, []string{credit}), getAutocommit)
+	c.send(batching(true, []string{"ROLLBACK"}), getAutocommit, closeStream)
+	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
+}
