@@ -1,17 +1,37 @@
 package engine
 
-import "testing"
+import (
+	"testing"
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+	"github.com/strandline/strandline/internal/failure"
+)
+
 func TestARestrictedMembersCompoundInsertKeepsItsIntegers(t *testing.T) {
-	var rows []string
-	for _, can := range []string{"write", "insert:t"} {
-		s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, v); CREATE TABLE a(b); INSERT INTO a VALUES(5)`)
-		must(t, s.try(member("eve", can), `INSERT INTO t SELECT NULL, b FROM a UNION VALUES (NULL, 1), (NULL, CAST(3 AS REAL))`))
-		rows = append(rows, show(s.query(`SELECT quote(v) FROM t`)))
+	const schema = `CREATE TABLE t(id INTEGER PRIMARY KEY, v); CREATE TABLE a(b, x COLLATE NOCASE); INSERT INTO a VALUES(5, 'a'), (5, 'A')`
+	for _, insert := range []string{
+		`SELECT NULL, b FROM a UNION VALUES (NULL, 1), (NULL, CAST(3 AS REAL))`,
+		`(v, id) WITH c AS (SELECT 1 UNION SELECT 2) SELECT DISTINCT max(b, 2) * 2, NULL FROM a UNION ALL VALUES (1, NULL), (CAST(3 AS REAL), NULL)`,
+		`SELECT NULL, CAST(3 AS REAL) UNION VALUES (NULL, 2.0), (NULL, '3') UNION SELECT NULL, x FROM a`,
+	} {
+		var rows []string
+		for _, can := range []string{"write", "insert:t"} {
+			s := newStrand(t, schema)
+			must(t, s.try(member("eve", can), `INSERT INTO t `+insert))
+			rows = append(rows, show(s.query(`SELECT id, quote(v) FROM t`)))
+		}
+		equal(t, rows[1], rows[0])
 	}
-	if rows[0] == rows[1] {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+}
+
+func TestACompoundThatRunsAsItIsGivesNoRowID(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v, w, id INTEGER PRIMARY KEY); CREATE TABLE a(b); INSERT INTO a VALUES(99)`)
+	const list = ` UNION ALL VALUES (1, 1, NULL), (2, 2, NULL)`
+	for _, insert := range []string{
+		`SELECT 1, 1, 99` + list, `SELECT 1, 1, NULL IS NULL` + list, `SELECT 1, 1, NULL OR 99` + list, `SELECT 1, 1, NULL` + list + `, (3, 3, 99)`,
+		`(v, id, w) SELECT *, NULL FROM a, a AS c` + list, `SELECT 1, 1, NULL` + list + ` UNION SELECT 1, 1, b FROM a`,
+		`WITH c AS (SELECT 1, 1, 99) SELECT * FROM c` + list, `SELECT * FROM (SELECT 1, 1, 99) GROUP BY 1, 2, NULL` + list,
+		`(id, id) SELECT NULL, 99 UNION ALL VALUES (NULL, NULL), (NULL, NULL)`,
+	} {
+		wantFailure(t, s.try(member("eve", "insert:t"), `INSERT INTO t `+insert), failure.Forbidden, "row id")
 	}
-	t.Log(rows)
 }

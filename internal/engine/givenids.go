@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -65,6 +66,16 @@ func (c *conn) compileNoting(p *prepared) error {
 		}
 	}
 	end := endOfSource(l)
+	if parts := partsOf(p.text[s.source:end]); len(parts) > 1 && slices.ContainsFunc(parts[1:], hasManyRows) {
+		// SQLite makes such a list a subquery, whose affinity and collation depend on all that is around it.
+		for i, column := range columns {
+			if column == p.target.rowIDColumn && slices.ContainsFunc(parts, func(part lexer) bool { return !givesNull(part, i) }) {
+				return forbidden("giving row ids from a compound query with a later VALUES of several rows needs the write capability: " +
+					"give NULL, or put that list first")
+			}
+		}
+		return nil
+	}
 	noting := &prepared{shape: p.shape, sql: p.sql}
 	noting.text = p.text[:s.source] + " " + notingSource(p.text[s.source:end], columns, p.target.rowIDColumn) + " " + p.text[end:]
 	if _, err := c.compile(noting, &c.members); err != nil {
@@ -99,6 +110,63 @@ func notingSource(source string, columns []string, id string) string {
 		source = source[:end] + " UNION ALL SELECT" + untyped + " WHERE 0 " + source[end:]
 	}
 	return fmt.Sprintf("WITH strand_given(%s) AS (%s) SELECT %s FROM strand_given WHERE 1", strings.Join(names, ", "), source, strings.Join(values, ", "))
+}
+
+// partsOf returns a lexer at the start of each part of a query.
+func partsOf(query string) []lexer {
+	l := lexer{text: query}
+	first := l.next()
+	if first.is("with") {
+		l.skipCommonTables()
+	}
+	parts := []lexer{{text: query, end: l.start}}
+	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
+		if t.is("union") || t.is("except") || t.is("intersect") {
+			l.accept("all")
+			parts = append(parts, l)
+		}
+	}
+	return parts
+}
+
+// hasManyRows reports whether a part of a query is a VALUES of several rows.
+func hasManyRows(part lexer) bool {
+	return part.accept("values") && part.nextOuter().is(")") && part.accept(",")
+}
+
+// givesNull reports whether a part of a query has the bare word NULL in a column of every row.
+func givesNull(part lexer, column int) bool {
+	if !part.accept("values") {
+		part.accept("select")
+		_ = part.accept("distinct") || part.accept("all")
+		return isNullAt(part, column)
+	}
+	for {
+		if row := part; !row.accept("(") || !isNullAt(row, column) {
+			return false
+		}
+		if part.nextOuter(); !part.accept(",") {
+			return true
+		}
+	}
+}
+
+// isNullAt reports whether an item of a list is that word. A star before it could stand for any number of items.
+func isNullAt(list lexer, item int) bool {
+	for last := (token{}); item > 0; {
+		t := list.nextOuter()
+		if t.kind == tokenEnd || t.is("from") || t.is(",") && last.is("*") {
+			return false
+		}
+		if last = t; t.is(",") {
+			item--
+		}
+	}
+	if !list.accept("null") {
+		return false
+	}
+	next := list.next()
+	return next.kind == tokenEnd || slices.ContainsFunc([]string{",", ")", "as", "from", "where", "union", "except", "intersect"}, next.is)
 }
 
 // notingRows is notingSource for a lexer that has just passed the word VALUES.
