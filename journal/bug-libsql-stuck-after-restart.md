@@ -11,3 +11,5 @@ A model found it, testing the clients and connectors (`clients`).
 **Cost.** None.
 
 **Test.** `TestTheNativeClientIsRidOfAnExpiredBaton`.
+
+**It came back** when the `ROLLBACK` was sent while the node was down, as `db.transaction()` does: no other ever follows. Now that client's `BEGIN` on an expired baton opens a new stream. Its other calls fail until then, since they may belong to the lost transaction. `TestTheNativeClientCanBeginAfterItsRollbackWasLost` shows it.

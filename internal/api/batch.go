@@ -35,8 +35,10 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		} else if c, ok := s.chainAt(steps, i); ok {
 			s.runChain(ctx, c, steps, outcomes)
 			i = c.commit
+			c.noteDoubt(outcomes, undecided)
 		} else if c, ok := s.remoteRunAt(steps, i); ok {
 			i = s.runRemotely(ctx, c, steps, outcomes)
+			c.noteDoubt(outcomes, undecided)
 		} else if result, err := s.execute(ctx, &steps[i].Stmt); err != nil {
 			outcomes[i].Err = hrana.ErrorFrom(explainEnd(ctx, err))
 		} else {
@@ -53,6 +55,13 @@ type chain struct {
 	statements    []strandline.Statement
 	steps         []int // of each statement
 	writes        bool
+}
+
+// noteDoubt marks all of a chain's steps as undecided if the first is, since they share its outcome.
+func (c chain) noteDoubt(outcomes []hrana.Outcome, undecided []bool) {
+	for i := c.steps[0]; i <= c.commit && isPassing(outcomes[c.steps[0]].Err); i++ {
+		undecided[i] = true
+	}
 }
 
 // chainAt recognizes a chain that starts at steps[begin] and is worth running as one.
@@ -88,7 +97,8 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 
 // runChain fills in the outcomes of c's steps. A statement's failure undoes the results before it, but a client would take a
 // missing result for a skipped step and never look at the error, so those steps get results with no columns.
-// If it is not known that the statements ran and were undone, as after unknown_outcome, each has the error.
+// If it is not known that the statements ran and were undone, as after unknown_outcome, the first has the error.
+// No second step may have one: @libsql/client leaves its promise unhandled, which ends a Node.js process.
 func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
 	s.reach(&steps[c.begin].Stmt, &steps[c.commit].Stmt)
 	reply, err := s.runAlone(ctx, c.statements, c.writes)
@@ -99,17 +109,14 @@ func (s *stream) concludeChain(c chain, reply strandline.Reply, err error, steps
 	last := c.commit
 	if f := failure.From(err); f != nil && f.Statement > 0 && f.Statement <= len(c.steps) {
 		last, s.aborted = c.steps[f.Statement-1], true
+	} else if err != nil && !errors.Is(err, failure.Rejected) {
+		last = c.steps[0]
 	}
 	for i := c.begin; i <= last; i++ {
 		outcomes[i].Result = noResult
 	}
 	if err != nil {
 		outcomes[last] = hrana.Outcome{Err: hrana.ErrorFrom(err)}
-		if last == c.commit && !errors.Is(err, failure.Rejected) {
-			for _, step := range c.steps {
-				outcomes[step] = outcomes[last]
-			}
-		}
 		return
 	}
 	for i, step := range c.steps {

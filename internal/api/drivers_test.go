@@ -30,7 +30,7 @@ func (c *connection) send(requests ...string) reply {
 
 const (
 	getAutocommit, closeStream = `{"type": "get_autocommit"}`, `{"type": "close"}`
-	overdraw                   = "UPDATE accounts SET balance = -1"
+	spoil                      = "UPDATE accounts SET balance = -1"
 )
 
 func sending(sql string) string { return fmt.Sprintf(`{"type": "execute", "stmt": {"sql": %q}}`, sql) }
@@ -57,18 +57,31 @@ func TestAFailedCallOfTheGoDriverLeavesItsTransactionOpen(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: goDriver}
 	for _, calls := range [][]string{
-		{sending("BEGIN"), asGoDriver(debit, overdraw, credit)},
-		{sending("BEGIN"), asGoDriver(overdraw, "COMMIT")},
-		{asGoDriver("BEGIN", debit, overdraw)},
+		{sending("BEGIN"), asGoDriver(debit, spoil, credit)},
+		{sending("BEGIN"), asGoDriver(spoil, "COMMIT")},
+		{asGoDriver("BEGIN", debit, spoil)},
 	} {
 		for _, call := range append(calls, sending(credit), sending("ROLLBACK")) {
 			c.send(call)
 		}
 		c.d.wantBalances(t, 100, 100)
 	}
-	c.send(asGoDriver("BEGIN", debit, overdraw, "COMMIT"), getAutocommit) // a whole transaction
+	c.send(asGoDriver("BEGIN", debit, spoil, "COMMIT"), getAutocommit) // a whole transaction
 	c.send(sending("ROLLBACK"))
-	c.send(asGoDriver("BEGIN", debit, overdraw, "COMMIT")).want(t, 200, "CHECK", `"blank-`)
+	c.send(asGoDriver("BEGIN", debit, spoil, "COMMIT")).want(t, 200, "CHECK", `"blank-`)
+}
+
+func TestTheGoDriverMayRunSeveralStatementsUnderASetting(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: goDriver}
+	for _, call := range []string{
+		sending("BEGIN"), sending("PRAGMA legacy_alter_table = ON"), asGoDriver(debit, credit), sending("PRAGMA legacy_alter_table = OFF"), sending("COMMIT"),
+	} {
+		if got := c.send(call); strings.Contains(got.body, `"message"`) {
+			t.Fatal(got.body)
+		}
+	}
+	c.d.wantBalances(t, 90, 110)
 }
 
 func TestALargeScriptOfTheGoDriverCommitsWholeOrNotAtAll(t *testing.T) {
@@ -76,7 +89,7 @@ func TestALargeScriptOfTheGoDriverCommitsWholeOrNotAtAll(t *testing.T) {
 	c := &connection{T: t, d: startBank(t), client: goDriver}
 	c.send(sending("BEGIN"))
 	c.send(batching(false, []string{debit, credit}))
-	c.send(batching(false, []string{overdraw, credit})).want(t, 200, `"results":[{"type":"error"`, "CHECK")
+	c.send(batching(false, []string{spoil, credit})).want(t, 200, `"results":[{"type":"error"`, "CHECK")
 	c.send(sending("COMMIT")).want(t, 200, "cannot commit")
 	c.d.wantBalances(t, 100, 100)
 }
@@ -125,7 +138,7 @@ func TestTheNativeClientCanBeginAfterItsRollbackWasLost(t *testing.T) {
 func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.send(batching(true, []string{"BEGIN", overdraw, "COMMIT"}), getAutocommit, closeStream).want(t, 200, "CHECK")
+	c.send(batching(true, []string{"BEGIN", spoil, "COMMIT"}), getAutocommit, closeStream).want(t, 200, "CHECK")
 	c.baton = ""
 	c.send(batching(true, []string{credit}), getAutocommit)
 	c.send(batching(true, []string{"ROLLBACK"}), getAutocommit, closeStream)

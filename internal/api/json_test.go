@@ -155,8 +155,10 @@ func TestWithoutAMajority(t *testing.T) {
 	ada.node.Suspend()
 
 	wantCode(t, errOf(ben.DB("bank", client.Fresh).Exec(ctx, balance)), failure.NoQuorum)
-	got, _ := runBatch(t, ben.DB("bank", client.Fresh), "", chain("BEGIN", debit, "COMMIT"))
-	equal(t, got, "ok no_quorum no_quorum")
+	got, _ := runBatch(t, ben.DB("bank", client.Fresh), "", chain("BEGIN", debit, credit, "COMMIT"))
+	equal(t, got, "ok no_quorum skipped skipped") // a second error would end a program that uses @libsql/client
+	got, _ = runBatch(t, ben.DB("bank", client.Fresh), "key", chain("BEGIN", debit, "COMMIT", credit))
+	equal(t, got, "ok no_quorum skipped skipped")
 	equal(t, must(ben.DB("bank", client.Stale).Exec(ctx, balance)).Stale, true)
 	id := must(ben.Strand("bank").Queue(ctx, client.Transaction{SQL: credit}))
 

@@ -122,7 +122,10 @@ func (c *conn) noteWrites(p *prepared) {
 // prepare returns a member's statement, which the caller must release. allow sees its shape before SQLite sees its text.
 func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, error) {
 	if p := c.members.touch(c.members.bySQL[string(sql)]); p != nil {
-		return p, allow(c, &p.shape)
+		if err := allow(c, &p.shape); err != nil {
+			return nil, err
+		}
+		return p, nil
 	}
 	if err := checkSQLSize(len(sql)); err != nil {
 		return nil, err
