@@ -6,7 +6,7 @@ A model found it, testing the clients and connectors (`clients`).
 
 **Cause.** A client takes a missing result for a skipped step, so every step before a failure was given an empty one.
 
-**Fix.** If the failure is no statement's own, each statement has that error. Empty results remain only before a step that failed, where all is known to be undone: clients report the first error's index, so an error there would blame the wrong statement.
+**Fix.** If the failure is no statement's own, the first statement has that error, and [no other step](bug-batch-failure-kills-app.md) has an outcome. Empty results remain only before a step that failed, where all is known to be undone: clients report the first error's index, so an error there would blame the wrong statement.
 
 **Cost.** `@libsql/client` gives such an error the index 0.
 

@@ -1,9 +1,13 @@
-# A restricted member's compound insert stores integers as floats
+# A restricted member's compound insert stored integers as floats
 
-A model found it while it tested other fixes to SQL. It is open.
+A model found it while it tested other fixes to SQL.
 
-**How it shows.** For a member without `write`, `INSERT … SELECT b UNION VALUES (1), (CAST(3 AS REAL))` stores 1.0, where anyone else's stores 1. Above 2⁵³ that loses digits.
+**How it showed.** For a member without `write`, `INSERT … SELECT b UNION VALUES (1), (CAST(3 AS REAL))` stored 1.0, where anyone else's stored 1. Above 2⁵³ that lost digits.
 
-**Cause.** Probably `notingSource`, which wraps such a member's source to note its row ids, and so gives a column the affinity of one arm. Other shapes of compound have been mended there. No fix has been tried for this one.
+**Cause.** SQLite makes a later `VALUES` of several rows a subquery, whose affinity and collation depend on what is around it. `notingSource` wraps the compound to note its row ids.
 
-**Test.** `TestARestrictedMembersCompoundInsertKeepsItsIntegers`, which is expected to fail.
+**Fix.** Such a compound runs as it is if every part gives the word `NULL` for the id. Otherwise it is refused. In 80,000 random compounds, no stored value now differs between members.
+
+**Cost.** Such a member who gives ids must put that list first.
+
+**Test.** `TestARestrictedMembersCompoundInsertKeepsItsIntegers` and `TestACompoundThatRunsAsItIsGivesNoRowID`.

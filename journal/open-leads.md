@@ -9,7 +9,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - An only voter's backup, made after a stop in good order, passes for a move if the one relay that answers has missed all its later work, for however long that relay was away. Found by reading.
 - An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 - A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
-- With `libsql`, an `exec` that holds a whole transaction and fails in it leaves the client outside any, where SQLite would leave it open. If the error is caught, later statements commit alone.
 
 ## Could stop a strand or a device
 
