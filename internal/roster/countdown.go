@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
@@ -14,6 +16,47 @@ type Countdown struct {
 	// ends holds when each of roster's invitations runs out, and next the first of those times.
 	ends map[string]time.Time
 	next time.Time
+}
+
+// Lifetimes times the open invitations on any voter's monotonic clock, so that one which comes to lead needn't start afresh.
+// The zero value is ready, and is safe for concurrent use.
+type Lifetimes struct {
+	mu     sync.Mutex
+	roster *Roster
+	ends   map[issue]time.Time
+}
+
+// issue tells an invitation from an earlier one with the same key.
+type issue struct {
+	id       string
+	position uint64
+}
+
+// Watch times each invitation from when it is first seen, which is never before it was made.
+func (l *Lifetimes) Watch(r *Roster) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r == l.roster || r == nil {
+		return
+	}
+	ends := map[issue]time.Time{}
+	for _, v := range r.Invitations {
+		if i := (issue{v.ID, v.position}); v.Kind != Recovery {
+			ends[i] = cmp.Or(l.ends[i], time.Now().Add(v.Expires.Sub(time.Unix(v.issuedAt, 0))))
+		}
+	}
+	l.roster, l.ends = r, ends
+}
+
+// Countdown returns one that goes on from what has been watched.
+func (l *Lifetimes) Countdown() Countdown {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := Countdown{ends: map[string]time.Time{}}
+	for i, end := range l.ends {
+		c.ends[i.id] = end
+	}
+	return c
 }
 
 // Lapsed takes the strand's time and the voters' latest, and returns the invitations to pass to [Roster.Lapse].

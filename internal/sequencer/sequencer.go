@@ -59,6 +59,8 @@ type Options struct {
 	Seated    func(ids.Device) bool
 	// Now bounds the real time by the voters' clocks.
 	Now func() (earliest, latest time.Time)
+	// Countdown has timed the invitations that were open before the tenure.
+	Countdown roster.Countdown
 	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
 	SoleClock func() roster.SoleClock
 	// SeekResults looks in the voters' logs for the results at some positions, which an index covers. It doesn't block,
@@ -104,7 +106,7 @@ type Sequencer struct {
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
-	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), born: time.Now(), queue: newQueue(), held: map[jobID]struct{}{}}
+	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

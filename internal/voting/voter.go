@@ -31,6 +31,7 @@ type voter struct {
 	began     uint64 // the index that had been applied
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
+	lifetimes roster.Lifetimes
 	appends   appends
 	// rooms bound the strand's size, and disks the pages that it has in use.
 	rooms, disks quota.Rooms
@@ -124,6 +125,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 		q.Applied()
 	}
 	v.applied()
+	v.lifetimes.Watch(v.Replica.State().Roster)
 	v.Device.Metrics.Entries.Add(float64(len(entries)))
 	return v.Replica.State().Config, nil
 }
@@ -137,6 +139,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Abandon:     func() { v.group.Abandon(t) },
 		SeekResults: v.seekResults,
 		Short:       v.short,
+		Countdown:   v.lifetimes.Countdown(),
 		Room:        gauge{v, &v.rooms},
 		Disks:       gauge{v, &v.disks},
 		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
