@@ -11,6 +11,8 @@ A repeat of a cancelled key went from "cancelled" to "rejected on a history that
 
 The first guess was to have the leader ask the key first. That mends no write without a key, and would turn a doubt that never committed into "committed" once a later attempt had.
 
+One verdict did need the key. If a recovery loses a write that has been dismissed, later ones pass it. A backup that sent it again was told that it was rejected, though its key had committed since.
+
 **Cost.** None.
 
-**Test.** `TestARecoveryThatLosesNothingChangesNoVerdict`.
+**Tests.** `TestARecoveryThatLosesNothingChangesNoVerdict` and `TestAWriteThatLaterOnesPassedGetsItsKeysOutcome`.

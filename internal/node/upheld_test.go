@@ -115,3 +115,35 @@ func TestARemovedSleeperStopsSendingWhatVotersWillNotTake(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatLaterOnesPassedGetsItsKeysOutcome(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		server, phone := c.devices[0], c.devices[1]
+		serverBackup := server.image()
+		c.isolate(phone)
+		first := phone.queueUnder("k", increment)
+		phoneBackup := phone.snapshot()
+		c.net.SetFate(healthy)
+		later := phone.queue("UPDATE t SET pad = 1")
+		phone.settled(later)
+		c.must(phone.strand().Outbox().Dismiss(c.Context(), first))
+		phone.stop() // or the recovery would go on from its replica
+		server.restoreAndRecover(serverBackup)
+		phone.start()
+		phone.follow(server)
+		phone.awaitFresh(0)
+		phone.settled(later)
+		repeat, err := phone.execUnder("k", increment)
+		c.must(err)
+
+		phone.stop()
+		phone.fs = phoneBackup
+		phone.copyFolder()
+		phone.start()
+		phone.follow(server)
+		if w := phone.settled(first); w.Position != repeat.Position {
+			c.Errorf("its key committed at %d, and it is %s: %v", repeat.Position, w.State, w.Reason)
+		}
+		server.wantCount(strand.Fresh, 1)
+	})
+}

@@ -220,6 +220,10 @@ func (h *head) findVerdict(j *job) error {
 	switch {
 	case err != nil:
 		return err
+	case verdict.GetFailure().GetMessage() == reasonPassedOver && j.tx.GetKey() != "" && denial == nil:
+		var outcome *wire.Verdict
+		outcome, err = h.memory.recallKey(member, j.tx)
+		verdict = cmp.Or(outcome, verdict)
 	case verdict != nil:
 	case denial != nil:
 		return h.deny(j, denial)

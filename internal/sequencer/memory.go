@@ -235,8 +235,12 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 	}
 }
 
-// reasonForgotten stands for a rejection that its device has confirmed hearing on this history.
-const reasonForgotten = "the transaction did not commit, and now never will"
+const (
+	// reasonForgotten stands for a rejection that its device has confirmed hearing on this history.
+	reasonForgotten = "the transaction did not commit, and now never will"
+	// reasonPassedOver rejects a queued write that the strand never saw, and whose key it therefore didn't ask.
+	reasonPassedOver = "later writes went ahead without it"
+)
 
 // Upholds reports whether a leader's verdict is an earlier one, or as much of it as leaders remember.
 func Upholds(v, earlier *wire.Verdict) bool {
@@ -272,7 +276,7 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	}
 	if j.submit.GetOrdered() && o.GetSequence() > s.GetHighest()+1 {
 		// A damaged disk or a recovery has lost the writes between. Without this they would pass for committed.
-		lost := &wire.Outcome{Sequence: s.GetHighest() + 1, Failure: &wire.Failure{Code: string(failure.Rejected), Message: "later writes went ahead without it"}}
+		lost := &wire.Outcome{Sequence: s.GetHighest() + 1, Failure: &wire.Failure{Code: string(failure.Rejected), Message: reasonPassedOver}}
 		if err := m.keepForEver(s, lost, o.GetSequence()-1); err != nil {
 			return err
 		}
