@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/api/client"
@@ -25,4 +27,24 @@ func TestAKeyedTransactionCanBeRepeatedInAnotherPlace(t *testing.T) {
 		wantCode(t, errOf(pay(levels[1], debit)), failure.Invalid)
 		d.wantBalances(t, 90, 110)
 	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// The leader keeps no answers of statements that ran on the replica, and the repeat's are those of another row.
+func TestAKeyedRepeatOnTheReplicaGetsTheFirstRowID(t *testing.T) {
+	d := startPayments(t)
+	db := d.DB("bank", client.Fresh)
+	must(db.Exec(t.Context(), "CREATE TABLE receipts(id INTEGER PRIMARY KEY)"))
+	pay := func() (client.Reply, error) {
+		tx := db.BeginImmediate()
+		tx.SetKey("k")
+		must(tx.Exec(t.Context(), debit))
+		return tx.Commit(t.Context(), client.SQL("INSERT INTO receipts DEFAULT VALUES RETURNING id"))
+	}
+	first := must(pay())
+	_, err := pay()
+	if !failure.IsKeyUsed(err) || !strings.HasSuffix(err.Error(), fmt.Sprint("committed at position ", first.Position)) {
+		t.Errorf("the repeat gave %v. If the fault is gone, have this test demand the first results, and take it out of the README", err)
+	}
+	d.wantBalances(t, 90, 100)
 }
