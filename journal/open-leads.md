@@ -7,7 +7,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 - An only voter's backup, made after a stop in good order, passes for a move if the one relay that answers has missed all its later work, for however long that relay was away. Found by reading.
-- An expired link may admit a device if the leader changes and most voters' clocks are wrong.
 - A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
 
 ## Could stop a strand or a device
@@ -42,7 +41,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Wrong refusals and messages
 
 - Go refuses `?` after `sql.Named`, as in `SELECT :b, ?`.
-- A keyed repeat with `RETURNING` or an automatic row id is `invalid` if it first ran on the replica.
 - Under `OR REPLACE`, or a key's `ON CONFLICT REPLACE`, a write is refused if its triggers both fill and delete from the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
 - `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
 - A strand's only member can't delete it.
