@@ -19,11 +19,24 @@ The voter is named in the result. Its commits are not destroyed: it saves them i
 The survey asks every device that the admin's replica lists, and every one that a copy from those lists. A member who joined later than all of them is a stranger.
 
 It could be made to call on the admins when it misses the voters. But its claim to be a member rests on a log entry that only it holds, and entries aren't signed. Anyone who knows the strand's id, as a former member does, could offer a replica with the same claim and any balances, and would have it adopted, since it would be the furthest.
-An invitation that the admin knows to be open would narrow that to its holder, but covers neither links made later nor a member that is idle during the survey. So the member is left out, and saves its commits when it joins again.
+An invitation that the admin knows to be open would narrow that to its holder, but covers neither links made later nor a member that is idle during the survey.
+
+The attempt had members file a record under a secret made from each discovery key, and the survey ask whoever had filed under the newest that the admin knows. That shuts out those whom the admin knows to be removed.
+
+| Members file | A newcomer that has missed the voters | One that is idle | One that joined after a removal which the admin missed |
+|---|---|---|---|
+| Once they miss the voters | Kept | Lost | Lost: the admin's key may have been dropped |
+| Always | Kept | Kept | Lost |
+
+It was not kept. Every member knows that secret, and can file under a fresh device key. So any of them, a reader too, could have a replica with any balances adopted, and `recover` could no longer say whose it was.
+Besides, a relay keeps 32 records for a secret, and every phone would call every relay of each strand.
+
+So the member is left out, and saves its commits when it joins again.
 
 ## A thief who keeps the old majority running
 
 A member that has not yet followed opens the admin's link, and its voters answer that this admin has been removed. That is also what it hears when a former admin sends it a link while the true strand works, and [refusing that](consent.md#who-can-say-that-a-recovery-is-true) is what keeps its writes from that admin.
+In both runs the voters have a quorum and have removed the link's maker, whose history has removed theirs, and the only clocks that dated those removals are the two parties' own. The member gets the same bytes, so any rule that follows in one run follows in the other.
 The member can leave the thief's strand, forget it, and join with a new link.
 
 ## A queued write that only a lost disk held
