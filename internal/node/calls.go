@@ -38,12 +38,14 @@ type waiter struct {
 type calls struct {
 	mu      *sync.Mutex
 	waiting map[callID]waiter
+	// running ends the work on each call that is being served.
+	running map[callID]context.CancelFunc
 	serving map[ids.Device]int
 	total   int
 }
 
 func newCalls() calls {
-	return calls{mu: new(sync.Mutex), waiting: map[callID]waiter{}, serving: map[ids.Device]int{}}
+	return calls{mu: new(sync.Mutex), waiting: map[callID]waiter{}, running: map[callID]context.CancelFunc{}, serving: map[ids.Device]int{}}
 }
 
 func (c *calls) answer(from ids.Device, reply *wire.Reply) {
@@ -64,6 +66,28 @@ func (c *calls) awaits(key callID) bool {
 	defer c.mu.Unlock()
 	_, waiting := c.waiting[key]
 	return waiting
+}
+
+// begin returns the context for serving a call, which its caller can cancel.
+func (c *calls) begin(ctx context.Context, key callID, timeout time.Duration) (_ context.Context, end func()) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.running[key] = cancel
+	return ctx, func() {
+		cancel()
+		c.cancel(key)
+	}
+}
+
+// cancel ends the work on a call, if there is any.
+func (c *calls) cancel(key callID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.running[key]; cancel != nil {
+		cancel()
+		delete(c.running, key)
+	}
 }
 
 // call sends a request once, and waits for the reply until ctx ends.
@@ -89,6 +113,9 @@ func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.S
 		return reply, reply.GetFailure().Err()
 	case <-ctx.Done():
 		n.calls.answer(to, &wire.Reply{Id: key.id})
+		if runsSQL(call) { // in the call's own lane, so as not to overtake it
+			n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Cancel{Cancel: &wire.Cancel{Id: key.id}}})
+		}
 		return nil, context.Cause(ctx)
 	}
 }
@@ -115,8 +142,9 @@ func (n *Node) limited(peer ids.Device, work func()) bool {
 	return true
 }
 
-// heedsPromises reports whether a call's sender would take silence for a failure, and ask another voter.
-func heedsPromises(call *wire.Call) bool {
+// runsSQL reports whether a call takes one of a voter's few turns, perhaps for seconds. Its sender would take silence
+// for a failure, and ask another voter.
+func runsSQL(call *wire.Call) bool {
 	return call.GetRemoteRead() != nil || call.GetStep() != nil || call.GetOutline() != nil
 }
 
@@ -138,7 +166,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		size := len(reply.GetBody())
 		back := max(lane, wire.LaneFor(size))
 		n.send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
-		if err == nil && back == link.Steady && heedsPromises(call) {
+		if err == nil && back == link.Steady && runsSQL(call) {
 			vouch(link.Follow(n.device.Network, from, back, size), firstLook, func() bool { return n.ctx.Err() == nil }, promise)
 		}
 	}
@@ -146,13 +174,13 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		respond(nil, failure.New(failure.CatchingUp, "this device doesn't hold the strand"))
 		return
 	}
+	timeout := serveTimeout
+	if call.GetStep() != nil {
+		timeout = stepTimeout
+	}
+	ctx, end := n.calls.begin(n.ctx, callID{from, id}, timeout) // here, since the next message may cancel it
 	started := n.limited(from, func() {
-		timeout := serveTimeout
-		if call.GetStep() != nil {
-			timeout = stepTimeout
-		}
-		ctx, cancel := context.WithTimeout(n.ctx, timeout)
-		defer cancel()
+		defer end()
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
 		} else {
@@ -160,6 +188,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		}
 	})
 	if !started {
+		end()
 		respond(nil, failure.New(failure.Overloaded, "the device has too many requests to serve"))
 	}
 }

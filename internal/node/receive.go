@@ -75,6 +75,8 @@ func (n *Node) handle(a arrival) {
 		n.calls.answer(from, body.Reply)
 	case *wire.Envelope_Call:
 		n.serve(from, lane, s, body.Call)
+	case *wire.Envelope_Cancel:
+		n.calls.cancel(callID{from, body.Cancel.GetId()})
 	case *wire.Envelope_Ticket:
 		n.limited(from, func() { n.restore(from, id, body.Ticket) })
 	case *wire.Envelope_Unknown:

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -40,6 +41,31 @@ func TestARemoteReadEndsThoughItsPromisedResultIsLost(t *testing.T) {
 		_, err := phone.strand().Remote(c.Context(), phone.program(largeRead))
 		if !errors.Is(err, failure.NoQuorum) || time.Since(began) > 40*time.Second {
 			c.Fatal(err, "after", time.Since(began))
+		}
+	})
+}
+
+// The voter is still confirming that it is current when the caller gives up.
+func TestAVoterDropsTheSQLOfACallerThatHasGivenUp(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		var asked, answered atomic.Int32
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			switch e := envelopeOf(message); {
+			case e.GetCall().GetRemoteRead() != nil:
+				asked.Add(1)
+			case len(e.GetReply().GetBody()) > 0:
+				answered.Add(1)
+			case from != phone.id && to != phone.id:
+				return 200 * time.Millisecond, false
+			}
+			return oneWay, false
+		})
+		ctx, cancel := context.WithTimeout(c.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, err := phone.strand().Remote(ctx, phone.program("SELECT n FROM t"))
+		if time.Sleep(time.Minute); err == nil || asked.Load() != 1 || answered.Load() != 0 {
+			c.Errorf("%d calls ended in %v, and %d were run", asked.Load(), err, answered.Load())
 		}
 	})
 }

@@ -7,6 +7,9 @@ func (m *Membership) TakeSeat(seat, disk uint64) {
 	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex = seat, disk, 0, 0
 }
 
+// Hints returns the relays to try if the listed ones fail.
+func (m *Membership) Hints() []string { return slices.Concat(m.GetRelayHints(), m.GetNamedRelays()) }
+
 // Halted reports whether the device waits for its user to choose between two histories.
 func (m *Membership) Halted() bool {
 	return slices.ContainsFunc(m.GetOpenAppeals(), (*OpenAppeal).GetHalted)

@@ -154,6 +154,7 @@ type Envelope struct {
 	//	*Envelope_StaleDisk
 	//	*Envelope_Summons
 	//	*Envelope_Upload
+	//	*Envelope_Cancel
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -352,6 +353,15 @@ func (x *Envelope) GetUpload() *Upload {
 	return nil
 }
 
+func (x *Envelope) GetCancel() *Cancel {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -416,6 +426,10 @@ type Envelope_Upload struct {
 	Upload *Upload `protobuf:"bytes,27,opt,name=upload,proto3,oneof"`
 }
 
+type Envelope_Cancel struct {
+	Cancel *Cancel `protobuf:"bytes,40,opt,name=cancel,proto3,oneof"`
+}
+
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Standing) isEnvelope_Body() {}
@@ -445,6 +459,8 @@ func (*Envelope_StaleDisk) isEnvelope_Body() {}
 func (*Envelope_Summons) isEnvelope_Body() {}
 
 func (*Envelope_Upload) isEnvelope_Body() {}
+
+func (*Envelope_Cancel) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
@@ -1090,7 +1106,10 @@ func (x *Upload) GetDigest() []byte {
 type Summons struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a leader: the strand's relays, which have just changed.
-	Relays        []string `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []string `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	// This is a member's answer: it has that list. From the leader to a voter, with for_all: so has every member.
+	Receipt       bool `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	ForAll        bool `protobuf:"varint,3,opt,name=for_all,json=forAll,proto3" json:"for_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1149,20 @@ func (x *Summons) GetRelays() []string {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *Summons) GetReceipt() bool {
+	if x != nil {
+		return x.Receipt
+	}
+	return false
+}
+
+func (x *Summons) GetForAll() bool {
+	if x != nil {
+		return x.ForAll
+	}
+	return false
 }
 
 // Submit carries transactions of one incarnation to the leader.
@@ -2766,6 +2799,51 @@ func (*Call_RollCall) isCall_Request() {}
 
 func (*Call_ResultsAt) isCall_Request() {}
 
+// Cancel says that nobody awaits the reply to a Call any more.
+type Cancel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancel) Reset() {
+	*x = Cancel{}
+	mi := &file_messages_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancel) ProtoMessage() {}
+
+func (x *Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
+func (*Cancel) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Cancel) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // ResultsAt asks a voter, for a leader whose own log lacks them, for the results of some commits. The body of the reply is a Results.
 type ResultsAt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2778,7 +2856,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2868,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2881,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -2836,7 +2914,7 @@ type Appeal struct {
 
 func (x *Appeal) Reset() {
 	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2926,7 @@ func (x *Appeal) String() string {
 func (*Appeal) ProtoMessage() {}
 
 func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2939,7 @@ func (x *Appeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
 func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Appeal) GetHistory() uint64 {
@@ -2902,7 +2980,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2992,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3005,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -2959,7 +3037,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3049,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3062,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -3055,7 +3133,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3145,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3158,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -3117,7 +3195,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3207,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3220,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -3194,7 +3272,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3284,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3297,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3329,7 +3407,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3419,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3432,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3375,7 +3453,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3465,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3478,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ticket) GetName() string {
@@ -3455,7 +3533,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3545,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3558,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3494,7 +3572,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xf0\x06\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xa3\a\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
@@ -3515,7 +3593,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"stale_disk\x18\x0f \x01(\v2\x1a.strandline.wire.StaleDiskH\x00R\tstaleDisk\x124\n" +
 	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummons\x121\n" +
-	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06uploadB\x06\n" +
+	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06upload\x121\n" +
+	"\x06cancel\x18( \x01(\v2\x17.strandline.wire.CancelH\x00R\x06cancelB\x06\n" +
 	"\x04bodyB\v\n" +
 	"\t_checksum\"\x93\x01\n" +
 	"\aFailure\x12\x12\n" +
@@ -3584,9 +3663,11 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12/\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitR\x06submit\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"!\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"T\n" +
 	"\aSummons\x12\x16\n" +
-	"\x06relays\x18\x01 \x03(\tR\x06relays\"\x8a\x02\n" +
+	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
+	"\afor_all\x18\x03 \x01(\bR\x06forAll\"\x8a\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -3736,7 +3817,9 @@ const file_messages_proto_rawDesc = "" +
 	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12,\n" +
 	"\x05claim\x18) \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
-	"\arequest\"?\n" +
+	"\arequest\"\x18\n" +
+	"\x06Cancel\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x8a\x01\n" +
@@ -3808,7 +3891,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -3835,16 +3918,17 @@ var file_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),     // 22: strandline.wire.StaleDisk
 	(*Claim)(nil),         // 23: strandline.wire.Claim
 	(*Call)(nil),          // 24: strandline.wire.Call
-	(*ResultsAt)(nil),     // 25: strandline.wire.ResultsAt
-	(*Appeal)(nil),        // 26: strandline.wire.Appeal
-	(*Outline)(nil),       // 27: strandline.wire.Outline
-	(*Step)(nil),          // 28: strandline.wire.Step
-	(*LogAfter)(nil),      // 29: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 30: strandline.wire.Enlist
-	(*Reply)(nil),         // 31: strandline.wire.Reply
-	(*Unknown)(nil),       // 32: strandline.wire.Unknown
-	(*Ticket)(nil),        // 33: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 34: strandline.wire.Whereabouts
+	(*Cancel)(nil),        // 25: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 26: strandline.wire.ResultsAt
+	(*Appeal)(nil),        // 27: strandline.wire.Appeal
+	(*Outline)(nil),       // 28: strandline.wire.Outline
+	(*Step)(nil),          // 29: strandline.wire.Step
+	(*LogAfter)(nil),      // 30: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 31: strandline.wire.Enlist
+	(*Reply)(nil),         // 32: strandline.wire.Reply
+	(*Unknown)(nil),       // 33: strandline.wire.Unknown
+	(*Ticket)(nil),        // 34: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 35: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -3856,51 +3940,52 @@ var file_messages_proto_depIdxs = []int32{
 	18, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	20, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	24, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	31, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	32, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	33, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	32, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	33, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	34, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	22, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	5,  // 15: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	1,  // 16: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	4,  // 17: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	3,  // 18: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	21, // 19: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	21, // 20: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	8,  // 21: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	23, // 22: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	10, // 23: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	11, // 24: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	16, // 25: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	12, // 26: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
-	0,  // 27: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	14, // 28: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 29: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	16, // 30: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	19, // 31: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	21, // 32: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 33: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	23, // 34: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	21, // 35: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	30, // 36: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	28, // 37: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	27, // 38: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	29, // 39: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	29, // 40: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	26, // 41: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	25, // 42: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	23, // 43: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	4,  // 44: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
-	5,  // 45: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 46: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 47: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 48: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	25, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	5,  // 16: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	1,  // 17: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	4,  // 18: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	3,  // 19: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	21, // 20: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	21, // 21: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	8,  // 22: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	23, // 23: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	10, // 24: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	11, // 25: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	16, // 26: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	12, // 27: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
+	0,  // 28: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	14, // 29: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 30: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	16, // 31: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	19, // 32: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	21, // 33: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 34: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	23, // 35: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	21, // 36: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	31, // 37: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	29, // 38: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	28, // 39: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	30, // 40: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	30, // 41: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	27, // 42: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
+	26, // 43: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	23, // 44: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	4,  // 45: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
+	5,  // 46: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 47: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 48: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 49: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -3924,6 +4009,7 @@ func file_messages_proto_init() {
 		(*Envelope_StaleDisk)(nil),
 		(*Envelope_Summons)(nil),
 		(*Envelope_Upload)(nil),
+		(*Envelope_Cancel)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
@@ -3947,7 +4033,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

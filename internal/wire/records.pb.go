@@ -558,8 +558,13 @@ type Membership struct {
 	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
 	// The latest recoveries that the device has confirmed as a voter, each with the history that it voted in.
 	Confirmed []*Appeal `protobuf:"bytes,32,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
-	// The relays of the last link that was brought to a strand already held, or those that a leader last named. They are tried if the listed ones fail.
+	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
 	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
+	// So are those that a leader has named, until the replica has reached the log index at which it did.
+	NamedRelays []string `protobuf:"bytes,100,rep,name=named_relays,json=namedRelays,proto3" json:"named_relays,omitempty"`
+	NamedAt     uint64   `protobuf:"varint,101,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	// A voter's lists of relays from before a change that the members have yet to be told of.
+	FormerRelays []string `protobuf:"bytes,102,rep,name=former_relays,json=formerRelays,proto3" json:"former_relays,omitempty"`
 	// The device keeps no replica, and the one that it had may still have to be deleted.
 	NoCopy    bool `protobuf:"varint,50,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
 	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
@@ -774,6 +779,27 @@ func (x *Membership) GetConfirmed() []*Appeal {
 func (x *Membership) GetRelayHints() []string {
 	if x != nil {
 		return x.RelayHints
+	}
+	return nil
+}
+
+func (x *Membership) GetNamedRelays() []string {
+	if x != nil {
+		return x.NamedRelays
+	}
+	return nil
+}
+
+func (x *Membership) GetNamedAt() uint64 {
+	if x != nil {
+		return x.NamedAt
+	}
+	return 0
+}
+
+func (x *Membership) GetFormerRelays() []string {
+	if x != nil {
+		return x.FormerRelays
 	}
 	return nil
 }
@@ -1316,7 +1342,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xe9\a\n" +
+	"\x04KEPT\x10\x02\"\xcc\b\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1350,7 +1376,10 @@ const file_records_proto_rawDesc = "" +
 	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x125\n" +
 	"\tconfirmed\x18  \x03(\v2\x17.strandline.wire.AppealR\tconfirmed\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
-	"relayHints\x12\x17\n" +
+	"relayHints\x12!\n" +
+	"\fnamed_relays\x18d \x03(\tR\vnamedRelays\x12\x19\n" +
+	"\bnamed_at\x18e \x01(\x04R\anamedAt\x12#\n" +
+	"\rformer_relays\x18f \x03(\tR\fformerRelays\x12\x17\n" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
