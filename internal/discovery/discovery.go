@@ -86,6 +86,8 @@ type Presence struct {
 	// foundPeers and foundRelays came from rendezvous records and tickets.
 	foundPeers  []ids.Device
 	foundRelays []string
+	// named holds the relays that each voter has named to a hidden device.
+	named map[ids.Device][]string
 	// The rest is what the network has been told.
 	circle, hinted link.Circle
 	published      map[[32]byte]bool
@@ -174,7 +176,7 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 	slices.SortFunc(circle.Peers, ids.Device.Compare)
 	circle.Peers = slices.DeleteFunc(slices.Compact(circle.Peers), func(d ids.Device) bool { return d == p.Self })
 
-	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.GetRelayHints(), p.OwnRelays, p.foundRelays))
+	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.Hints(), p.OwnRelays, p.foundRelays))
 	circle.Relays, circle.Lost = slices.Concat(m.GetRelays(), aliases), p.lost
 	if p.lost && len(others) > 0 && !m.GetRemoved() {
 		hinted = circle
@@ -295,7 +297,7 @@ func (p *Presence) Reached(leader, own uint64) {
 		p.listedAt = leader
 	}
 	if own >= p.listedAt && (len(p.hinted.Relays) == 0 || p.listedRelayWorks()) {
-		p.lost, p.lookUps, p.listedAt, p.foundRelays = false, 0, 0, nil
+		p.lost, p.lookUps, p.listedAt, p.foundRelays, p.named = false, 0, 0, nil, nil
 		p.announce(false)
 	}
 }
@@ -393,13 +395,30 @@ func (p *Presence) Hint(device ids.Device, relays []string) {
 		return
 	}
 	p.mu.Lock()
-	if p.lost = true; p.Hidden && !council.Has(p.view.Voters, device) {
-		relays = nil
+	if p.lost = true; p.Hidden {
+		relays = p.seconded(device, relays)
 	}
 	p.foundPeers, p.foundRelays = remember(p.foundPeers, device), remember(p.foundRelays, relays...)
 	p.announce(false)
 	p.mu.Unlock()
 	p.Introduce(device)
+}
+
+// seconded keeps those of a device's relays that most of the voters have named. Any one of them may have been removed
+// since this device last heard.
+func (p *Presence) seconded(by ids.Device, relays []string) []string {
+	voters := p.view.Voters
+	if len(relays) == 0 || !council.Has(voters, by) {
+		return nil
+	}
+	if p.named == nil {
+		p.named = map[ids.Device][]string{}
+	}
+	p.named[by] = relays
+	return slices.DeleteFunc(slices.Clone(relays), func(address string) bool {
+		namers := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return !slices.Contains(p.named[d], address) })
+		return len(namers) < council.Majority(voters)
+	})
 }
 
 // remember adds to a list, and forgets its oldest items beyond maxFound.

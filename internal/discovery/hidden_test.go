@@ -3,6 +3,7 @@ package discovery_test
 import (
 	"testing"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/roster"
@@ -21,5 +22,26 @@ func TestAHiddenDeviceCallsOnlyTheRelaysThatAVoterNames(t *testing.T) {
 		want(t, "the strand's circle", n.circles[strand].Relays, listed)
 		want(t, "hints", n.hinted(), voters)
 		want(t, "unproven", n.circles[strand].Unproven, other)
+	})
+}
+
+// Any one voter may have been removed while the device slept.
+func TestAHiddenDeviceCallsOnlyARelayThatMostVotersName(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		listed, moved := address("listed:1", 1), address("moved:1", 2)
+		p, n := start()
+		p.Hidden = true
+		n.working = []string{listed}
+		v := view(roster.Device{}, listed)
+		v.Voters = council.New(0, 0, voter, other, ids.Device{4})
+		p.Update(v)
+		n.records = map[ids.Device][]string{other: {address("trap:1", 1), address("trap:2", 3), moved}}
+		p.LookUp(t.Context())
+		p.LookUp(t.Context())
+		want(t, "hints from one voter", n.hinted())
+		n.records[voter] = []string{moved}
+		p.LookUp(t.Context())
+		want(t, "the strand's circle", n.circles[strand].Relays, listed)
+		want(t, "hints from two", n.hinted(), moved)
 	})
 }

@@ -71,6 +71,8 @@ type Circle struct {
 	Storage bool
 	// Lost says that too few of the voters answer, so that they are worth seeking at every relay.
 	Lost bool
+	// Former says that the strand has given these relays up, so that their state is no concern of the user's.
+	Former bool
 }
 
 // Handler receives what the network delivers. Its methods are called concurrently and must not block.

@@ -24,13 +24,13 @@ type pool struct {
 	homes []relay.Address
 
 	// These count circles.
-	circles, storing int
+	circles, storing, former int
 }
 
 type circle struct {
 	pool                    *pool
 	peers, stores, unproven []ids.Device
-	storage, lost           bool
+	storage, lost, former   bool
 }
 
 // tie counts the circles of one pool that hold a device, how many of those this device stores, and how many are lost.
@@ -104,7 +104,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost}
+		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
@@ -120,6 +120,9 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 	d.storing += storing
 	d.version++
 	p.circles, p.storing = p.circles+change, p.storing+storing
+	if c.former {
+		p.former += change
+	}
 	if d.pools[p.key] = p; p.circles == 0 {
 		delete(d.pools, p.key)
 	}
@@ -255,7 +258,7 @@ func (d *directory) parse(relays []string) []relay.Address {
 	return d.pool(relays).homes
 }
 
-// relaysOf returns a strand's relays in this device's order of preference, or every relay for the zero strand.
+// relaysOf returns a strand's relays in this device's order of preference, or those of all for the zero strand.
 func (d *directory) relaysOf(strand ids.Strand) []relay.Address {
 	if strand != (ids.Strand{}) {
 		if c, ok := d.circles[strand]; ok {
@@ -265,6 +268,9 @@ func (d *directory) relaysOf(strand ids.Strand) []relay.Address {
 	}
 	all := map[relay.Address]bool{}
 	for _, p := range d.pools {
+		if p.former == p.circles {
+			continue
+		}
 		for _, a := range p.homes {
 			all[a] = true
 		}

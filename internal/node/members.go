@@ -226,7 +226,7 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 		return
 	}
 	relays := t.GetRelays()
-	if n.device.Hidden && !council.Has(voters, from) {
+	if n.device.Hidden { // a former voter could show the councils up to its own
 		relays = n.inUse(relays)
 	}
 	n.recall(id)

@@ -213,7 +213,7 @@ func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal) hearing {
 	for round := range maxRounds {
 		asked := h.voters
 		devices := append(council.Devices(asked), found...)
-		a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(h.relays, a.Membership().GetRelayHints()), Peers: devices})
+		a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(h.relays, a.Membership().Hints()), Peers: devices})
 		h.replies = a.askAll(ctx, devices, asked, d)
 		for _, reply := range h.replies {
 			h.voters = council.Advance(a.Strand, h.voters, reply.GetCouncils(), nil)

@@ -49,18 +49,19 @@ func (c *circle) update() {
 	state, voters := c.Replica.State(), c.Courier.Voters()
 	r := state.Roster
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
-		c.herald.note(r.Relays)
 		me := r.Devices[c.Device.Self]
 		c.RememberIfRoom(func(m *wire.Membership) { // a strand must open on a full disk, and the replica will say it again
+			noteRelays(m, state, council.Has(voters, c.Device.Self))
 			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may
 			// not even know that it has, so only the voters can tell it.
-			m.Relays, m.Council, m.Removed = r.Relays, voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()
+			m.Council, m.Removed = voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()
 			// A host has no writes of its own that could commit as another member's, so it can simply go on as what it now is.
 			if me.Host && !me.Removed && !m.GetRemoved() && m.GetJoinedAt() != 0 && me.Since > m.GetJoinedAt() {
 				m.JoinedAt, m.Member = me.Since, me.Member
 			}
 		})
 	}
+	c.herald.review()
 	c.Device.Quota.Dismiss(c.ID, c.Removed() && r != nil && r.Devices[c.Device.Self].Host)
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
 	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {

@@ -33,6 +33,7 @@ type Router struct {
 	outbox   *outbox.Outbox
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence
+	herald   *herald
 
 	doubting, stillDoubting, rechecking, relisting, reoutlining atomic.Bool
 }
@@ -67,7 +68,9 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Check:
 		r.seat.ReceiveCheck(from, body.Check)
 	case *wire.Envelope_Summons:
-		if relays := body.Summons.GetRelays(); len(relays) > 0 && e.GetHistory() == r.History() {
+		if relays := body.Summons.GetRelays(); body.Summons.GetReceipt() {
+			r.herald.noteReceipt(from, body.Summons)
+		} else if len(relays) > 0 && e.GetHistory() == r.History() {
 			r.heardOfRelays(from, relays)
 		} else if r.Replica.State().Admits(from) {
 			r.Courier.Introduce(from)

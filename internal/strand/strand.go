@@ -126,7 +126,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
-		outbox: s.submitter.Outbox, arbiter: s.histories.arbiter, presence: s.circle.presence,
+		outbox: s.submitter.Outbox, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald,
 	}
 	return &steward{
 		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,

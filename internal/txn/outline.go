@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
@@ -31,12 +32,16 @@ func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Ro
 
 // RenewOutline is what catching up means for a device that keeps no copy.
 func (c *RemoteClient) RenewOutline(ctx context.Context) error {
-	history := c.History()
+	history, relays := c.History(), c.Membership().GetRelays()
 	r, encoded, err := c.AskOutline(ctx, false)
 	if err != nil {
 		return err
 	}
-	err = c.RememberWithin(ctx, func(m *wire.Membership) { m.Outline, m.Relays, m.Link = encoded, r.Relays, "" })
+	err = c.RememberWithin(ctx, func(m *wire.Membership) {
+		if m.Outline, m.Link = encoded, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
+			m.Relays = r.Relays
+		}
+	})
 	c.renewed.Store(time.Now().Unix())
 	c.outlined.Store(history)
 	c.SetOutline(r)
