@@ -10,6 +10,6 @@ A model found this, in the part `network`.
 
 Calling only those who aren't subscribed would miss a subscriber whose source has left the old relay before the entry reached it.
 
-**Cost.** Up to four small messages, or searches, for each member at each change. `Summons` has a new field, which earlier releases ignore. A device that is out of reach for those 25 s, or whose only voter crashes just then, still depends on the old relay until its next check.
+**Cost.** Up to four small messages, or searches, for each member at each change. `Summons` has a new field, which earlier releases ignore. A device that is out of reach for those 25 s, or whose only voter crashes just then, was left to [a later fix](bug-relay-change-missed.md).
 
 **Test.** `TestARunningDeviceHearsOfEachChangeOfRelays` in `node`.

@@ -8,6 +8,6 @@ A model found this, in the part `network`.
 
 **Fix.** With `--relayed-only`, a device takes relays only from a device that it knows for a voter. It reaches any other publisher at the relays that it has, by a [spare reservation](spare-reservations.md).
 
-**Cost.** Such a device can't find new voters that have no reservation at any relay that it knows: those of an earlier release, or at relays that are over half full. It then needs a fresh link. A voter, or one that was a voter when the device last heard, can still name a relay.
+**Cost.** Such a device can't find new voters that have no reservation at any relay that it knows: those of an earlier release, or at relays that are over half full. It then needs a fresh link. A former voter could still name a relay, until [a later fix](bug-former-voter-unmasks.md).
 
 **Test.** `TestAHiddenDeviceCallsOnlyTheRelaysThatAVoterNames` in `discovery`, and `TestAFellowsTicketDoesNotUnmaskAnEmptiedDevice` in `node`.

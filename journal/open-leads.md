@@ -18,7 +18,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A learner holds nobody to a claim until its log has its promotion. If the others have committed that without it, an ousted original may count it towards a majority of three.
 - A catch-up that has chosen the log keeps to it when the disk refuses an entry, though the pages of a later state might fit.
 - A voter that goes back to its seat from a copy, or restarts on a full disk, says that it votes until it has refused an entry.
-- A call for another device has a budget, but runs it out if its caller gives up: no message cancels one.
 - An index build or a migration holds up all payments, for up to two minutes.
 - One of two voters that was restored from a backup gives way to a second copy of that backup. If that copy is then stopped, the strand has no majority until the first restarts.
 - An upgrade from the first release commits nothing while both a voter and one of the relays are away, or not upgraded. The second release did the same.
@@ -26,11 +25,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A node never starts if a file of its records that has only one sector can't be read, since that looks like a disk that has dropped out.
 - Only writes that hang are given up on. A call still waits for a read that hangs, `Close` for a write, and a leader for its own log file on that disk.
 - The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
-- A running device misses a change of relays if it is out of reach for the leader's 25 s of calls, or the leader crashes as the change commits. It learns at its next check, if the old relay is still there.
 - While three or more copies of one relay run, a member may take up to 19 s to commit after a further move.
-- The relays that a leader last named stay hints for good, so a device may go on calling one that was removed later.
 - A host deletes the strands that have removed it when its quota runs short, but when its disk does, only once a new strand comes.
-- A former voter can learn the address of a `--relayed-only` device that still takes it for a voter, by naming a relay.
 
 ## Tests
 
