@@ -56,8 +56,8 @@ type Options struct {
 // Arbiter decides which history of a strand a device is on. It is safe for concurrent use.
 type Arbiter struct {
 	Options
-	checking, appealing, reopening, summoning atomic.Bool
-	moved, shown                              task.Signal
+	checking, appealing, pursuing, reopening, summoning atomic.Bool
+	moved, shown                                        task.Signal
 	// contested says that an open appeal had that ruling at its last hearing.
 	contested atomic.Bool
 	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.
@@ -68,12 +68,13 @@ type Arbiter struct {
 // NewArbiter returns an Arbiter, which does nothing until it is shown a recovery or started.
 func NewArbiter(o Options) *Arbiter { return &Arbiter{Options: o} }
 
-// Start tells others of a recovery that this device made, and appeals against those that it believes. It doesn't block,
-// and may be called again.
+// Start tells others of a recovery that this device made, appeals against those that it believes, and follows one that
+// it has confirmed. It doesn't block, and may be called again.
 func (a *Arbiter) Start() {
 	a.summon()
 	a.reopenAppeal()
 	a.appeal()
+	a.pursue()
 }
 
 // Moved is Start, for a device that has just moved to another history.

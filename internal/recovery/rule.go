@@ -3,11 +3,14 @@ package recovery
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -51,8 +54,41 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 					m.Confirmed = append(m.Confirmed[max(len(m.GetConfirmed())+1-maxConfirmed, 0):], asked)
 				}
 			})
+			a.pursue()
 		}
 	}
 	reply.Confirmed = hasConfirmed(a.Membership()) && (hasLeft || MayRecover(a.State().Roster, council.Authority(recovery)))
 	return reply
+}
+
+// pursue has a voter follow a recovery that it has confirmed, once enough of the others have. The appeal that was answered
+// is then closed, and if the recovered strand has removed this voter, nobody will call on it again. It doesn't block.
+func (a *Arbiter) pursue() {
+	if a.unfollowed() == nil {
+		return
+	}
+	a.Go(&a.pursuing, func(ctx context.Context) {
+		for tries := 1; a.Awake(ctx) == nil; tries++ {
+			recovery := a.unfollowed()
+			if recovery == nil {
+				return
+			}
+			a.Shown(council.Founder(recovery), []*wire.Council{recovery})
+			if !task.Sleep(ctx, task.Backoff(tries, time.Second, timing.OutageRetry)) {
+				return
+			}
+		}
+	})
+}
+
+// unfollowed returns the last recovery of its present history that the device has confirmed, unless the voters now dispute it.
+func (a *Arbiter) unfollowed() *wire.Council {
+	voters := a.Voters.Voters()
+	for _, c := range slices.Backward(a.Membership().GetConfirmed()) {
+		recovery := c.GetRecovery()
+		if c.GetHistory() == council.History(voters) && council.Compare(recovery, voters) > 0 && !proto.Equal(recovery, a.refuted.Load()) {
+			return recovery
+		}
+	}
+	return nil
 }
