@@ -13,6 +13,9 @@ const (
 	// A checkpoint is due when much memory, replay or log has built up.
 	checkpointBytes   = 32 << 20
 	checkpointEntries = 20_000
+	// While the disk is pressed, a checkpoint is due after pressedBytes, and halves the log. It keeps pressedEntries
+	// for a peer that is just behind, whose copy would hold far more.
+	pressedBytes, pressedEntries = 256 << 10, 2
 	// restAfter is how long an unused replica keeps its memory, files and SQLite connections.
 	restAfter = timing.InUse / 2
 	// A checkpoint costs more than a commit. So a replica that was needed again within recurEvery of resting puts off
@@ -49,8 +52,9 @@ func (r *Replica) Lighten() {
 }
 
 func (r *Replica) checkpointDue() bool {
-	return r.heavy.Load() || r.pages.Dirty() > checkpointBytes || r.State().Index > r.checkpointed.Load()+checkpointEntries ||
-		r.log.State().GetBytes() > r.logKept.Load()+checkpointBytes
+	builtUp := max(int64(r.pages.Dirty()), int64(r.log.State().GetBytes())-int64(r.logKept.Load()))
+	return r.heavy.Load() || builtUp > checkpointBytes || builtUp > pressedBytes && r.pressed() ||
+		r.State().Index > r.checkpointed.Load()+checkpointEntries
 }
 
 func (r *Replica) tidy() {
@@ -60,6 +64,7 @@ func (r *Replica) tidy() {
 		r.restTimer.Reset(time.Until(r.lastUsed.Add(recurEvery)))
 		return
 	}
+	pressed := r.pressed()
 	// On a full disk the log may be what has filled it, and retries would keep the replica from ever resting.
 	if resting || r.checkpointDue() || r.Full() {
 		if err := r.checkpoint(); err != nil {
@@ -67,7 +72,7 @@ func (r *Replica) tidy() {
 			resting = false
 		}
 	}
-	if r.DiskFull() {
+	if pressed || r.DiskFull() {
 		r.giveBack()
 	}
 	if !resting {
@@ -109,6 +114,7 @@ func (r *Replica) rest() {
 	r.Pool.Rest(r.Strand)
 	r.pages.Rest()
 	r.log.rest()
+	r.setTransient(0) // it would give back nothing, however pressed the others were
 	r.forgetRecent()
 }
 
@@ -147,5 +153,8 @@ func (r *Replica) trimLog(checkpointed uint64) error {
 	if r.DiskFull() {
 		pinned, keepBytes = checkpointed, minLogBytes
 	}
-	return r.log.trim(min(checkpointed, pinned), keepBytes)
+	if err := r.log.trim(min(checkpointed, pinned), keepBytes); err != nil || !r.pressed() {
+		return err
+	}
+	return r.log.trim(min(checkpointed-min(checkpointed, pressedEntries), pinned), r.log.State().GetBytes()/2)
 }

@@ -169,7 +169,7 @@ func (p *Pages) Rest() {
 	}
 }
 
-// Shrink releases the spare disk of a strand that may be in use, since the disk is full.
+// Shrink releases the spare disk of a strand that may be in use, since the disk is short of space.
 func (p *Pages) Shrink() {
 	p.writer.Lock()
 	defer p.writer.Unlock()
@@ -178,16 +178,16 @@ func (p *Pages) Shrink() {
 	}
 }
 
-// reclaim gives free slots back to the file system, unless there are few. If roomy, few is what the strand may need soon.
+// reclaim gives free slots back to the file system, unless the disk is roomy and the strand may need them soon.
 func (p *Pages) reclaim(roomy bool) {
 	if p.root.inDoubt {
 		return
 	}
 	// Snapshots may have been released since the free slots were worked out.
 	if p.file.busy = nil; p.findFreeSlots() == nil {
-		keep := p.limits.spare
+		keep := 0
 		if roomy {
-			keep += p.file.busy.count() / 4
+			keep = p.limits.spare + p.file.busy.count() / 4
 		}
 		_ = p.file.punchFree(keep) // the file is merely larger than it need be if this fails
 	}

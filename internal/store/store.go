@@ -47,6 +47,7 @@ type Options struct {
 
 // Store is an open data folder. Its methods are safe for concurrent use.
 type Store struct {
+	pressure
 	*keyValues
 	folder     folder
 	lock       io.Closer

@@ -1,0 +1,62 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// countedDisk is a file system of a size, which its files take from.
+type countedDisk struct {
+	vfs.FS
+	size uint64
+}
+
+func (d countedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: d.size, AvailBytes: d.size - min(d.used("/data"), d.size)}, nil
+}
+
+func (d countedDisk) used(path string) (bytes uint64) {
+	info, err := d.Stat(path)
+	if err != nil {
+		return 0 // it has just been deleted
+	} else if !info.IsDir() {
+		return uint64(info.Size())
+	}
+	names, _ := d.List(path)
+	for _, name := range names {
+		bytes += d.used(d.PathJoin(path, name))
+	}
+	return bytes
+}
+
+func TestBusyStrandsLogsTogetherDoNotFillTheDisk(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		d := c.devices[0]
+		d.stop()
+		d.adapt = func(config *node.Config) { config.FS = countedDisk{config.FS, 96 * megabyte} }
+		d.start()
+		var strands []*strand.Strand
+		write := func(s *strand.Strand, sql ...string) {
+			_, err := s.Submit(c.Context(), strand.Request{Program: d.program(sql...)})
+			c.must(err)
+		}
+		for i := range 6 {
+			s, err := d.node.Create(c.Context(), fmt.Sprint("busy", i), node.CreateOptions{})
+			c.must(err)
+			write(s, "CREATE TABLE t(pad)", "INSERT INTO t VALUES(randomblob(500000))")
+			strands = append(strands, s)
+		}
+		for range 36 { // 108 MB in all, and well within each strand's own limit
+			for _, s := range strands {
+				write(s, "UPDATE t SET pad = randomblob(500000)")
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	})
+}

@@ -1,0 +1,20 @@
+package store
+
+import "sync/atomic"
+
+// Each strand in use holds a log, and pages that it has yet to save. Its own limits on those suit a roomy disk with few
+// such strands, so together they also have a budget: a share of the space that is left before growth stops.
+
+// transientShare allows for the copies of a log that Pebble makes, and for the dead ones that it has yet to delete.
+const transientShare = 8
+
+// pressure sums what the strands in use could give back by a checkpoint, or will need for it.
+type pressure struct{ transient atomic.Int64 }
+
+// AddTransient counts such bytes. A negative number takes them back.
+func (p *pressure) AddTransient(bytes int64) { p.transient.Add(bytes) }
+
+// Pressed reports whether a strand of a size in bytes should keep as few of them as it can.
+func (s *Store) Pressed(strandBytes int64) bool {
+	return s.transient.Load() > s.beyond(reserveFor(strandBytes)+growthMargin)/transientShare
+}
