@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"sync"
 	"syscall"
 	"time"
@@ -121,15 +122,44 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 		return false
 	}
 	sector := make([]byte, sectorSize)
+	// A file of one sector has no other to compare it with, so the key stands in for that.
+	const elsewhere = -1
 	fails := func(at int64) bool {
+		if at == elsewhere {
+			key, err := f.fs.probes.read(keyFile)
+			return err != nil || key == nil
+		}
 		_, err := f.File.ReadAt(sector, at)
 		return err != nil && !errors.Is(err, io.EOF)
 	}
 	for at := offset / sectorSize * sectorSize; at < min(offset+int64(length), info.Size()); at += sectorSize {
 		if fails(at) {
 			last := (info.Size() - 1) / sectorSize * sectorSize
-			return (at != 0 && !fails(0) || at != last && !fails(last)) && f.fs.isBad(f.name, func() bool { return failsAlone(fails, at, 0, last) })
+			other, spare := int64(0), last
+			if last == 0 {
+				other, spare = elsewhere, elsewhere
+			}
+			return (at != other && !fails(other) || at != spare && !fails(spare)) && f.fs.isBad(f.name, func() bool { return failsAlone(fails, at, other, spare) })
 		}
 	}
 	return false
+}
+
+// dropUnreadable deletes those of the seal's files that lie on a bad sector. They hold only evidence, without which
+// the folder counts as a copy.
+func (s *sectorFS) dropUnreadable(log *slog.Logger) error {
+	for _, name := range []string{sealFile, pulseFile, stoppedFile} {
+		err := s.patiently(func() error {
+			_, err := folder{s, s.probes.dir}.read(name)
+			return err
+		})
+		if errors.Is(err, errBadSector) {
+			log.Error("a file can't be read, and is deleted", "file", s.probes.path(name))
+			err = s.probes.remove(name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

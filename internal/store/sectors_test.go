@@ -31,6 +31,14 @@ func (s *scratchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return &scratchedFile{File: file, fs: s}, nil
 }
 
+// Create leaves a new file of the same name alone, which lies elsewhere on the disk.
+func (s *scratchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if s.PathBase(name) == s.suffix {
+		s.healed.Store(true)
+	}
+	return s.FS.Create(name, category)
+}
+
 // Rename leaves a rebuilt key-value space alone, whose files lie elsewhere on the disk.
 func (s *scratchedFS) Rename(from, to string) error {
 	if strings.HasSuffix(from, rebuiltFolder) {
@@ -147,4 +155,25 @@ func randomText(n int) string {
 	text := make([]byte, n)
 	rand.Read(text)
 	return string(text)
+}
+
+func TestAFileOfOneSectorThatCanNeverBeReadStopsNoStart(t *testing.T) {
+	for suffix, rebuilt := range map[string]bool{".sst": true, "MANIFEST-000001": true, sealFile: false, pulseFile: false, stoppedFile: false} {
+		t.Run(suffix, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				fs := vfs.NewMem()
+				s, err := Open("data", Options{FS: fs})
+				ok(t, err)
+				ok(t, put(s, "in a table", "x"))
+				ok(t, s.db.Flush())
+				ok(t, put(s, "in the log", "x"))
+				ok(t, s.Close())
+				disk := &scratchedFS{FS: fs, suffix: suffix, to: sectorSize}
+				s = open(t, "data", Options{FS: disk, Salvage: everything})
+				if kept := countKeys(t, s); disk.failures.Load() == 0 || s.Rebuilt() != rebuilt || kept < 1 || !rebuilt && kept < 2 {
+					t.Error("failures:", disk.failures.Load(), "rebuilt:", s.Rebuilt(), "kept:", kept)
+				}
+			})
+		})
+	}
 }
