@@ -48,3 +48,22 @@ func TestAMajorityThatHasNeverFiledAMarkGoesOnAfterItsUpgrade(t *testing.T) {
 		majority[0].wantNoQuorum()
 	})
 }
+
+func TestAnUpgradeFromTheFirstReleaseNeedsNeitherEveryVoterNorEveryRelay(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
+		c.devices[0].mustExec(increment)
+		for _, d := range c.devices {
+			d.stop()
+			d.predateMarks()
+		}
+		for i := range r.addresses {
+			r.restart(i, true)
+		}
+		c.devices[0].start()
+		c.devices[1].start()
+		c.devices[0].wantNoQuorum() // any relay may have a mark that proves a folder old
+		r.setDown(0, false)
+		c.devices[0].awaitCount(1)
+		c.devices[1].mustExec(increment)
+	})
+}

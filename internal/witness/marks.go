@@ -45,6 +45,8 @@ type marks struct {
 	publisher *task.Worker
 	// firstLineage names the marks that earlier runs left.
 	firstLineage uint64
+	// neverMarked says that none did, so that a relay with no mark shows just what it should.
+	neverMarked bool
 	// online is closed once a relay or a storage member has been heard in this run.
 	online     chan struct{}
 	goneOnline sync.Once
@@ -77,7 +79,8 @@ type markedRelay struct {
 
 func newMarks(w *Witness) *marks {
 	m := &marks{w: w, online: make(chan struct{}), byStrand: map[ids.Strand][]string{}, relays: map[string]*markedRelay{}}
-	m.firstLineage = w.lineage().GetId()
+	l := w.lineage()
+	m.firstLineage, m.neverMarked = l.GetId(), l.GetPredatesMarks() && l.GetMarker() == 0
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.publisher = task.NewWorker(m.renew)
 	return m
@@ -119,9 +122,6 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.network, m.awake = network, awake
-	if l := w.lineage(); l.GetPredatesMarks() && l.GetMarker() == 0 {
-		m.doubting.Do(func() {}) // no relay can have lost a mark that was never filed
-	}
 	if len(m.relays) == 0 {
 		m.doubting.Do(func() {}) // no seat rests on a mark
 		m.progress.Store(uint32(allTried | allAnswered))
@@ -205,7 +205,7 @@ func (m *marks) review() {
 
 // doubtUnlessShown keeps the lack of a mark from passing for a good one: the relays may have lost it, or had no room.
 func (m *marks) doubtUnlessShown() {
-	if !m.reached(markShown) {
+	if !m.reached(markShown) && !m.neverMarked {
 		m.doubting.Do(m.w.doubt)
 	}
 }
@@ -251,6 +251,8 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 				m.w.judgeNews(later, m.firstLineage)
 			}
 		}
+		m.advance(markShown)
+	} else if err == nil && m.neverMarked {
 		m.advance(markShown)
 	}
 	m.mu.Lock()
