@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -63,4 +64,31 @@ func (c *cluster) outrunASource(hang, busy bool) {
 			leader.mustExec(increment)
 		}
 	}
+}
+
+func TestAVoterThatIsCutOffFromItsLeaderAloneKeepsItsLiveQueriesGoing(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader := c.leader()
+		cut, third := c.followers(leader)[0], c.followers(leader)[1]
+		defer cut.strand().Watch().Close()
+		cut.wantCount(strand.Stale, 0)
+		seat := cut.strand().Membership().GetSeat()
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return oneWay, from == leader.id && to == cut.id || from == cut.id && to == leader.id
+		})
+		for _, pause := range []time.Duration{0, time.Second, time.Minute} {
+			time.Sleep(pause)
+			position := leader.mustExec(increment).Position
+			for began := time.Now(); cut.strand().Status().Position < position; time.Sleep(300 * time.Millisecond) {
+				if time.Since(began) > 25*time.Second {
+					c.Fatal("the voter's replica is frozen")
+				}
+			}
+		}
+		leader.crash()
+		third.awaitCount(3)
+		if third.mustExec(increment); cut.strand().Membership().GetSeat() != seat {
+			c.Error("it lost its seat")
+		}
+	})
 }

@@ -2,9 +2,11 @@ package voting
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
@@ -85,6 +87,8 @@ func (s *Seat) ConfirmWhileRead() {
 	})
 }
 
+var errCutOff = errors.New("the other voters have a leader that this one can't reach")
+
 // Heard acts on another voter's answer to a probe, if that shows that this one has been left behind.
 func (s *Seat) Heard(standing *wire.Standing) {
 	v := s.voter.Load()
@@ -93,6 +97,9 @@ func (s *Seat) Heard(standing *wire.Standing) {
 	case slices.Contains(standing.GetSeats(), v.seat):
 		s.arrears.note(standing.GetApplied(), s.Replica.State().Index)
 		v.group.Wake()
+		if s.confirming.Load() && s.arrears.overdue(s.Replica.State().Index) && v.group.Status().Leader.IsZero() && !s.Replica.Full() {
+			v.Halt(consensus.Behind, errCutOff) // its own readers then get the commits from another voter
+		}
 	default:
 		// The group has let this seat go, and so has stopped sending it the entry that says so.
 		v.stop(halt{unseated: true})
