@@ -123,22 +123,27 @@ func TestAStagedWriteStopsOnceOthersHaveTakenTheDisk(t *testing.T) {
 
 func TestPagesThatOtherStrandsHaveYetToSaveCountAgainstTheDisk(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
-		voter, left := c.devices[0], new(atomic.Int64)
-		left.Store(51 * megabyte) // 19 MB above the reserve
+		voter := c.devices[0]
 		voter.stop()
-		voter.adapt = func(config *node.Config) { config.FS = loggedDisk{config.FS, left} }
+		disk := countedDisk{voter.fs, 256 * megabyte, 205 * megabyte} // 19 MB above the reserve
+		voter.adapt = func(config *node.Config) { config.FS = disk }
 		voter.start()
 		var err error
 		for i := 0; i < 15 && err == nil; i++ {
 			var s *strand.Strand
 			s, err = voter.node.Create(c.Context(), fmt.Sprint("s", i), node.CreateOptions{})
 			c.must(err)
-			_, err = s.Submit(c.Context(), strand.Request{Program: voter.program("CREATE TABLE t(n, pad)", grow(1_500_000))})
+			// These pages take little log. Pages of zeros would take no disk either.
+			_, err = s.Submit(c.Context(), strand.Request{Program: voter.program("CREATE TABLE t AS SELECT printf('%.1500000c', 'x')")})
 			if i == 0 {
 				c.must(err)
 			}
 		}
 		c.wantCode(err, failure.DiskFull)
+		time.Sleep(2 * time.Minute) // every strand saves its pages
+		if usage, _ := disk.GetDiskUsage(""); usage.AvailBytes < 32*megabyte {
+			c.Fatal("they have left only", usage.AvailBytes)
+		}
 	})
 }
 

@@ -11,14 +11,14 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 )
 
-// countedDisk is a file system of a size, which its files take from.
+// countedDisk is a file system of a size, which its files and some others take from.
 type countedDisk struct {
 	vfs.FS
-	size uint64
+	size, others uint64
 }
 
 func (d countedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: d.size, AvailBytes: d.size - min(d.used("/data"), d.size)}, nil
+	return vfs.DiskUsage{TotalBytes: d.size, AvailBytes: d.size - min(d.others+d.used("/data"), d.size)}, nil
 }
 
 func (d countedDisk) used(path string) (bytes uint64) {
@@ -39,7 +39,7 @@ func TestBusyStrandsLogsTogetherDoNotFillTheDisk(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		d := c.devices[0]
 		d.stop()
-		d.adapt = func(config *node.Config) { config.FS = countedDisk{config.FS, 96 * megabyte} }
+		d.adapt = func(config *node.Config) { config.FS = countedDisk{config.FS, 96 * megabyte, 0} }
 		d.start()
 		var strands []*strand.Strand
 		write := func(s *strand.Strand, sql ...string) {

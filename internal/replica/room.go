@@ -41,7 +41,9 @@ func (r *Replica) noteUnsaved() {
 	r.setTransient(int64(r.pages.Dirty()) + int64(r.log.State().GetBytes()))
 }
 
-func (r *Replica) setTransient(bytes int64) { r.Disk.AddTransient(bytes - r.transientBytes.Swap(bytes)) }
+func (r *Replica) setTransient(bytes int64) {
+	r.Disk.AddTransient(bytes - r.transientBytes.Swap(bytes))
+}
 
 // pressed reports whether the strands in use hold more log and dirty pages than the disk can spare.
 func (r *Replica) pressed() bool { return r.Disk.Pressed(r.UsedBytes()) }

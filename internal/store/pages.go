@@ -187,7 +187,7 @@ func (p *Pages) reclaim(roomy bool) {
 	if p.file.busy = nil; p.findFreeSlots() == nil {
 		keep := 0
 		if roomy {
-			keep = p.limits.spare + p.file.busy.count() / 4
+			keep = p.limits.spare + p.file.busy.count()/4
 		}
 		_ = p.file.punchFree(keep) // the file is merely larger than it need be if this fails
 	}
