@@ -31,10 +31,12 @@ func (o *logOptions) register(cmd *cobra.Command) {
 // serverSetup returns the log and the metrics of a process with a long life.
 func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
 	options := &slog.HandlerOptions{Level: o.level}
-	log := slog.New(slog.NewTextHandler(a.stderr, options))
+	out := &logWriter{out: a.stderr}
+	log := slog.New(slog.NewTextHandler(out, options))
 	if o.format == "json" {
-		log = slog.New(slog.NewJSONHandler(a.stderr, options))
+		log = slog.New(slog.NewJSONHandler(out, options))
 	}
+	out.tellDropped = func(lines int) { log.Warn("the log took no more for a while", "lines_dropped", lines) }
 	slog.SetDefault(log) // libraries that use package log then keep to the format too
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),

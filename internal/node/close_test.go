@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/lab/simnet"
@@ -67,4 +69,22 @@ func TestCloseStopsAStrandThatIsStillBeingSaved(t *testing.T) {
 			t.Error("a strand runs on after its node has closed")
 		}
 	}
+}
+
+func TestCloseDoesNotWaitForeverForAHungDisk(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		d := c.devices[0]
+		hung := d.hangable()
+		d.mustExec(increment)
+		time.Sleep(time.Second)
+		hung.Store(true)
+		time.AfterFunc(time.Minute, func() { hung.Store(false) })
+		began := time.Now()
+		if err := d.node.Close(); !errors.Is(err, failure.Overloaded) || time.Since(began) > 25*time.Second {
+			c.Errorf("it gave %v after %v", err, time.Since(began))
+		}
+		time.Sleep(2 * time.Minute)
+		d.start()
+		d.awaitCount(1)
+	})
 }

@@ -262,7 +262,24 @@ func (n *Node) sweep(visit func(*strand.Strand)) {
 }
 
 // Close hands over the strands that this node leads, and stops it.
+// If the disk hangs it gives up waiting, and the folder stays locked until the disk has answered.
 func (n *Node) Close() error {
+	var err error
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		err = n.close()
+	}()
+	if n.device.Disk.AwaitClosing(closed) {
+		return err
+	}
+	n.device.Network.Suspend()
+	return errStillClosing
+}
+
+var errStillClosing = failure.New(failure.Overloaded, "this device's disk is not answering. The node has stopped, and lets go of its folder once the disk answers")
+
+func (n *Node) close() error {
 	d := n.device
 	d.Disk.StopWaiting()
 	n.handOver()

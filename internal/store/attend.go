@@ -73,6 +73,27 @@ func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
 	}
 }
 
+// AwaitClosing is Await for the closing of the node, which may be held up by any file. So it tries the disk now and then.
+func (h *health) AwaitClosing(closed <-chan struct{}) bool {
+	const probe = "close.probe"
+	for {
+		select {
+		case <-closed:
+			return true
+		case <-time.After(timing.Answer):
+		}
+		tried := make(chan struct{})
+		go func() {
+			defer close(tried)
+			defer h.watch()()
+			_, _ = h.folder.write(probe, nil), h.folder.remove(probe) // a refusal is an answer too
+		}()
+		if !h.Await(context.Background(), tried) {
+			return false
+		}
+	}
+}
+
 // Attend runs work, and waits for it as Await does. Work must call begin before it changes anything, and stop if that
 // says that the caller has gone. It gives [ErrFull] if a commit would wait for space. So only [ErrUnfinished] leaves a doubt.
 func (kv *keyValues) Attend(ctx context.Context, work func(begin func() error) error) error {
