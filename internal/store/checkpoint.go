@@ -50,6 +50,7 @@ func (p *Pages) checkpoint(staged *table) error {
 	if staged != p.saved.staged {
 		p.stage = nil
 	}
+	defer p.store.measureAgain() // these pages are about to stop counting as unsaved
 	head, err := p.writeRecent(v.recent, s.count)
 	if err != nil {
 		return err
