@@ -5,13 +5,14 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestALogThatTakesNoMoreStopsNobody(t *testing.T) {
 	defer slog.SetDefault(slog.Default())
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		unread, stderr := io.Pipe()
 		log, _ := (&app{stderr: stderr}).serverSetup(logOptions{})
 		began := time.Now()

@@ -60,3 +60,24 @@ func TestBusyStrandsLogsTogetherDoNotFillTheDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckpointThatCannotFitLeavesTheDiskToTheStrands(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		d := c.devices[0]
+		d.mustExec("CREATE TABLE wide AS SELECT 5 AS v, printf('%.950c', 'x') AS pad FROM generate_series(1, 40000)")
+		d.stop()
+		disk := countedDisk{d.fs, 64 * megabyte, 0}
+		disk.others = disk.size - disk.used("/data") - 24*megabyte // all the reserves of such a disk come to 20
+		d.adapt = func(config *node.Config) { config.FS = disk }
+		d.start()
+		d.mustExec("UPDATE wide SET v = 6")
+		for range 40 {
+			time.Sleep(time.Second)
+			d.mustExec(increment)
+		}
+		d.crash()
+		d.adapt = nil
+		d.start()
+		d.awaitCount(40)
+	})
+}

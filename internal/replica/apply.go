@@ -70,7 +70,7 @@ func (r *Replica) applyAll(entries []*raftpb.Entry) error {
 		}
 		rest = rest[applied:]
 	}
-	if r.noteUnsaved(); r.checkpointDue() || r.DiskFull() {
+	if r.noteUnsaved(); r.checkpointDue() && !r.failed.Load() || r.DiskFull() {
 		r.upkeep.Kick()
 	}
 	return nil

@@ -151,6 +151,9 @@ func Open(o Options) (*Replica, error) {
 		r.restTimer.Stop()
 		return nil, err
 	}
+	if r.bloated() {
+		r.touch() // the last run stopped before it had given the disk back
+	}
 	if !r.awake.Load() {
 		r.rest() // nothing was replayed, so no timer will
 	}

@@ -27,11 +27,13 @@ const (
 	maxLogBytes = 256 << 20
 )
 
-// habits is when a replica last woke, was last seen to be in use, and last rested. All but woke belong to tidy.
+// habits is when a replica last woke, was last seen to be in use, and last rested. Only tidy uses the times other than woke.
 type habits struct {
 	woke             atomic.Int64 // in Unix nanoseconds
 	heavy            atomic.Bool
 	lastUsed, rested time.Time
+	// failed says that the last checkpoint did, so that the next waits for the timer and not for a commit.
+	failed atomic.Bool
 }
 
 // touch keeps the replica awake for another while.
@@ -67,13 +69,16 @@ func (r *Replica) tidy() {
 	pressed := r.pressed()
 	// On a full disk the log may be what has filled it, and retries would keep the replica from ever resting.
 	if resting || r.checkpointDue() || r.Full() {
-		if err := r.checkpoint(); err != nil {
+		err := r.checkpoint()
+		if r.failed.Store(err != nil); err != nil {
 			r.Logger.Warn("checkpoint failed; the log keeps the commits", "error", err)
 			resting = false
 		}
 	}
 	if pressed || r.DiskFull() {
 		r.giveBack()
+	} else if r.bloated() {
+		r.pages.Shrink()
 	}
 	if !resting {
 		r.lastUsed = time.Now()
@@ -100,6 +105,9 @@ func (r *Replica) giveBack() {
 		r.Logger.Debug("the trimmed log still takes disk", "error", err)
 	}
 }
+
+// bloated reports whether the page file takes far more disk than rewriting the pages in use could need again soon.
+func (r *Replica) bloated() bool { return r.pages.Allocated() > r.UsedBytes()*5/4+checkpointBytes }
 
 // putOffCheckpoint reports whether an unused replica is likely to be written again soon.
 func (r *Replica) putOffCheckpoint() bool {

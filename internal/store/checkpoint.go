@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -69,6 +70,9 @@ func (p *Pages) writeRecent(changes recent, count uint32) (*table, error) {
 			numbers = append(numbers, n)
 		}
 	})
+	if !p.fits(changes, numbers) {
+		return nil, ErrFull
+	}
 	slices.Sort(numbers)
 	d := p.saved.head.draft()
 	for _, n := range numbers {
@@ -76,6 +80,26 @@ func (p *Pages) writeRecent(changes recent, count uint32) (*table, error) {
 		d.write(n, page, pages.DigestOf(page[:]))
 	}
 	return d.finish(count)
+}
+
+// fits reports whether the disk can take some changed pages beside their old versions. A checkpoint that ran out of
+// room would take every strand's space, each time that it was tried. A small one may be what frees the disk.
+func (p *Pages) fits(changes recent, numbers []uint32) bool {
+	needed := int64(len(numbers))
+	if needed <= int64(p.limits.spare) || p.store.Holds(needed*pages.Size) {
+		return true
+	}
+	for _, n := range numbers {
+		if *changes.get(n) == zeroPage {
+			needed--
+		}
+	}
+	info, err := p.file.stat()
+	if err == nil {
+		needed -= max(cmp.Or(allocated(info), info.Size())/pages.Size-int64(p.file.busy.count()), 0)
+	}
+	p.store.measureAgain()
+	return needed <= int64(p.limits.spare) || p.store.Holds(needed*pages.Size)
 }
 
 // rebase moves the head onto the table that s was saved as, so that the saved pages can leave memory.

@@ -169,13 +169,22 @@ func (p *Pages) Rest() {
 	}
 }
 
-// Shrink releases the spare disk of a strand that may be in use, since the disk is short of space.
+// Shrink releases the spare disk of a strand that may be in use, since the disk is short of space or much has been deleted.
 func (p *Pages) Shrink() {
 	p.writer.Lock()
 	defer p.writer.Unlock()
 	if p.stage == nil {
 		p.reclaim(false)
 	}
+}
+
+// Allocated returns the disk that the file takes, or 0 if none could be given back.
+func (p *Pages) Allocated() int64 {
+	info, err := p.file.stat()
+	if err != nil {
+		return 0
+	}
+	return allocated(info)
 }
 
 // reclaim gives free slots back to the file system, unless the disk is roomy and the strand may need them soon.

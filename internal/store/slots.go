@@ -92,6 +92,8 @@ func (f *slotFile) release(final bool) error {
 	return file.Close()
 }
 
+func (f *slotFile) stat() (vfs.FileInfo, error) { return f.folder.fs.Stat(f.folder.path(f.name)) }
+
 func offset(slot uint32) int64 { return int64(slot) * pages.Size }
 
 // readSlot reads a slot without checking its contents.
