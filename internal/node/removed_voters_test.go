@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -74,5 +75,27 @@ func TestRemovedVotersThatCrashAfterConfirmingARecoveryStillFollowIt(t *testing.
 		if _, err := lost[0].exec(increment); !errors.Is(err, failure.Removed) {
 			c.Error("an old voter's write gave", err)
 		}
+	})
+}
+
+func TestVotersThatJoinedAfterARecoveryTellTheOldOnesOfIt(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		lost := c.devices[:3]
+		admin, sleeper := c.recoverAndRemove(lost)
+		var hosts []*device
+		for range 3 {
+			hosts = append(hosts, c.newHost(node.HostQuota{}))
+			c.must(admin.enlist(hosts[len(hosts)-1], 0))
+		}
+		time.Sleep(time.Minute)
+		admin.stop()
+		time.Sleep(10 * time.Minute)
+		for _, d := range lost {
+			d.start()
+		}
+		time.Sleep(2 * timing.OutageRetry)
+		sleeper.start()
+		sleeper.settled(sleeper.queue(increment))
+		hosts[0].wantCount(strand.Fresh, 1)
 	})
 }

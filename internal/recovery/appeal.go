@@ -74,11 +74,17 @@ func (a *Arbiter) reopenAppeal() {
 
 // closedAppeal returns the appeal that a removed device may once have had against the recovery that it is on, or nil.
 func (a *Arbiter) closedAppeal() *wire.OpenAppeal {
-	m, state := a.Membership(), a.State()
-	chain := state.Config.GetCouncils()
+	if !a.Membership().GetRemoved() || a.State().Removed(a.Self) {
+		return nil
+	}
+	return a.unopenedAppeal()
+}
+
+// unopenedAppeal returns one against the recovery that the device is on, or nil if there is none or it has an appeal open.
+func (a *Arbiter) unopenedAppeal() *wire.OpenAppeal {
+	chain := a.State().Config.GetCouncils()
 	own := council.SinceRecovery(chain)
-	if !m.GetRemoved() || len(m.GetOpenAppeals()) > 0 || len(own) == 0 || len(own) == len(chain) || state.Removed(a.Self) ||
-		council.History(own[0]) != council.History(a.Voters.Voters()) {
+	if len(a.Membership().GetOpenAppeals()) > 0 || len(own) == 0 || len(own) == len(chain) || council.History(own[0]) != council.History(a.Voters.Voters()) {
 		return nil
 	}
 	return a.appealAgainst(chain[len(chain)-len(own)-1], own[0])
@@ -103,6 +109,31 @@ func (a *Arbiter) askIfRemovedBefore(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// TellFormerVoters has a voter that has joined since a recovery put that to the voters that were lost, until they answer.
+// They may return while all who made or followed it sleep. It heeds no ruling, since it has nowhere to go back to.
+// It doesn't block, and may be called at any change.
+func (a *Arbiter) TellFormerVoters() {
+	untold := func() *wire.OpenAppeal {
+		if voters := a.Voters.Voters(); council.History(voters) == a.told.Load() || !council.Has(voters, a.Self) || a.Membership().GetRemoved() {
+			return nil
+		}
+		return a.unopenedAppeal()
+	}
+	if untold() == nil {
+		return
+	}
+	a.Go(&a.telling, func(ctx context.Context) {
+		for d := untold(); d != nil && a.Awake(ctx) == nil; d = untold() {
+			age := a.Now().Sub(time.UnixMicro(int64(d.GetRecovery().GetOrigin())))
+			if a.hear(ctx, d).ruling != undecided {
+				a.told.Store(council.History(d.GetRecovery()))
+			} else if !task.Sleep(ctx, appealPause(age)) {
+				return
+			}
+		}
+	})
 }
 
 // appeal keeps asking the voters that were said to be lost, for as long as an appeal is open. It doesn't block.

@@ -56,8 +56,10 @@ type Options struct {
 // Arbiter decides which history of a strand a device is on. It is safe for concurrent use.
 type Arbiter struct {
 	Options
-	checking, appealing, pursuing, reopening, summoning atomic.Bool
-	moved, shown                                        task.Signal
+	checking, appealing, pursuing, reopening, summoning, telling atomic.Bool
+	moved, shown                                                 task.Signal
+	// told is the history whose former voters have answered this one's, or 0.
+	told atomic.Uint64
 	// contested says that an open appeal had that ruling at its last hearing.
 	contested atomic.Bool
 	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.

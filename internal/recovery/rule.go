@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -37,7 +38,9 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 	// Of a history that it has left, a voter can only dispute a rival of the recovery that it followed.
 	mayJudge := !hasLeft || recovery != nil && !hasConfirmed(a.Membership())
 	mayJudge = mayJudge && (recovery == nil || !a.isOnOrPast(council.History(recovery)))
-	if mayJudge && state.History() == own && (hasLeft || council.Has(voters, a.Self)) && (state.Admits(from) || state.Removed(from)) && a.CatchUp(ctx) == nil {
+	// A voter that has joined the recovered strand is a stranger here.
+	mayJudge = mayJudge && (state.Admits(from) || state.Removed(from) || !hasLeft && a.isByAnAdmin(recovery, state))
+	if mayJudge && state.History() == own && (hasLeft || council.Has(voters, a.Self)) && a.CatchUp(ctx) == nil {
 		if state = a.State(); state.History() != own {
 			return reply
 		}
@@ -48,7 +51,7 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 		if reply.GetDisputed() {
 			return reply
 		}
-		if !hasLeft && council.IsRecovery(recovery) && council.Advance(a.Strand, nil, []*wire.Council{recovery}, state.Roster.MayRecover) != nil {
+		if !hasLeft && a.isByAnAdmin(recovery, state) {
 			_ = a.Remember(func(m *wire.Membership) { // what isn't saved isn't confirmed
 				if !hasConfirmed(m) {
 					m.Confirmed = append(m.Confirmed[max(len(m.GetConfirmed())+1-maxConfirmed, 0):], asked)
@@ -59,6 +62,10 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 	}
 	reply.Confirmed = hasConfirmed(a.Membership()) && (hasLeft || MayRecover(a.State().Roster, council.Authority(recovery)))
 	return reply
+}
+
+func (a *Arbiter) isByAnAdmin(recovery *wire.Council, s *replica.State) bool {
+	return s.Roster != nil && council.IsRecovery(recovery) && council.Advance(a.Strand, nil, []*wire.Council{recovery}, s.Roster.MayRecover) != nil
 }
 
 // pursue has a voter follow a recovery that it has confirmed, once enough of the others have. The appeal that was answered

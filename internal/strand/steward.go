@@ -50,6 +50,7 @@ func (s *steward) adjust() {
 		return
 	}
 	s.circle.update()
+	s.histories.arbiter.TellFormerVoters()
 	if _, again := s.JoinedAgain(); again && !s.Removed() {
 		s.readmit()
 	}
