@@ -4,7 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-- Old voters that return hear of a recovery only from its founder, or from a device that followed it. While all those sleep, hosts that were added since don't tell them, and they acknowledge writes that are lost. Seen once.
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 - An only voter's backup, made after a stop in good order, passes for a move if the one relay that answers has missed all its later work, for however long that relay was away. Found by reading.
