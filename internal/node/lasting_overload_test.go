@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestASlowServerDoesNotYetGiveUpTheLead(t *testing.T) {
+func TestASlowServerGivesUpTheLead(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		slow, payers := c.devices[0], c.devices[3:]
 		slow.slowTo(5)
@@ -22,8 +21,30 @@ func TestASlowServerDoesNotYetGiveUpTheLead(t *testing.T) {
 		var running sync.WaitGroup
 		c.offer(payers, 15, time.Minute, &running)
 		late := c.offer(payers, 15, 10*time.Second, &running)
-		if running.Wait(); late.good > late.offered*9/10 {
-			c.Error("an idle voter has taken over, so this can become an ordinary test")
+		if running.Wait(); late.good <= late.offered*9/10 {
+			c.Errorf("%d of %d payments were good", late.good, late.offered)
+		}
+	})
+}
+
+func TestALoadThatNoVoterCanCarryTriesEachOnce(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		for _, d := range c.devices[:3] {
+			d.slowTo(5)
+		}
+		term := func() uint64 { return c.leader().strand().Admission().Replica.Log().State().GetTerm() }
+		var running sync.WaitGroup
+		first := term()
+		for range 3 {
+			c.offer(c.devices[3:], 15, 20*time.Second, &running)
+			c.offer(c.devices[3:], 2, 20*time.Second, &running)
+		}
+		if running.Wait(); term() != first {
+			c.Fatal("short overloads caused an election")
+		}
+		c.offer(c.devices[3:], 15, 4*time.Minute, &running)
+		if running.Wait(); term() > first+2 {
+			c.Fatal("a lasting overload caused", term()-first, "elections")
 		}
 	})
 }

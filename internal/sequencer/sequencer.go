@@ -56,7 +56,9 @@ type Options struct {
 	Room, Disks Room
 	// Oversized outlives the tenure.
 	Oversized *Oversized
-	Seated    func(ids.Device) bool
+	// Strain, which does too, is set whenever the leader has had no time to spare. It may be nil.
+	Strain *atomic.Pointer[Strain]
+	Seated func(ids.Device) bool
 	// Now bounds the real time by the voters' clocks.
 	Now func() (earliest, latest time.Time)
 	// Countdown has timed the invitations that were open before the tenure.
@@ -107,6 +109,7 @@ type Sequencer struct {
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
 	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
+	s.queue.meter.latest = o.Strain
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

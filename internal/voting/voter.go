@@ -33,6 +33,7 @@ type voter struct {
 	oversized sequencer.Oversized
 	lifetimes roster.Lifetimes
 	appends   appends
+	strain    atomic.Pointer[sequencer.Strain]
 	// rooms bound the strand's size, and disks the pages that it has in use.
 	rooms, disks quota.Rooms
 	// distance is the round trip to this device's relay, as of the second in measured.
@@ -142,7 +143,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Countdown:   v.lifetimes.Countdown(),
 		Room:        gauge{v, &v.rooms},
 		Disks:       gauge{v, &v.disks},
-		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	}))
 	v.Device.Metrics.Tenures.Inc()
 	v.Go(v.answerAskers)
@@ -190,9 +191,21 @@ func (v *voter) Distance() time.Duration {
 		if v.Device.Metered.Load() {
 			nearest += meteredHandicap
 		}
-		v.distance.Store(int64(nearest))
+		v.distance.Store(int64(nearest + v.slowness()))
 	}
 	return time.Duration(v.distance.Load())
+}
+
+// slowness is what a voter that couldn't keep up adds to its distance: while that lasts, and long after it has passed the lead on.
+// So under a load that none can carry, each is tried once, and then the lead stays unless another was twice as quick.
+func (v *voter) slowness() time.Duration {
+	// With so few paces, a server that is merely busy never differs enough from another for the lead to move.
+	const paces, remembered = 20, time.Hour
+	strain := v.strain.Load()
+	if strain == nil || time.Since(strain.At) > remembered || v.sequencer.Load() != nil && !strain.Lasts() {
+		return 0
+	}
+	return min(paces*strain.Pace, meteredHandicap)
 }
 
 // DiskFull implements [consensus.Host].
