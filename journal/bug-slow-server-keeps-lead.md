@@ -1,9 +1,15 @@
-# A slow server keeps the lead, and a longer path passes for an overload
+# A slow server kept the lead, and a longer path passes for an overload
 
-Models found both in the lab's overload runs. **Both are open.** Nothing is lost, and the refusals are final.
+Models found both in the lab's overload runs. Nothing is lost, and the refusals are final.
 
-**A slow server.** A leader that can run only a third of what is offered goes on refusing the rest, though the other voters are idle and faster.
-The obvious cure is to count an overloaded leader as distant, so that the lead moves after 30 s. It was not built: a leader can't tell its own slowness from a load that no voter could carry, and then the lead would go round for as long as the overload lasts, which breaks the rule that load alone causes no election.
-A cure needs a measure of each voter's speed that doesn't depend on its leading. `TestASlowServerDoesNotYetGiveUpTheLead` shows it.
+**A slow server.** A leader that could run only a third of what was offered went on refusing the rest, though the other voters were idle and faster. The lead went by distance alone.
 
-**A longer path.** A busy device whose round trip grows by over half a second takes that for a queue, and refuses nearly all its transactions for up to 20 s. No fix was tried. `TestABusyDeviceStillTakesALongerPathForAnOverload` shows it.
+A leader can't tell its own slowness from a load that no voter could carry, and a follower runs no SQL by which to judge its own speed. A benchmark would miss a quota on the processor, which is the usual reason. So the only measure is to lead.
+
+A leader that spends three quarters of 5 s on transactions adds twenty times the length of one to its distance, up to a second. The lead then moves as it does to a nearer voter, after 30 s of that. The voter goes on reporting the figure for an hour, so the lead doesn't go round: each is tried once, and then it moves only to one that was twice as quick.
+
+**Cost.** A load that no voter can carry causes two handovers an hour, if it lasts over 35 s and each transaction takes over 1.5 ms. The lead may end on a voter that is up to twice as slow as the first.
+
+**Test.** `TestASlowServerGivesUpTheLead` and `TestALoadThatNoVoterCanCarryTriesEachOnce`.
+
+**A longer path, which is open.** A busy device whose round trip grows by over half a second takes that for a queue, and refuses nearly all its transactions for up to 20 s. No fix was tried. `TestABusyDeviceStillTakesALongerPathForAnOverload` shows it.

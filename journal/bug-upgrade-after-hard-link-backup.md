@@ -11,3 +11,13 @@ A model found this, in the part `ops`.
 **Cost.** None. A folder of that release that is moved to another disk before the new program has run in it still needs `recover` if it is an only voter: it left no mark, so nothing tells it from an old backup.
 
 **Test.** `TestAFolderOfTheFirstReleaseIsToldFromItsCopy`.
+
+## A move just before the upgrade
+
+This stays open, since no fix is safe. In both of these histories the new program finds the same folder, no relay has a mark, and every other device says the same.
+
+| Harmless | Loses a commit |
+|---|---|
+| The first release is stopped, and its folder is moved | It is stopped and backed up. It runs on, and acknowledges a write of its own that no other device fetches. The backup is restored |
+
+Asking the other members would catch most old backups, which is what `recover` does, with the admin's word for the rest. So the copy refuses. Starting the new program once before the move avoids that.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -83,6 +85,34 @@ func TestANewLeaderThatCannotReadItsLogForAWhileStillFindsResults(t *testing.T) 
 		time.AfterFunc(time.Second, func() { failing.Store(false) })
 		if again, err := leader.strand().Submit(c.Context(), request); err != nil || !bytes.Equal(again.Results, first.Results) || failures.Load() == 0 {
 			c.Errorf("after %d failed reads the repeat gave %v, %v", failures.Load(), again.Results, err)
+		}
+	})
+}
+
+// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestAReadOnADiskThatHangsForReadsEndsByItsDeadline(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		d := c.devices[0]
+		var hung atomic.Bool
+		d.inject(func(op errorfs.Op) error {
+			for op.Kind == errorfs.OpFileReadAt && hung.Load() {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		d.mustExec(increment)
+		time.Sleep(5 * time.Minute) // the replica forgets its pages
+		hung.Store(true)
+		time.AfterFunc(time.Minute, func() { hung.Store(false) })
+		ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
+		defer cancel()
+		began := time.Now()
+		if reading, err := d.strand().Read(ctx, strand.Stale); err == nil {
+			_ = d.node.Pool().System(reading.Base, func(engine.System) error { return nil }) // only its time matters
+			reading.Release()
+		}
+		if time.Since(began) < time.Minute {
+			c.Error(faultIsGone)
 		}
 	})
 }

@@ -39,9 +39,6 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	kv.sectors = &sectorFS{FS: f.fs, probes: f}
 	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
-	if err := kv.sectors.dropUnreadable(o.Logger); err != nil {
-		return nil, err
-	}
 	if err := checkFormat(f); err != nil {
 		return nil, err
 	}

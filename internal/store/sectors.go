@@ -145,17 +145,18 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 	return false
 }
 
-// dropUnreadable deletes those of the seal's files that lie on a bad sector. They hold only evidence, without which
-// the folder counts as a copy.
-func (s *sectorFS) dropUnreadable(log *slog.Logger) error {
-	for _, name := range []string{sealFile, pulseFile, stoppedFile} {
+// dropUnreadable deletes those of the folder's notes that lie on a bad sector. They hold only evidence, without which
+// it counts at worst as a copy.
+func dropUnreadable(f folder, log *slog.Logger) error {
+	s := &sectorFS{FS: f.fs, probes: f}
+	for _, name := range []string{ownerFile, sealFile, pulseFile, stoppedFile} {
 		err := s.patiently(func() error {
-			_, err := folder{s, s.probes.dir}.read(name)
+			_, err := folder{s, f.dir}.read(name)
 			return err
 		})
 		if errors.Is(err, errBadSector) {
-			log.Error("a file can't be read, and is deleted", "file", s.probes.path(name))
-			err = s.probes.remove(name)
+			log.Error("a file can't be read, and is deleted", "file", f.path(name))
+			err = f.remove(name)
 		}
 		if err != nil {
 			return err

@@ -158,12 +158,13 @@ func randomText(n int) string {
 }
 
 func TestAFileOfOneSectorThatCanNeverBeReadStopsNoStart(t *testing.T) {
-	for suffix, rebuilt := range map[string]bool{".sst": true, "MANIFEST-000001": true, sealFile: false, pulseFile: false, stoppedFile: false} {
+	for suffix, rebuilt := range map[string]bool{".sst": true, "MANIFEST-000001": true, ownerFile: false, sealFile: false, pulseFile: false, stoppedFile: false} {
 		t.Run(suffix, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				fs := vfs.NewMem()
 				s, err := Open("data", Options{FS: fs})
 				ok(t, err)
+				s.Own()
 				ok(t, put(s, "in a table", "x"))
 				ok(t, s.db.Flush())
 				ok(t, put(s, "in the log", "x"))

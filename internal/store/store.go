@@ -95,6 +95,9 @@ func (s *Store) open(o Options) (err error) {
 		}
 		return fmt.Errorf("%w (%w)", ErrLocked, err)
 	}
+	if err := dropUnreadable(s.folder, o.Logger); err != nil {
+		return err
+	}
 	if s.key, err = loadKey(s.folder); err != nil {
 		return err
 	}
