@@ -43,4 +43,6 @@ In each pair the voters that are running get the same messages, and have the sam
 
 The first needs a second fault beside the rollback, since A must be away. The others need fewer than three voters, or a laggard that never met the clone. `internal/node/unwitnessed_test.go` shows each, in tests that are expected to fail.
 
+A move of an only voter has [a pair of its own](bug-backup-passes-for-move.md), in which refusing costs little, so it refuses.
+
 One gap only looked like these. A node remembers 32 runs, so restarting more often than that out of the relays' reach made any old mark pass for its own. Runs that filed nothing now push out none that did.

@@ -6,24 +6,17 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
-- An only voter's backup, made after a stop in good order, passes for a move if the one relay that answers has missed all its later work, for however long that relay was away. Found by reading.
 - A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
 
 ## Could stop a strand or a device
 
+- While two copies of one of two voters both run, the other's messages may go to the one that has given way, and then nothing commits until one is stopped.
 - An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
 - A write of 490 MB kills a voter that is capped at 300 MB of memory, again at each start. Decoding would have to stream to the disk.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages. `status` and `doctor` don't warn when only refilling is refused.
-- A voter that is cut off from the leader alone gets no commits, so its own live queries should stand still. Its subscribers go elsewhere.
-- A learner holds nobody to a claim until its log has its promotion. If the others have committed that without it, an ousted original may count it towards a majority of three.
 - A catch-up that has chosen the log keeps to it when the disk refuses an entry, though the pages of a later state might fit.
 - A voter that goes back to its seat from a copy, or restarts on a full disk, says that it votes until it has refused an entry.
 - An index build or a migration holds up all payments, for up to two minutes.
-- One of two voters that was restored from a backup gives way to a second copy of that backup. If that copy is then stopped, the strand has no majority until the first restarts.
-- An upgrade from the first release commits nothing while both a voter and one of the relays are away, or not upgraded. The second release did the same.
-- One of two voters, restored from an image whose clock went back too, takes its own mark for a rival's.
-- A node never starts if a file of its records that has only one sector can't be read, since that looks like a disk that has dropped out.
-- Only writes that hang are given up on. A call still waits for a read that hangs, `Close` for a write, and a leader for its own log file on that disk.
 - The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
 - While three or more copies of one relay run, a member may take up to 19 s to commit after a further move.
 - A host deletes the strands that have removed it when its quota runs short, but when its disk does, only once a new strand comes.
