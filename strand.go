@@ -76,7 +76,7 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 	// All that such a member can run is queries, and migrations that have nothing to do. If those fail, the leader has the last
 	// word: it may know of a newer grant, or of an earlier outcome under the key.
 	if s.mayOnlyRead() {
-		if reply, err := s.read(ctx, statements, options{}); err == nil || errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrCatchingUp) {
+		if reply, err := s.runAsReader(ctx, statements); err == nil || errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrCatchingUp) {
 			return reply, err
 		}
 	}
@@ -85,6 +85,21 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 		return s.read(ctx, statements, options{})
 	}
 	return newReply(s.strand().Transactions().PlaceFailure(ctx, receipt, err), err)
+}
+
+// runAsReader runs a batch as a fresh read. A voter first tries one that may write, so that a payment never waits for a
+// replica that has yet to learn of a grant. Its answer is not shown, since the next stale read could be behind it.
+func (s *Strand) runAsReader(ctx context.Context, statements []Statement) (Reply, error) {
+	if mayWrite(statements) {
+		if _, err := s.readRemotely(ctx, statements); err != nil {
+			return Reply{}, err
+		}
+	}
+	return s.read(ctx, statements, options{})
+}
+
+func mayWrite(statements []Statement) bool {
+	return slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) })
 }
 
 // mayOnlyRead reports whether this device knows its member to be one that can change nothing.
@@ -106,7 +121,7 @@ func (s *Strand) Query(ctx context.Context, query Statement, opts ...Option) (*R
 // writes, and as a Batch otherwise. It takes the options of both, and [ReadOnly].
 func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option) (Reply, error) {
 	o := gather(opts)
-	if !o.refusesWrites && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+	if !o.refusesWrites && mayWrite(statements) {
 		return s.Batch(ctx, statements, opts...)
 	}
 	return s.read(ctx, statements, o)

@@ -3,6 +3,7 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"reflect"
 	"slices"
@@ -43,24 +44,36 @@ func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) ite
 func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bool, show func(*Result) bool) error {
 	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
-	for {
+	for answered := false; ; answered = true {
 		if err := p.WaitReady(ctx); err != nil {
 			return err
 		}
-		began, applied := time.Now(), watcher.Position()
+		applied := watcher.Position()
 		var outboxChanged <-chan struct{}
 		level := Stale()
 		if queued {
 			outboxChanged, level = p.Outbox().Changed(), WithQueued()
 		}
-		r, from, err := s.readWithInputs(ctx, query, level)
-		if queued && err == nil && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
-			from.tables = []string{engine.AnyTable} // a queued write may read any of them
+		var r *Result
+		var from inputs
+		var took time.Duration
+		err := p.node.Pool().InBackground(ctx, func() (err error) {
+			began := time.Now()
+			r, from, err = s.readWithInputs(ctx, query, level)
+			took = time.Since(began)
+			return err
+		})
+		// These pass, and an application whose live query had ended would go on showing its last answer.
+		if answered && ctx.Err() == nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCatchingUp)) {
+			task.Sleep(ctx, max(took, timing.Progress))
+			continue
 		}
 		if err != nil {
 			return err
 		}
-		took := time.Since(began)
+		if queued && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
+			from.tables = []string{engine.AnyTable} // a queued write may read any of them
+		}
 		if !show(r) {
 			return nil
 		}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
@@ -26,6 +28,40 @@ func follows(b *busyStrand, s *strandline.Strand, query string, level strandline
 	if want := must(s.Query(b.Context(), strandline.SQL(query), level)); after == nil || fmt.Sprint(after.Rows) != fmt.Sprint(want.Rows) {
 		b.Errorf("%s showed %v and then %+v, where a read gives %v", query, before.Rows, after, want.Rows)
 	}
+}
+
+func TestALiveQueryOutlastsANodeWithNoTransactionToSpare(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 2, Members: 1}, func(b *busyStrand) {
+		founder, phone := b.voters[0].Strands()[0], b.payers[0].(load.Embedded).Strand
+		ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
+		defer cancel()
+		var shown []any
+		var watching sync.WaitGroup
+		watching.Go(func() {
+			for r, err := range phone.Watch(ctx, strandline.SQL("PRAGMA user_version")) {
+				if err != nil {
+					b.Error(err)
+					return
+				}
+				shown = append(shown, r.Rows[0][0])
+			}
+		})
+		time.Sleep(time.Second)
+		var open []*strandline.Tx
+		for range engine.MaxOpen {
+			open = append(open, must(phone.Begin(ctx, strandline.Stale())))
+		}
+		must(founder.Exec(ctx, "PRAGMA user_version = 7"))
+		time.Sleep(2 * time.Second)
+		for _, tx := range open {
+			tx.Discard()
+		}
+		time.Sleep(5 * time.Second)
+		cancel()
+		if watching.Wait(); fmt.Sprint(shown) != "[0 7]" {
+			b.Errorf("the live query showed %v", shown)
+		}
+	})
 }
 
 func TestALiveQueryWakesForAllThatCanChangeIt(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
@@ -27,7 +29,8 @@ const (
 // Pool holds a node's connections to committed state, for all its strands. An unused Pool soon holds none,
 // and runs no timer. It is safe for concurrent use.
 type Pool struct {
-	spareDir string
+	spareDir   string
+	background *semaphore.Weighted
 
 	mu     sync.Mutex
 	idle   []*pooled // oldest first
@@ -47,7 +50,19 @@ type pooled struct {
 }
 
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
-func NewPool(spareDir string) *Pool { return &Pool{spareDir: spareDir} }
+func NewPool(spareDir string) *Pool {
+	return &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
+}
+
+// InBackground calls fn, which opens one transaction at a time, once its turn has come.
+// One commit can wake any number of live queries, and they must leave transactions for the application.
+func (p *Pool) InBackground(ctx context.Context, fn func() error) error {
+	if err := p.background.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.background.Release(1)
+	return fn()
+}
 
 // Close closes the idle connections, and the others as their transactions end.
 func (p *Pool) Close() {
