@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -48,7 +49,7 @@ func openPages(t *testing.T, file []byte) *testStrand {
 func (s *testStrand) checkIndexes(at Scrub) Scrub {
 	for at.ChecksIndexes() {
 		var err error
-		at, _, err = s.writer.CheckIndexes(background, at)
+		at, _, err = s.writer.CheckIndexes(background, at, 0)
 		must(s.t, err)
 		s.cut()
 	}
@@ -58,7 +59,7 @@ func (s *testStrand) checkIndexes(at Scrub) Scrub {
 func (s *testStrand) scrub() {
 	for at := s.checkIndexes(Scrub{}); !at.Done(); {
 		var err error
-		at, err = s.writer.Scrub(at)
+		at, err = s.writer.Scrub(at, 0)
 		must(s.t, err)
 		s.exec(`CREATE TABLE IF NOT EXISTS other(v); INSERT INTO other VALUES(1)`)
 	}
@@ -99,6 +100,34 @@ func TestAScrubDropsTheOldWordsOfEditedDocuments(t *testing.T) {
 	s.scrub()
 	s.exec(`DELETE FROM edited WHERE rowid = 3`)
 	s.want(`SELECT rowid FROM edited('the OR rent')`, "1")
+}
+
+func TestAScrubMergesAnIndexWithinTheRoomThatThereIs(t *testing.T) {
+	const words = `printf('w%x w%x', value * 2654435761, value * 40503)`
+	script := `CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);`
+	for part := range 3 {
+		script += fmt.Sprintf(`INSERT INTO f(rowid, a) SELECT value, %s FROM generate_series(%d, %d);`, words, part*30000+1, part*30000+30000)
+	}
+	s := writtenByPlainSQLite(t, script+`VACUUM`)
+	at, size := s.checkIndexes(Scrub{}), s.writer.Size()
+	for short := false; !short; s.cut() {
+		next, err := s.writer.Scrub(at, size)
+		if short = IsShortage(err); !short {
+			must(t, err)
+			at = next
+		}
+		if at.Done() || s.writer.Size() > size {
+			t.Fatalf("with no room, the scrub got to %+v, and from %d pages to %d", at, size, s.writer.Size())
+		}
+	}
+	for ; !at.Done(); s.cut() {
+		var err error
+		at, err = s.writer.Scrub(at, size+3*leavesPerMerge)
+		must(t, err)
+	}
+	s.want(`SELECT count(DISTINCT id >> 37) FROM f_data WHERE id > 10`, "1")
+	s.want(`SELECT rowid FROM f(printf('w%x', 77777 * 2654435761))`, "77777")
+	s.want(`PRAGMA integrity_check`, "ok")
 }
 
 func TestAnOlderExportIsMendedAsItIsRestored(t *testing.T) {

@@ -28,8 +28,8 @@ type Scrub struct {
 	Unchecked, Stale int64
 }
 
-// scrubbed is the value of a field that is done.
-const scrubbed = math.MaxInt64
+// scrubbed is the value of a field that is done, and merging that of Row while an FTS5 index is being merged.
+const scrubbed, merging = math.MaxInt64, -1
 
 // Done reports whether nothing is left.
 func (s Scrub) Done() bool { return !s.ChecksIndexes() && s.Table == scrubbed && s.Page == scrubbed }
@@ -47,6 +47,9 @@ const (
 	// One step takes so many rows of a virtual table's part, or so many pages.
 	rowsPerScrub, pagesPerScrub = 1024, 256
 
+	// A merge writes about so many leaves before it frees those that it has read.
+	leavesPerMerge = 64
+
 	// No larger FTS5 index is built again, since all writes wait for that.
 	maxRenewedBytes = 16 << 20
 
@@ -57,8 +60,9 @@ const (
 var scrubbedPart = map[string]string{"fts5": leavesSuffix, "rtree": nodesSuffix, "rtree_i32": nodesSuffix, "geopoly": nodesSuffix}
 
 // Scrub takes a scrub one step further, once [Writer.CheckIndexes] is done. It passes over a table that is too broken to be read.
-func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
-	err := w.guarded(context.Background(), func(c *conn) (err error) {
+// A step that would take the database past maxPages, unless that is 0, fails with a shortage.
+func (w *Writer) Scrub(at Scrub, maxPages uint32) (next Scrub, _ error) {
+	err := w.guarded(context.Background(), maxPages, func(c *conn) (err error) {
 		if at.Table == scrubbed {
 			next, err = c.scrubPages(at)
 		} else {
@@ -92,9 +96,12 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	if module, err := c.moduleOf(owner); scrubbedPart[module] != part {
 		return next, err
 	}
-	if part == leavesSuffix && at.Row == 0 && at.Page != scrubbed {
-		at.Row++
-		return at, c.renewIndex(owner)
+	if part == leavesSuffix && at.Row <= 0 && at.Page != scrubbed {
+		more, err := c.renewIndex(owner, at.Row == merging)
+		if at.Row = 1; more {
+			at.Row = merging
+		}
+		return at, err
 	}
 	rows, err := c.query("SELECT rowid FROM "+shadowTable(table, "")+" WHERE rowid >= ? ORDER BY rowid LIMIT ?", at.Row, int64(rowsPerScrub))
 	if err != nil {
@@ -121,22 +128,33 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	return next, err
 }
 
-// renewIndex drops the old words of edited documents, unless that would hold the strand up for long. Only an index with
-// content of its own can be rebuilt unasked. In any other, a merge at least drops those that a delete would uncover.
-func (c *conn) renewIndex(index string) error {
-	found, err := c.query("SELECT 1 FROM "+shadowTable(index, "_config")+" WHERE k = 'secure-delete' AND v AND "+
-		"(SELECT total(length(block)) FROM "+shadowTable(index, leavesSuffix)+") <= ?", int64(maxRenewedBytes))
+// renewIndex drops the old words of edited documents, and reports whether there is more to do. Only a small index with content
+// of its own can be rebuilt unasked. In any other, a merge at least drops those that a delete would uncover.
+// It goes in steps, since merging all at once takes as much room again as the index.
+func (c *conn) renewIndex(index string, begun bool) (more bool, _ error) {
+	if begun {
+		return c.mergeSome(index, leavesPerMerge)
+	}
+	found, err := c.query("SELECT (SELECT total(length(block)) FROM "+shadowTable(index, leavesSuffix)+") <= ? FROM "+shadowTable(index, "_config")+
+		" WHERE k = 'secure-delete' AND v", int64(maxRenewedBytes))
 	if len(found) == 0 {
-		return err
+		return false, err
 	}
 	definition, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ?`, index)
 	if len(definition) == 0 {
-		return err
+		return false, err
 	}
-	if _, external := contentOption(text(definition[0][0])); external {
-		return c.exec(searchCommand(index, "optimize"))
+	if _, external := contentOption(text(definition[0][0])); external || found[0][0] != int64(1) {
+		return c.mergeSome(index, -leavesPerMerge) // the sign has it take on all segments
 	}
-	return c.exec(searchCommand(index, "rebuild"))
+	return false, c.exec(searchCommand(index, "rebuild"))
+}
+
+// mergeSome reports whether it found work, which FTS5 shows by changing more rows than the command's own.
+func (c *conn) mergeSome(index string, leaves int64) (bool, error) {
+	before := c.db.TotalChanges()
+	err := c.exec("INSERT INTO "+shadowTable(index, "")+"("+sqlite3.QuoteIdentifier(index)+", rank) VALUES('merge', ?)", leaves)
+	return c.db.TotalChanges()-before > 1, err
 }
 
 func searchCommand(index, command string) string {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 )
 
@@ -95,9 +96,21 @@ func (w *Writer) System(fn func(System) error) error {
 	return err
 }
 
-// guarded is System for the engine's own work.
-func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
-	return w.System(func(System) error { return w.conn.guard(ctx, func() error { return fn(w.conn.conn) }) })
+// guarded is System for the engine's own work. If that would take the database past maxPages, unless 0, the error is a shortage.
+func (w *Writer) guarded(ctx context.Context, maxPages uint32, fn func(*conn) error) error {
+	if err := w.connect(); err != nil {
+		return err
+	}
+	c := w.conn.conn
+	err := c.runSystem(func(System) error {
+		c.file.maxCount = maxPages
+		return c.guard(ctx, func() error { return fn(c) })
+	}, true)
+	if f := c.file; err != nil && f.outOfPages && (f.maxWritten == 0 || len(f.written) < f.maxWritten) {
+		err = failure.New(failure.DiskFull, "the strand's storage devices have no room for it to grow")
+	}
+	w.settle(err == nil)
+	return err
 }
 
 // settle keeps or drops the pages of the transaction that has just ended.

@@ -27,6 +27,11 @@ func (s *shortPages) Read(n uint32, dst *pages.Page) error {
 	return s.Source.Read(n, dst)
 }
 
+type ampleRoom struct{ Room }
+
+func (ampleRoom) MaxPages() uint32 { return MaxStrandPages }
+func (ampleRoom) OwnPages() uint32 { return MaxStrandPages }
+
 // upgradedHead opens a strand whose row about the scrub is given. Its last page is an index on a function that has changed.
 func upgradedHead(t *testing.T, row []byte) (*head, *shortPages) {
 	pool := engine.NewPool(t.TempDir())
@@ -48,7 +53,7 @@ func upgradedHead(t *testing.T, row []byte) (*head, *shortPages) {
 		t.Fatal(err)
 	}
 	t.Cleanup(writer.Close)
-	s := New(Options{Logger: slog.New(slog.DiscardHandler)})
+	s := New(Options{Logger: slog.New(slog.DiscardHandler), Room: ampleRoom{}})
 	h := &head{Sequencer: s, writer: writer, turn: new(turn), open: newBatch(time.Now(), time.Now())}
 	if h.memory, err = openMemory(writer, nil); err != nil {
 		t.Fatal(err)
