@@ -151,7 +151,11 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 		return reading != nil || engine.RecallsAcross(texts, schema), cmp.Or(reading, err)
 	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
-	if failed := failure.From(err).Statement; refused && failed > 0 && !needsState {
+	failed := failure.From(err).Statement
+	if failed == 0 && engine.BreaksForeignKey(err) { // a deferred one, as the script's last statement or COMMIT ended
+		failed = min(len(flat)+1, len(texts))
+	}
+	if refused && failed > 0 && !needsState {
 		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)
 		if s.aborted || engine.Writes(texts[failed-1]) {
 			s.nextNumber() // the second release went on to try that statement alone

@@ -40,6 +40,7 @@ func sequence(script string) hrana.Request {
 func TestAFailedScriptKeepsWhatCameBeforeItsFailure(t *testing.T) {
 	t.Parallel()
 	const order = "INSERT INTO accounts VALUES (NULL, 0); INSERT INTO ledger VALUES ('line', last_insert_rowid());"
+	const orphan = "CREATE TABLE child(id REFERENCES accounts DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES (99)"
 	const kept, both = "[[line 3]]", "[[line 3] [more 1]]"
 	for name, c := range map[string]struct {
 		script, rows string
@@ -49,6 +50,8 @@ func TestAFailedScriptKeepsWhatCameBeforeItsFailure(t *testing.T) {
 		"after a savepoint": {order + "SAVEPOINT s; INSERT INTO ledger VALUES ('more', changes()); RELEASE s;" + overdraft, both, false},
 		"in a transaction":  {order + "BEGIN;" + credit + "; SAVEPOINT s;" + overdraft + "; COMMIT", kept, true},
 		"in a savepoint":    {order + "SAVEPOINT s;" + credit + ";" + overdraft + "; RELEASE s", kept, true},
+		"on a deferred key": {order + orphan, kept, false},
+		"at its COMMIT":     {order + "BEGIN;" + credit + ";" + orphan + "; COMMIT", kept, true},
 		"in its only one":   {"BEGIN;" + order + overdraft + "; COMMIT", "[]", true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -18,6 +18,8 @@ type definition struct {
 	conditional bool   // IF EXISTS or IF NOT EXISTS
 	// listsColumns says that it creates an ordinary table from a list of columns, and addsColumn that it is ADD COLUMN.
 	listsColumns, addsColumn bool
+	// reparses says that it renames or drops something, for which SQLite parses every stored definition again.
+	reparses bool
 	// temporary is set by the text if it says so, and by [conn.locate] if the object turns out to be.
 	temporary bool
 }
@@ -39,7 +41,8 @@ func (d *definition) read(l *lexer, action token) {
 		d.subject = l.next().name()
 	}
 	d.listsColumns = d.action == "create" && d.objectType == "table" && !virtual && l.accept("(")
-	d.addsColumn = d.action == "alter" && l.accept("add") && !l.accept("constraint") && !l.accept("check")
+	d.reparses = d.action == "alter" && (l.accept("rename") || l.accept("drop"))
+	d.addsColumn = !d.reparses && d.action == "alter" && l.accept("add") && !l.accept("constraint") && !l.accept("check")
 	// The authorizer refuses these two in the temporary schema.
 	d.temporary = d.temporary && !virtual && d.objectType != "trigger"
 }

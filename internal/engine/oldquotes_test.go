@@ -19,3 +19,15 @@ func TestAStoredCheckMayHaveQuotedStrings(t *testing.T) {
 		wantFailure(t, s.try(admin, sql), failure.SQL, "no such column")
 	}
 }
+
+func TestAStoredQuotedStringKeepsNothingFromBeingRenamedOrDropped(t *testing.T) {
+	for _, sql := range []string{`ALTER TABLE t RENAME v TO w`, `ALTER TABLE o RENAME a TO c`, `ALTER TABLE o RENAME TO p`, `ALTER TABLE o DROP a`} {
+		s := newStrand(t, `CREATE TABLE t(v); CREATE TABLE o(a, b, used); CREATE INDEX i ON o("used" + 1)`)
+		must(t, s.writer.System(func(sys System) error { return sys.Exec(`ALTER TABLE t ADD state CHECK (state IN ("new", "old"))`) }))
+		s.cut()
+		wantFailure(t, s.try(admin, `ALTER TABLE o DROP used`), failure.SQL, "no such column")
+		wantFailure(t, s.try(admin, sql+`; ALTER TABLE t ADD more CHECK (more <> "gone")`), failure.SQL, "gone")
+		s.exec(sql + `; INSERT INTO t(state) VALUES('new')`)
+		wantFailure(t, s.try(admin, `INSERT INTO t(state) VALUES('other')`), failure.Rejected, "CHECK")
+	}
+}

@@ -163,7 +163,7 @@ func (c *conn) replay(r *programReader, s step) (effect, error) {
 	if s.failed {
 		return e, c.conflict(s, "failed on the device's snapshot, but now succeeds", "Run the transaction again.")
 	}
-	if c.scratch = appendDigest(c.scratch[:0], c.out.buf); !s.unshown && !bytes.Equal(c.scratch, s.seen) {
+	if c.scratch = appendDigest(c.scratch[:0], c.out.buf); !s.unshown && !p.listsBytecode() && !bytes.Equal(c.scratch, s.seen) {
 		advice := "Select only what you decide on (SELECT balance >= ?, not SELECT balance), or state the condition with require() in a batch."
 		if p.inexact {
 			advice += " Round the results of exp, ln, pow and trigonometry, whose last bit depends on the processor."
@@ -176,6 +176,11 @@ func (c *conn) replay(r *programReader, s step) (effect, error) {
 		}
 	}
 	return e, nil
+}
+
+// listsBytecode reports whether p is an EXPLAIN, but of no query plan. That shows addresses and counters of its connection.
+func (p *prepared) listsBytecode() bool {
+	return p.explain && len(p.result) > 0 && p.result[0].Name == "addr"
 }
 
 func (c *conn) compareTaking(s step, t taking, e effect) error {

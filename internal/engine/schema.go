@@ -59,11 +59,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if err := c.noteNewTable(&p.definition); err != nil {
 		return err
 	}
-	if p.addsColumn {
-		if err := c.addColumn(p, args); err != nil {
-			return err
-		}
-	} else if err := c.execute(p, args, &c.out); err != nil {
+	if err := c.executeDefinition(p, args); err != nil {
 		return err
 	}
 	if p.edit != nil {
@@ -92,6 +88,16 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		return nil
 	}
 	return c.checkSystemSchema(before)
+}
+
+func (c *conn) executeDefinition(p *prepared, args []byte) error {
+	switch {
+	case p.addsColumn:
+		return c.addColumn(p, args)
+	case p.reparses: // earlier releases let ADD COLUMN store a string in double quotes
+		return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DQS_DDL: true}, func() error { return c.execute(p, args, &c.out) })
+	}
+	return c.execute(p, args, &c.out)
 }
 
 func (c *conn) systemSchema() ([][]any, error) {

@@ -207,7 +207,7 @@ func (p *prepared) bind(args []byte) error {
 	case d.bad:
 		return errMalformed()
 	case named > 0:
-		return p.bindNamed(&d, named, given)
+		return p.bindNamed(&d, named, args)
 	case given < p.params:
 		return p.errArguments(given)
 	}
@@ -219,7 +219,7 @@ func (p *prepared) errArguments(given int) error {
 }
 
 // bindNamed ignores names that the statement lacks, so that a batch's statements can share their arguments.
-func (p *prepared) bindNamed(d *decoder, named, given int) error {
+func (p *prepared) bindNamed(d *decoder, named int, args []byte) error {
 	bound := make([]bool, p.params)
 	for range named {
 		name := d.bytes()
@@ -237,8 +237,31 @@ func (p *prepared) bindNamed(d *decoder, named, given int) error {
 			return errMalformed()
 		}
 	}
-	if i := slices.Index(bound[given:], false); i >= 0 {
-		return failure.New(failure.SQL, "parameter %d %s was given no argument", given+i+1, p.stmt.BindName(given+i+1))
+	return p.bindRest(bound, args)
+}
+
+// bindRest follows the named arguments. If those have taken places that were numbered too, as in SELECT :b, ?, then the
+// numbered arguments are for the parameters that remain.
+func (p *prepared) bindRest(bound []bool, args []byte) error {
+	d := decoder{rest: args}
+	given := d.count()
+	missing := slices.Index(bound[given:], false)
+	if missing < 0 {
+		return nil
+	}
+	var rest []int
+	for i, named := range bound {
+		if !named {
+			rest = append(rest, i+1)
+		}
+	}
+	if len(rest) != given || slices.ContainsFunc(rest, func(i int) bool { return p.stmt.BindName(i) != "" }) {
+		return failure.New(failure.SQL, "parameter %d %s was given no argument", given+missing+1, p.stmt.BindName(given+missing+1))
+	}
+	for _, i := range rest {
+		if err := bindValue(p.stmt, i, &d); err != nil {
+			return err
+		}
 	}
 	return nil
 }
