@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
 )
 
 const goDriver, nativeClient = "libsql-remote-go-9d5d30", "libsql-remote-0.9.30"
@@ -131,6 +134,33 @@ func TestTheNativeClientCanBeginAfterItsRollbackWasLost(t *testing.T) {
 	}
 	c.send(batching(true, []string{"COMMIT"}), getAutocommit, closeStream).want(t, 200)
 	c.d.wantBalances(t, 90, 100)
+}
+
+func TestARollbackAfterALostCommitDoesNotSayThatNothingCommitted(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(batching(true, []string{"BEGIN", debit}), getAutocommit)
+	spent := c.baton
+	c.send(batching(true, []string{"COMMIT"}), getAutocommit, closeStream)
+	c.baton = spent
+	c.send(batching(true, []string{"ROLLBACK"}), getAutocommit, closeStream).want(t, 200, "UNKNOWN_OUTCOME")
+	equal(t, c.baton, "")
+}
+
+func TestDescribingAWriteWaitsForNoReplica(t *testing.T) {
+	t.Parallel()
+	ada, ben, ctx := startBank(t, startRelay(t)), startDevice(t), t.Context()
+	must(ben.Join(ctx, must(ada.Strand("bank").Invite(ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{As: "ben"}))
+	ben.wantBalances(t, 100, 100)
+	ben.node.Suspend()
+	for range 6 { // fetching the pages is then less than the log
+		must(ada.Strand("bank").Run(ctx, client.Transaction{SQL: `DROP TABLE IF EXISTS photos;
+			CREATE TABLE photos AS SELECT randomblob(1e6) AS image FROM generate_series(1, 14)`}))
+	}
+	ben.node.NetworkChanged(true) // so its replica stays behind
+	ben.node.Resume()
+	c := &connection{T: t, d: ben, client: nativeClient}
+	c.send(`{"type": "describe", "sql": "INSERT INTO photos VALUES (?)"}`).want(t, 200, `"params"`)
 }
 
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.

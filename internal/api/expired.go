@@ -13,6 +13,10 @@ import (
 var errMayHaveCommitted = failure.New(failure.UnknownOutcome, "the baton was already used, or is from before the node restarted. "+
 	"If this request was sent before, it may have committed: withdraw its key to find out, or run the whole transaction again under the same key")
 
+// The libsql package follows a COMMIT whose answer was lost with a ROLLBACK, and shows only that one's error.
+var errTooLateToRollBack = failure.New(failure.UnknownOutcome, "the baton was already used, or is from before the node restarted. "+
+	"If COMMIT was sent and its answer lost, the transaction may have committed")
+
 func isExpiry(err error) bool {
 	return errors.Is(err, errStreamExpired) || errors.Is(err, errBatonUnknown)
 }
@@ -28,6 +32,9 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 	// The libsql package gives up a baton only on a reply with status 200, and would never work again.
 	expired := hrana.ErrorFrom(err)
 	expired.Code = hrana.StreamExpired
+	if steps := p.Requests[0].Steps; errors.Is(err, errBatonUnknown) && len(steps) == 1 && engine.Classify(steps[0].Stmt.SQL) == engine.Rollback {
+		expired = hrana.ErrorFrom(errTooLateToRollBack)
+	}
 	responses := []hrana.Response{{Err: expired}, {Op: hrana.GetAutocommit, Autocommit: true}, {Op: hrana.Close}}
 	writeBody(w, hrana.AppendReply(nil, hrana.Reply{Responses: responses}))
 	return nil

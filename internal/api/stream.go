@@ -250,12 +250,15 @@ func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Descr
 		return nil, err
 	}
 	var d strandline.Description
+	isFresh := s.level == jsonapi.Fresh || s.level == jsonapi.Optimistic
 	switch kind := engine.Classify(statement.SQL); {
 	case kind != engine.Other: // the stream carries these out itself
 		d.ReadOnly = kind != engine.BeginImmediate
 	case s.tx != nil:
 		d, err = s.tx.Describe(statement.SQL)
-	case s.level == jsonapi.Fresh || s.level == jsonapi.Optimistic: // clients take a statement's columns from this
+	case isFresh && engine.Writes(statement.SQL): // the write itself will wait for no replica
+		d, err = s.strand.Describe(ctx, statement.SQL, strandline.Remote())
+	case isFresh: // clients take a statement's columns from this
 		d, err = s.strand.Describe(ctx, statement.SQL, strandline.Fresh())
 	default:
 		d, err = s.strand.Describe(ctx, statement.SQL, withLevel(nil, s.level)...)
