@@ -13,3 +13,5 @@ A foreign key's action is a step too, and comes between an erased row and its su
 **Cost.** One query of the schema for a `REPLACE` whose triggers delete from a table that they fill.
 
 **Test.** `TestReplaceIsNotBlamedForATriggersOwnDelete`.
+
+**Still open** for such a parent: `TestATriggerMayPruneAParentTableUnderOrReplace` is expected to fail. The hook shows the same rows and totals for a trigger's delete and insert as for an erased row, its action and its successor.

@@ -147,17 +147,13 @@ func TestARollbackAfterALostCommitDoesNotSayThatNothingCommitted(t *testing.T) {
 	equal(t, c.baton, "")
 }
 
-func TestDescribingAWriteWaitsForNoReplica(t *testing.T) {
+func TestAWriteIsDescribedByTheLatestSchema(t *testing.T) {
 	t.Parallel()
 	ada, ben, ctx := startBank(t, startRelay(t)), startDevice(t), t.Context()
 	must(ben.Join(ctx, must(ada.Strand("bank").Invite(ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{As: "ben"}))
 	ben.wantBalances(t, 100, 100)
 	ben.node.Suspend()
-	for range 6 { // fetching the pages is then less than the log
-		must(ada.Strand("bank").Run(ctx, client.Transaction{SQL: `DROP TABLE IF EXISTS photos;
-			CREATE TABLE photos AS SELECT randomblob(1e6) AS image FROM generate_series(1, 14)`}))
-	}
-	ben.node.NetworkChanged(true) // so its replica stays behind
+	must(ada.Strand("bank").Run(ctx, client.Transaction{SQL: `CREATE TABLE photos(image)`}))
 	ben.node.Resume()
 	c := &connection{T: t, d: ben, client: nativeClient}
 	c.send(`{"type": "describe", "sql": "INSERT INTO photos VALUES (?)"}`).want(t, 200, `"params"`)

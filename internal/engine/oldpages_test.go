@@ -49,7 +49,7 @@ func openPages(t *testing.T, file []byte) *testStrand {
 func (s *testStrand) checkIndexes(at Scrub) Scrub {
 	for at.ChecksIndexes() {
 		var err error
-		at, _, err = s.writer.CheckIndexes(background, at, 0)
+		at, _, err = s.writer.CheckIndexes(background, at)
 		must(s.t, err)
 		s.cut()
 	}
@@ -59,7 +59,7 @@ func (s *testStrand) checkIndexes(at Scrub) Scrub {
 func (s *testStrand) scrub() {
 	for at := s.checkIndexes(Scrub{}); !at.Done(); {
 		var err error
-		at, err = s.writer.Scrub(at, 0)
+		at, err = s.writer.Scrub(at)
 		must(s.t, err)
 		s.exec(`CREATE TABLE IF NOT EXISTS other(v); INSERT INTO other VALUES(1)`)
 	}
@@ -110,8 +110,9 @@ func TestAScrubMergesAnIndexWithinTheRoomThatThereIs(t *testing.T) {
 	}
 	s := writtenByPlainSQLite(t, script+`VACUUM`)
 	at, size := s.checkIndexes(Scrub{}), s.writer.Size()
+	s.writer.LimitScrub(size)
 	for short := false; !short; s.cut() {
-		next, err := s.writer.Scrub(at, size)
+		next, err := s.writer.Scrub(at)
 		if short = IsShortage(err); !short {
 			must(t, err)
 			at = next
@@ -120,9 +121,9 @@ func TestAScrubMergesAnIndexWithinTheRoomThatThereIs(t *testing.T) {
 			t.Fatalf("with no room, the scrub got to %+v, and from %d pages to %d", at, size, s.writer.Size())
 		}
 	}
-	for ; !at.Done(); s.cut() {
+	for s.writer.LimitScrub(size + 3*leavesPerMerge); !at.Done(); s.cut() {
 		var err error
-		at, err = s.writer.Scrub(at, size+3*leavesPerMerge)
+		at, err = s.writer.Scrub(at)
 		must(t, err)
 	}
 	s.want(`SELECT count(DISTINCT id >> 37) FROM f_data WHERE id > 10`, "1")

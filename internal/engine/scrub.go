@@ -60,9 +60,8 @@ const (
 var scrubbedPart = map[string]string{"fts5": leavesSuffix, "rtree": nodesSuffix, "rtree_i32": nodesSuffix, "geopoly": nodesSuffix}
 
 // Scrub takes a scrub one step further, once [Writer.CheckIndexes] is done. It passes over a table that is too broken to be read.
-// A step that would take the database past maxPages, unless that is 0, fails with a shortage.
-func (w *Writer) Scrub(at Scrub, maxPages uint32) (next Scrub, _ error) {
-	err := w.guarded(context.Background(), maxPages, func(c *conn) (err error) {
+func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
+	err := w.guarded(context.Background(), func(c *conn) (err error) {
 		if at.Table == scrubbed {
 			next, err = c.scrubPages(at)
 		} else {

@@ -36,9 +36,9 @@ func (s Scrub) Again() Scrub {
 }
 
 // CheckIndexes takes such a step. If it returns a table as stale, the Writer refuses the programs that use that table.
-func (w *Writer) CheckIndexes(ctx context.Context, at Scrub, maxPages uint32) (next Scrub, stale, err error) {
+func (w *Writer) CheckIndexes(ctx context.Context, at Scrub) (next Scrub, stale, err error) {
 	root, table := int64(scrubbed), ""
-	err = w.guarded(ctx, maxPages, func(c *conn) error {
+	err = w.guarded(ctx, func(c *conn) error {
 		tables, err := c.query(`SELECT rootpage, name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage >= max(?, 1) ORDER BY rootpage`, at.Unchecked)
 		for _, t := range tables {
 			if isSystem(text(t[1])) {

@@ -30,6 +30,8 @@ type Writer struct {
 	tables map[string]struct{}
 	stale  staleTables
 	closed bool
+
+	scrubLimit uint32 // in pages, or 0
 }
 
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
@@ -96,14 +98,17 @@ func (w *Writer) System(fn func(System) error) error {
 	return err
 }
 
-// guarded is System for the engine's own work. If that would take the database past maxPages, unless 0, the error is a shortage.
-func (w *Writer) guarded(ctx context.Context, maxPages uint32, fn func(*conn) error) error {
+// LimitScrub has the steps of a scrub fail with a shortage if they would take the database past a size.
+func (w *Writer) LimitScrub(maxPages uint32) { w.scrubLimit = maxPages }
+
+// guarded is System for a step of a scrub.
+func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 	if err := w.connect(); err != nil {
 		return err
 	}
 	c := w.conn.conn
 	err := c.runSystem(func(System) error {
-		c.file.maxCount = maxPages
+		c.file.maxCount = w.scrubLimit
 		return c.guard(ctx, func() error { return fn(c) })
 	}, true)
 	if f := c.file; err != nil && f.outOfPages && (f.maxWritten == 0 || len(f.written) < f.maxWritten) {

@@ -60,7 +60,8 @@ func (h *head) checkIndexes() (bool, error) {
 		return false, err
 	}
 	h.beginWork()
-	next, stale, err := h.writer.CheckIndexes(h.ctx, s.Scrub, h.scrubRoom())
+	h.limitScrub()
+	next, stale, err := h.writer.CheckIndexes(h.ctx, s.Scrub)
 	h.mu.Lock()
 	h.endWork()
 	h.mu.Unlock()
@@ -80,7 +81,8 @@ func (h *head) checkIndexes() (bool, error) {
 func (h *head) scrub(maxPages int) error {
 	s := &h.memory.scrub
 	for ; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages); s.batch = h.open {
-		next, err := h.writer.Scrub(s.Scrub, h.scrubRoom())
+		h.limitScrub()
+		next, err := h.writer.Scrub(s.Scrub)
 		if engine.IsShortage(err) { // the batch's own writes may need less, and make room
 			h.Logger.Warn("the scrub of old data is put off", "error", err)
 			s.retryAt = time.Now().Add(scrubRetry)
@@ -99,9 +101,9 @@ func (h *head) scrub(maxPages int) error {
 	return nil
 }
 
-// scrubRoom is an admin's. Voters would refuse an entry that went far past it, and so would those of every later leader.
-func (h *head) scrubRoom() uint32 {
-	return min(h.Room.MaxPages(), h.Room.OwnPages(), MaxStrandPages) + adminOverdraft
+// limitScrub gives it an admin's room. Voters would refuse an entry that went far past that, under every later leader too.
+func (h *head) limitScrub() {
+	h.writer.LimitScrub(min(h.Room.MaxPages(), h.Room.OwnPages(), MaxStrandPages) + adminOverdraft)
 }
 
 func (h *head) advanceScrub(next engine.Scrub) error {
