@@ -8,6 +8,6 @@ A model found it, testing the operator's tools (`operator`).
 
 **Fix.** The scrub merges 64 leaves at a time, each step freeing what it has read. So indexes of over 16 MiB are now merged too. No step may take the strand past an admin's room: it is put off for a minute instead.
 
-**Cost.** On a strand with less than about 256 KB of that room, the rest of the scrub waits.
+**Cost.** On a strand with less than about 256 KB of that room, the rest of the scrub waits. Every device fetches a merged index again, however large.
 
 **Test.** `TestAScrubMergesAnIndexWithinTheRoomThatThereIs`.
