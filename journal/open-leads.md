@@ -6,7 +6,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
-- A failing Hrana script keeps nothing of its start if its last statement or `COMMIT` breaks a deferred key, and never keeps the part of an `OR FAIL`.
 
 ## Could stop a strand or a device
 
@@ -29,8 +28,5 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
-- Go refuses `?` after `sql.Named`, as in `SELECT :b, ?`.
-- Under `OR REPLACE`, or a key's `ON CONFLICT REPLACE`, a write is refused if its triggers both fill and delete from the parent of an `ON DELETE` action. `EXPLAIN` on a virtual table conflicts.
-- `RENAME COLUMN` fails beside a quoted string that an earlier release's `ADD COLUMN` stored.
 - A strand's only member can't delete it.
 - The `libsql` package sends no named arguments.
