@@ -3,6 +3,7 @@ package strandline_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +35,9 @@ func (d *troubled) guestOfItsOwn(name string) *strandline.Strand {
 	guest := must(d.founder.Create(d.ctx, name, strandline.CreateOptions{Hosts: []string{d.node.HostAddress()}}))
 	must(guest.Exec(d.ctx, "CREATE TABLE t AS SELECT randomblob(3000000)"))
 	d.eventually("the founder gives up storage", func() bool { return errOf(guest.Grant(d.ctx, d.founder.Device(), "admin")) == nil })
-	d.eventually("the host votes alone", func() bool { return len(must(must(d.node.Strand(name)).Status(d.ctx)).Storage) == 1 })
+	d.eventually("the host votes alone", func() bool {
+		return slices.Equal(must(must(d.node.Strand(name)).Status(d.ctx)).Storage, []string{d.node.Device()}) && len(must(guest.Status(d.ctx)).Storage) == 1
+	})
 	return guest
 }
 

@@ -10,6 +10,8 @@ A model found it, in the operator's tools.
 
 **Cost.** An eviction with no majority takes up to 3 s longer. A host that is too full to vote can't leave, so as one of two voters it needs `--force`.
 
+**A second try.** The first fix missed a host that was the only storage in the roster, but did not vote yet. Its test failed now and then for that.
+
 **Not covered.** A host whose fellow voters are all away can't know whether they will return. It still evicts without force, as the manual has always said.
 
 **Tests.** `TestEvictingAStrandsOnlyStorageTakesForce`, `TestAFullHostDeletesAStrandsOnlyStorageOnlyByForce`, `TestAHostThatIsTooFullToLeaveEndsNoMajority`, `TestEvictingACreatorSaysWhatWasDeletedAndWhatWasKept`.

@@ -20,11 +20,17 @@ var (
 // even with this device loses nothing more. It goes by the voters' answers since a time, and asks those that have given none.
 func (s *Strand) Reliance(ctx context.Context, since time.Time) error {
 	self, courier := s.local.Device.Self, s.local.Courier
-	if s.Removed() || !council.Has(courier.Voters(), self) {
+	if s.Removed() {
 		return nil
 	}
 	stores := func(d roster.Device) bool { return d.Storage && d.ID != self }
-	if r, err := s.Roster(); len(courier.Voters().GetDevices()) == 1 || err == nil && len(r.Active(stores)) == 0 {
+	if r, err := s.Roster(); err == nil && len(r.Active(stores)) == 0 { // though the last may still be handing over to this one
+		return errOnlyStorage
+	}
+	if !council.Has(courier.Voters(), self) {
+		return nil
+	}
+	if len(courier.Voters().GetDevices()) == 1 {
 		return errOnlyStorage
 	}
 	s.Absent(ctx, since)
