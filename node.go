@@ -107,6 +107,10 @@ func Open(c Config) (*Node, error) {
 	return n, nil
 }
 
+func (n *Node) tempSpace() engine.TempSpace {
+	return engine.TempSpace{Dir: n.imports, Room: n.node().Disk().SpareForTemp}
+}
+
 func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
 
 func (c Config) open() (*node.Node, error) {
@@ -195,7 +199,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		options := node.CreateOptions{DefaultCaps: defaults, MemberName: o.As}
 		if o.From != "" {
 			var cleanUp func() error
-			if options.From, cleanUp, err = engine.Import(ctx, o.From, n.imports); err != nil {
+			if options.From, cleanUp, err = engine.Import(ctx, o.From, n.tempSpace()); err != nil {
 				return nil, err
 			}
 			defer cleanUp() //nolint:errcheck // it only deletes a temporary copy

@@ -33,7 +33,7 @@ func TestUTF16IsDecodedExactlyOrRefused(t *testing.T) {
 			end + halves[0]:             "line 2 ends in half",
 			end + "-":                   "line 2 ends in half",
 		} {
-			_, _, err := Import(background, writeFile(t, start+rest), t.TempDir())
+			_, _, err := Import(background, writeFile(t, start+rest), TempSpace{Dir: t.TempDir()})
 			wantFailure(t, err, failure.Invalid, reason)
 		}
 	}

@@ -67,8 +67,10 @@ func isSparse(path string) (bool, error) {
 		return false, err
 	}
 	defer file.Close()
-	return UsedBytes(file) < int64(file.Count())*pages.Size*3/4, nil
+	return manyAreFree(file), nil
 }
+
+func manyAreFree(src pages.Source) bool { return UsedBytes(src) < int64(src.Count())*pages.Size*3/4 }
 
 // blameFor tells a path that is wrong from trouble with the machine, which may pass.
 func blameFor(err error) failure.Code {

@@ -23,16 +23,21 @@ const sqliteMagic = "SQLite format 3\x00"
 
 // Import turns a SQLite database, in any journal mode and with any page size, or a SQL script, into the pages of a new
 // strand. An export's system tables are dropped, and any other object that a strand can't use is an error.
-// The pages live in a folder under tmpDir until cleanUp is called.
-func Import(ctx context.Context, path, tmpDir string) (src pages.Source, cleanUp func() error, err error) {
-	dir, err := importFolder(path, tmpDir)
+// The pages live in tmp until cleanUp is called.
+func Import(ctx context.Context, path string, tmp TempSpace) (src pages.Source, cleanUp func() error, err error) {
+	dir, err := importFolder(path, tmp.Dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	var file *pageFile
 	target := filepath.Join(dir, "pages")
-	if _, err = importInto(ctx, path, target); err == nil {
+	if _, err = importInto(ctx, path, target, tmp); err == nil {
 		file, err = openPageFile(target)
+	}
+	if err == nil {
+		if err = tmp.check(UsedBytes(file)); err != nil { // the strand's own pages are a second copy
+			_ = file.Close() // only read
+		}
 	}
 	if err != nil {
 		_ = os.RemoveAll(dir)
@@ -67,7 +72,7 @@ type origin struct {
 	members  [][]any
 }
 
-func importInto(ctx context.Context, path, target string) (o origin, err error) {
+func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return o, err
@@ -75,13 +80,13 @@ func importInto(ctx context.Context, path, target string) (o origin, err error) 
 	defer func() { _ = input.Close() }() // only read
 	script := bufio.NewReader(input)
 	if magic, _ := script.Peek(len(sqliteMagic)); string(magic) != sqliteMagic {
-		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return f.runScript(script) })
+		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return tmp.bounding(f, func() error { return f.runScript(script) }) })
 		if err == nil {
 			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
 		}
-	} else if path, err = seekable(input, script, target+"-piped"); err == nil {
+	} else if path, err = seekable(input, script, target+"-piped", tmp); err == nil {
 		err = withFile(ctx, path, "ro", func(f *plainFile) error {
-			if err := cmp.Or(f.checkUsable(), f.checkWhole(path)); err != nil {
+			if err := cmp.Or(f.checkUsable(), f.checkWhole(path), tmp.checkCopyOf(f)); err != nil {
 				return err
 			}
 			return f.vacuumInto(target)
@@ -114,7 +119,7 @@ func (f *plainFile) checkWhole(path string) error {
 }
 
 // seekable returns a path at which SQLite can open input. What comes through a pipe is first copied to spare.
-func seekable(input *os.File, contents io.Reader, spare string) (string, error) {
+func seekable(input *os.File, contents io.Reader, spare string, tmp TempSpace) (string, error) {
 	if info, err := input.Stat(); err != nil || info.Mode().IsRegular() {
 		return input.Name(), err
 	}
@@ -122,7 +127,11 @@ func seekable(input *os.File, contents io.Reader, spare string) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	_, err = io.Copy(file, contents)
+	room := tmp.room()
+	copied, err := io.Copy(file, io.LimitReader(contents, room))
+	if err == nil && copied == room {
+		err = errNoTempSpace(room)
+	}
 	return spare, errors.Join(err, file.Close())
 }
 
@@ -197,7 +206,7 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, v
 		return sqlite3.AUTH_DENY
 	case sqlite3.AUTH_PRAGMA:
 		switch strings.ToLower(name) {
-		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "cache_size", "temp_store_directory":
+		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "cache_size", "temp_store_directory", "max_page_count":
 			if value != "" { // R*Tree reads the page size
 				return sqlite3.AUTH_IGNORE
 			}

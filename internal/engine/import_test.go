@@ -19,7 +19,7 @@ import (
 func importStrand(t *testing.T, path string) *testStrand {
 	t.Helper()
 	tmp := t.TempDir()
-	src, cleanUp, err := Import(background, path, tmp)
+	src, cleanUp, err := Import(background, path, TempSpace{Dir: tmp})
 	must(t, err)
 	head := newMemory()
 	for n := range src.Count() {
@@ -104,12 +104,12 @@ func TestImportExplainsBadInput(t *testing.T) {
 		"CREATE TABLE t(m REFERENCES strand_members ON DELETE CASCADE)":                         {Code: failure.Forbidden, Message: "foreign key"},
 	} {
 		tmp := t.TempDir()
-		_, _, err := Import(background, writeFile(t, contents), tmp)
+		_, _, err := Import(background, writeFile(t, contents), TempSpace{Dir: tmp})
 		wantFailure(t, err, want.Code, want.Message)
 		wantEmpty(t, tmp)
 	}
 	wantEmpty(t, filepath.Dir(outside))
-	_, _, err := Import(background, outside, t.TempDir())
+	_, _, err := Import(background, outside, TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "outside.db")
 }
 

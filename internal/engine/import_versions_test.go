@@ -13,6 +13,6 @@ func TestImportRebuildsAnIndexOnAFunctionThatHasChanged(t *testing.T) {
 }
 
 func TestImportRefusesContentThatWouldPassForAPartOfItsIndex(t *testing.T) {
-	_, _, err := Import(background, writeFile(t, `CREATE TABLE notes_content(body); CREATE VIRTUAL TABLE notes USING fts5(body, content = 'notes_content')`), t.TempDir())
+	_, _, err := Import(background, writeFile(t, `CREATE TABLE notes_content(body); CREATE VIRTUAL TABLE notes USING fts5(body, content = 'notes_content')`), TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.SQL, "notes_content")
 }

@@ -21,7 +21,7 @@ func TestADatabaseThatEndsWithinItsLastPageIsRefused(t *testing.T) {
 	whole, err := os.ReadFile(path)
 	must(t, err)
 	for _, cut := range []int{1, 2000, 4096} {
-		if _, _, err := Import(t.Context(), writeFile(t, string(whole[:len(whole)-cut])), t.TempDir()); !errors.Is(err, failure.Invalid) {
+		if _, _, err := Import(t.Context(), writeFile(t, string(whole[:len(whole)-cut])), TempSpace{Dir: t.TempDir()}); !errors.Is(err, failure.Invalid) {
 			t.Errorf("without its last %d bytes: %v", cut, err)
 		}
 	}

@@ -100,13 +100,13 @@ func TestImportRefusesAnIndexThatDisagreesWithItsTable(t *testing.T) {
 	older := change(`CREATE TABLE members(handle); CREATE UNIQUE INDEX handles ON members(handle); INSERT INTO members VALUES('one'), ('two')`)
 	newer := change(`UPDATE members SET handle = 'new' WHERE handle = 'two'`)
 	must(t, os.WriteFile(path, append(newer[:2*4096], older[2*4096:]...), 0o600))
-	_, _, err := Import(background, path, t.TempDir())
+	_, _, err := Import(background, path, TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "missing from index handles")
 }
 
 // restoreFrom restores a file by rebuilding, or by sending only what differs, as for a large one.
 func (s *testStrand) restoreFrom(t *testing.T, path string, patch bool) error {
-	b, err := OpenBackup(background, path, t.TempDir())
+	b, err := OpenBackup(background, path, TempSpace{Dir: t.TempDir()})
 	if err != nil {
 		return err
 	}

@@ -52,18 +52,19 @@ func (c *conn) beginRestore() error {
 // Backup is a file that has been checked, and can be restored. Close it.
 type Backup struct {
 	path, dir string
+	tmp       TempSpace
 	// What a strand has held is put back even if it breaks a foreign key.
 	origin
 }
 
-// OpenBackup takes whatever [Import] does. Its copies live in a folder under tmpDir.
-func OpenBackup(ctx context.Context, path, tmpDir string) (*Backup, error) {
-	dir, err := importFolder(path, tmpDir)
+// OpenBackup takes whatever [Import] does. Its copies live in tmp.
+func OpenBackup(ctx context.Context, path string, tmp TempSpace) (*Backup, error) {
+	dir, err := importFolder(path, tmp.Dir)
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{path: path, dir: dir}
-	if b.origin, err = importInto(ctx, path, b.wanted()); err != nil {
+	b := &Backup{path: path, dir: dir, tmp: tmp}
+	if b.origin, err = importInto(ctx, path, b.wanted(), tmp); err != nil {
 		return nil, errors.Join(describeImportError(ctx, path, err), b.Close())
 	}
 	return b, nil
@@ -77,6 +78,10 @@ func (b *Backup) Close() error { return os.RemoveAll(b.dir) }
 // Program returns the restore as a program, given the strand's state at a position.
 func (b *Backup) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
 	held := filepath.Join(b.dir, "held")
+	_ = os.Remove(held) // an earlier attempt's
+	if err := b.tmp.check(exportBytes(current)); err != nil {
+		return nil, err
+	}
 	if err := Export(ctx, current, held); err != nil {
 		return nil, err
 	}

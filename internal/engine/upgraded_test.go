@@ -155,7 +155,7 @@ func TestATriggersDeleteIsNotTakenForATablesOwnReplace(t *testing.T) {
 
 func TestImportRefusesOnlyATableThatWouldPassForAPartOfAnIndex(t *testing.T) {
 	const index = `; CREATE VIRTUAL TABLE notes USING fts5(body, tag UNINDEXED, `
-	_, _, err := Import(background, writeFile(t, `CREATE TABLE Notes_Content(body)`+index+`content = '')`), t.TempDir())
+	_, _, err := Import(background, writeFile(t, `CREATE TABLE Notes_Content(body)`+index+`content = '')`), TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.SQL, "notes_content")
 	for _, script := range []string{
 		`CREATE TABLE t(body, tag); CREATE VIEW notes_content AS SELECT rowid, * FROM t` + index + `content = notes_content)`,

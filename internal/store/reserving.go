@@ -32,6 +32,12 @@ func (w *sparingWriter) Write(b []byte) (int, error) {
 	return n, explainFull(err)
 }
 
+// SpareForTemp is [Store.SpareForCopy] for temporary files, of which some may just have been written.
+func (h *health) SpareForTemp() int64 {
+	h.measureAgain()
+	return h.SpareForCopy()
+}
+
 func (h *health) measureAgain() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
