@@ -30,3 +30,8 @@ so that a strand which can't grow can still delete. We didn't keep a reserve fil
 | **The redemption says how much room the joiner has, and the leader undoes it if that is too little** | No extra round trip, and only the holder of a good invitation learns the size |
 
 The check comes after the redemption has been applied. A repeat of one that has committed changes nothing, and so still succeeds.
+
+## A strand's only member
+
+The last admin can't leave, and `forget` takes only a strand that the device has left. So a strand's only member can't delete it. That is what the manual says, and no promise is broken: deleting a strand would be a new command.
+Letting `forget` do it was the other option, but a program may rely on that call never deleting a strand's last copy.

@@ -80,7 +80,10 @@ func raftEntry(e *wire.Entry) *raftpb.Entry {
 // advance stores and applies the next committed entries.
 func advance(r *replica.Replica, entries []*raftpb.Entry) error {
 	if !r.Takes(entries) {
-		return store.ErrFull
+		if r.Disk.FullFor(r.UsedBytes()) || r.Quota.Over(r.Strand) {
+			return store.ErrFull
+		}
+		return pages.ErrHeavy // only these entries don't fit, and the pages of a later state may
 	}
 	if replica.AnyHeavy(entries) { // before it is stored, or each start would apply it
 		return pages.ErrHeavy

@@ -174,6 +174,9 @@ func (c *Copier) donors() []ids.Device {
 func (c *Copier) reserveCopy(bytes, used int64) error {
 	room := int64(c.Replica.Pages().Extent())*pages.Size + c.Device.Disk.SpareForCopy()
 	if used > room && used > store.SmallStrand {
+		if bytes <= c.Device.Quota.Room(c.ID) {
+			c.Device.Quota.LacksDisk()
+		}
 		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(used)/1e6, float64(room)/1e6)
 	}
 	return c.Device.Quota.Reserve(c.ID, bytes)

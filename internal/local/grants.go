@@ -47,7 +47,11 @@ func (s *Strand) Grant(w quota.Want) {
 	room := func(named uint32) uint64 { return uint64(quota.OrUnlimited(named)) }
 	s.Device.ledger.mu.Lock()
 	defer s.Device.ledger.mu.Unlock()
-	if uint64(w.Pages) > room(s.Room())+quota.AdminOverdraft || uint64(w.Used) > room(s.DiskRoom()) {
+	size, holds := room(s.Room()), uint64(w.Used) <= room(s.DiskRoom())
+	if (uint64(w.Pages) > size || !holds) && int64(w.Pages)*pages.Size <= s.Device.Quota.Room(s.ID) {
+		s.Device.Quota.LacksDisk()
+	}
+	if uint64(w.Pages) > size+quota.AdminOverdraft || !holds {
 		return
 	}
 	s.grants.drop(w)

@@ -11,7 +11,7 @@ import (
 // maxBody bounds a delta once decompressed: no page's spelling comes near twice its size.
 const maxBody = MaxChanged * 2 * Size
 
-// ErrHeavy refuses a delta whose pages are better copied, since decoding it holds them all in memory.
+// ErrHeavy refuses a delta whose pages are better copied, since decoding it holds them all in memory, and then on the disk.
 var ErrHeavy = errors.New("the delta changes too many pages to be applied here")
 
 // Decode rebuilds the changes that a delta describes, and returns sum updated from the pages that it really read

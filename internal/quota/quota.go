@@ -156,6 +156,18 @@ func (q *Quota) Dismiss(id ids.Strand, dismissed bool) {
 	}
 }
 
+// LacksDisk says that a strand has not found the disk that it needs, which dismissed strands may be taking.
+func (q *Quota) LacksDisk() {
+	if q == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.dismissed.strands > 0 {
+		task.Notify(q.crowded)
+	}
+}
+
 // Crowded is signalled when the dismissed strands must be deleted, because others are taking their room.
 func (q *Quota) Crowded() <-chan struct{} { return q.crowded }
 

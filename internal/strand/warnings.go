@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/quota"
 )
 
 // SalvageNotice is how long the status tells of damage that may have cost queued writes.
@@ -70,15 +71,16 @@ func (s *Strand) roomWarnings() (warnings []string) {
 	used := size - engine.FreePages(head)
 	for _, voter := range slices.SortedFunc(maps.Keys(answers), ids.Device.Compare) {
 		room := answers[voter].GetRoomPages()
+		// Free pages are room only as far as the disk lets them be used again.
+		usable := min(max(quota.OrUnlimited(room), size), quota.OrUnlimited(answers[voter].GetDiskPages()))
 		switch {
-		case room == 0:
-		case size > room && !answers[voter].GetVoting():
+		case room != 0 && size > room && !answers[voter].GetVoting():
 			warnings = append(warnings, fmt.Sprintf("the strand has outgrown storage device %s, which has room for %s and takes no more commits. "+
 				"Ask its owner for more room, or replace it", voter.Short(), megabytes(room)))
-		case used > max(room, size)/5*4:
+		case used > usable/5*4:
 			warnings = append(warnings, fmt.Sprintf("storage device %s is nearly full: the strand uses %s, and its quota or disk has room for %s. "+
 				"Writes that add data are refused once a majority is full: delete something, ask its owner for more room, or replace it",
-				voter.Short(), megabytes(used), megabytes(room)))
+				voter.Short(), megabytes(used), megabytes(min(quota.OrUnlimited(room), usable))))
 		}
 	}
 	return warnings

@@ -109,6 +109,10 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 			// A voter that has no room for commits is no part of a majority.
 			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.Device.Quota.Over(s.ID) && !v.refusing.Load()
 		}
+		// One that has refused nothing yet can still vouch for a read. A leader refuses the write itself, and says why.
+		if a.probe.GetWriting() && v.lacksDisk() && !status.Leading && len(status.Seats) > 1 {
+			standing.Voting = false
+		}
 		v.showDisks(standing, a.probe)
 	}
 	if q := s.sequencer.Load(); q != nil {
@@ -161,7 +165,7 @@ func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
 	if current && state.Removed(to) {
 		standing.RemovedAt = state.Roster.Devices[to].Since
 	} else if current && state.Usable() && state.Admits(to) {
-		standing.Applied, standing.RoomPages = state.Index, s.Room()
+		standing.Applied, standing.RoomPages, standing.DiskPages = state.Index, s.Room(), s.DiskRoom()
 	}
 	for _, seat := range state.Config.GetSeats() {
 		if bytes.Equal(seat.GetDevice(), to[:]) {

@@ -136,6 +136,17 @@ func (g gauge) MakeWay(ctx context.Context) {
 // Takes implements [consensus.Host].
 func (v *voter) Takes(entries []*raftpb.Entry) bool {
 	takes := v.Replica.Takes(entries)
-	v.refusing.Store(!takes)
+	if v.refusing.Store(!takes); !takes {
+		v.lacksDisk()
+	}
 	return takes
+}
+
+// lacksDisk reports whether the disk keeps this voter from taking entries, and if so has a host free what it can.
+func (v *voter) lacksDisk() bool {
+	full := v.Replica.DiskFull()
+	if full {
+		v.Device.Quota.LacksDisk()
+	}
+	return full
 }
