@@ -97,6 +97,9 @@ func (s *Strand) DiskRoom() uint32 {
 	return pageLimit(used + s.Device.Disk.SpareForUse(used, s.grantedToOthers()))
 }
 
+// TransientRoom returns how many pages of this device's disk a write may take until it is saved, or 0 if that is no limit.
+func (s *Strand) TransientRoom() uint32 { return pageLimit(s.Device.Disk.SpareUntilSaved()) }
+
 func pageLimit(bytes int64) uint32 {
 	room := bytes / pages.Size
 	if room >= sequencer.MaxStrandPages {

@@ -24,8 +24,8 @@ func OrUnlimited(named uint32) uint32 { return cmp.Or(named, Unlimited) }
 const AdminOverdraft = 1 << 20 / pages.Size
 
 // Want is the size in pages to which a write would bring a strand, and how many of those would be in use.
-// Either is 0 if the write adds nothing to it.
-type Want struct{ Pages, Used uint32 }
+// Either is 0 if the write adds nothing to it. Transient is the disk that it takes until it is saved, and is never granted.
+type Want struct{ Pages, Used, Transient uint32 }
 
 // Rooms holds the size, in pages, to which each voter has said that one strand may grow on it.
 // The zero value is ready, and it is safe for concurrent use.

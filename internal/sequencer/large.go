@@ -46,10 +46,11 @@ func (j *job) isLarge(results []byte) bool {
 	return len(results) > maxKeptResults && !j.submit.GetOrdered()
 }
 
-// storeResults adds the rows for the last commit, unless that would bring the strand over a size. Refusing the write
-// instead would keep a member from deleting with RETURNING just when it is needed.
+// storeResults adds the rows for the last commit, unless that would bring the strand over a size, or the
+// voters' disks past their room. Refusing the write instead would keep a member from deleting with RETURNING just when it is needed.
 func (h *head) storeResults(results []byte, maxPages uint32) error {
-	if needed, free := uint32(len(results)/pages.Size), h.writer.FreePages(); needed > free && h.writer.Size()+needed-free >= maxPages {
+	needed, free := uint32(len(results)/pages.Size), h.writer.FreePages()
+	if needed > free && h.writer.Size()+needed-free >= maxPages || !h.disksHold(h.inUse()+needed) {
 		return nil
 	}
 	// The new rows take the pages of the old, so making room for them adds little to the batch.

@@ -62,6 +62,37 @@ func (s *Sequencer) lacksDisk(w quota.Want, justAsked bool) bool {
 	return !holds
 }
 
+// smallRewrite is the disk, in pages, that the voters' reserves always have for a write.
+const smallRewrite = 4 << 20 / pages.Size
+
+// tooWide reports whether the voters lack the disk to save a write, even one that adds nothing. A checkpoint writes each
+// page afresh before it frees the old one, and the log holds the write's bytes twice meanwhile.
+func (s *Sequencer) tooWide(filled, logBytes int) bool {
+	cost := uint32(filled + 2*logBytes/pages.Size)
+	if cost <= smallRewrite {
+		return false
+	}
+	s.Transients.Refresh(s.ctx, quota.Want{Transient: cost})
+	majority, own := s.Transients.MaxPages(), s.Transients.OwnPages()
+	if cost <= majority && cost > own {
+		s.Transients.MakeWay(s.ctx)
+	}
+	return cost > min(majority, own)
+}
+
+// filledPages counts the pages that take disk.
+func filledPages(changes pages.Changes) (filled int) {
+	for _, page := range changes.Pages {
+		if page != pages.Blank {
+			filled++
+		}
+	}
+	return filled
+}
+
+var errTooWide = failure.New(failure.DiskFull, "the strand's storage devices lack the disk to save so many changed pages at once: "+
+	"change fewer rows in each write, or free some of their disk")
+
 // refuseForRoom gives no verdict, so a queued write waits until there is room.
 func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 	h.giveRoomBack(j)

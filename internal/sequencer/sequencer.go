@@ -53,7 +53,8 @@ type Options struct {
 	// Short is called when a transaction has been refused because this machine lacks the means to run it.
 	Short func(cause error)
 	// Room bounds the strand's size. Disks bounds the pages that it has in use, and has no overdraft for an admin.
-	Room, Disks Room
+	// Transients bounds the disk that one write takes until it is saved.
+	Room, Disks, Transients Room
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	// Strain, which does too, is set whenever the leader has had no time to spare. It may be nil.

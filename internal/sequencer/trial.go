@@ -41,6 +41,8 @@ type trial struct {
 	shortage error
 	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
 	noRoom, noKeptResults bool
+	// tooWide says that they have none for the pages that it changes.
+	tooWide bool
 	// adds is how many more pages it leaves in use.
 	adds uint32
 	// want is the room that the voters were asked to keep for it.
@@ -135,13 +137,18 @@ func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int)
 	if result.noRoom = s.lacksRoom(j, env.Caps, committed, changes, outcome.Results); !outcome.Wrote {
 		return true
 	}
-	written := len(changes.Pages)
+	written, filled, used := len(changes.Pages), filledPages(changes), engine.UsedBytes(pages.Overlay{Base: committed, Changes: changes})
 	blocks, err := pages.Blocks(committed, changes)
 	if errors.Is(err, pages.ErrTooLarge) {
 		result.failure, result.noRoom = errOversized, false
 		return true
 	}
-	if j.isLarge(outcome.Results) {
+	if result.tooWide = !result.noRoom && s.tooWide(filled, totalBytes(blocks)); result.tooWide {
+		return true
+	}
+	if j.isLarge(outcome.Results) && !result.noRoom {
+		// They are kept only if there is room, which the voters may not have been asked about.
+		s.Disks.Refresh(s.ctx, quota.Want{Used: uint32((used + int64(len(outcome.Results))) / pages.Size)})
 		written += len(outcome.Results) / pages.Size
 		for part := range slices.Chunk(outcome.Results, resultRowBytes) {
 			blocks = append(blocks, pages.Compress(nil, part))
@@ -176,6 +183,10 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
 	case tried.noRoom:
 		return h.refuseForRoom(j)
+	case tried.tooWide:
+		h.giveRoomBack(j)
+		h.refuse(errTooWide, j)
+		return nil, errNoVerdict
 	case tried.failure != nil:
 		h.giveRoomBack(j)
 		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position}, nil
@@ -193,7 +204,8 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 			h.refuse(errMuchStaged, j)
 			return nil, errNoVerdict
 		}
-		if !diskTaken && h.writer.Size()+uint32(st.size/pages.Size) < budget.MaxPages {
+		// Only a commit can free a chunk, so none may take the disk that the voters need for one.
+		if chunk := uint32(st.size / pages.Size); !diskTaken && h.writer.Size()+chunk < budget.MaxPages && h.disksHold(h.inUse()+chunk) {
 			if staged, err := h.stageChunk(st); staged || err != nil {
 				return nil, cmp.Or(err, errNoVerdict)
 			}

@@ -32,6 +32,9 @@ func (w *sparingWriter) Write(b []byte) (int, error) {
 	return n, explainFull(err)
 }
 
+// SpareUntilSaved returns how many bytes one write may take for its log entry, and for new copies of its pages.
+func (h *health) SpareUntilSaved() int64 { return max(h.beyond(lastReserve)-h.unsaved.Load(), 0) }
+
 // SpareForTemp is [Store.SpareForCopy] for temporary files, of which some may just have been written.
 func (h *health) SpareForTemp() int64 {
 	h.measureAgain()

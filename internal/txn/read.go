@@ -117,7 +117,7 @@ func (r *Reader) Show(ctx context.Context, level Level) (replica.Snapshot, error
 	snapshot, err := r.Replica.Show(syncing, index)
 	if err == nil && level == Fresh && snapshot.Index < index {
 		snapshot.Release()
-		snapshot, err = replica.Snapshot{}, failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")
+		snapshot, err = replica.Snapshot{}, errDiskLags
 	}
 	if err != nil && ctx.Err() != nil { // the disk may only have needed longer than the caller had
 		err = context.Cause(ctx)
@@ -256,3 +256,5 @@ func (r *Reader) recallOwnCommits() {
 		})
 	}
 }
+
+var errDiskLags error = failure.New(failure.CatchingUp, "this device's disk is full or too slow to store the latest commits")

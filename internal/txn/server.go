@@ -104,7 +104,9 @@ func (s *Server) readFor(ctx context.Context, reader ids.Device, index uint64) (
 		index = 0
 	}
 	r, err := s.reader.readFresh(ctx, reader, time.Now(), index)
-	if errors.Is(err, failure.Removed) && s.Removed() || passing(err) {
+	if errors.Is(err, errDiskLags) { // a majority has answered
+		err = failure.New(failure.Overloaded, "the storage member's disk is full or too slow to store the latest commits")
+	} else if errors.Is(err, failure.Removed) && s.Removed() || passing(err) {
 		err = failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
 	}
 	return r, err

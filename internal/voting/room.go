@@ -25,7 +25,7 @@ const roomPatience = time.Second
 // tellRoom adds this voter's room to a message. A leader also says whether it is keeping to the receiver's.
 // It does so in an append even before its tenure, which may begin only once the receiver has taken that.
 func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
-	m.RoomPages, m.DiskPages = v.Room(), v.DiskRoom()
+	v.nameRoom(m)
 	m.AnswersRoom = new(m.GetAnswersRoom())
 	v.noteRoom(v.Device.Self, m, true)
 	if isAppend || v.sequencer.Load() != nil {
@@ -35,6 +35,11 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 		m.Curbed = new(stopped || v.rooms.Of(to) >= limit)
 		v.Device.Quota.Curb(v.ID, stopped || v.rooms.Of(v.Device.Self) >= limit)
 	}
+}
+
+func (v *voter) nameRoom(m *wire.Peer) *wire.Peer {
+	m.RoomPages, m.DiskPages, m.TransientPages = v.Room(), v.DiskRoom(), v.TransientRoom()
+	return m
 }
 
 // hearRoom takes in what [voter.tellRoom] has added.
@@ -71,11 +76,12 @@ func (v *voter) sendWant(w quota.Want, ask bool) []ids.Device {
 }
 
 func (v *voter) noteRoom(of ids.Device, m *wire.Peer, answers bool) {
+	v.transients.Note(of, quota.OrUnlimited(m.GetTransientPages()), answers)
 	v.disks.Note(of, quota.OrUnlimited(m.GetDiskPages()), answers) // first, so that whoever awaits the room has both
 	v.rooms.Note(of, quota.OrUnlimited(m.GetRoomPages()), answers)
 }
 
-// gauge is a [sequencer.Room] for one of the two limits that voters report.
+// gauge is a [sequencer.Room] for one of the limits that voters report.
 type gauge struct {
 	*voter
 	reports *quota.Rooms
@@ -85,7 +91,7 @@ type gauge struct {
 func (g gauge) MaxPages() uint32 {
 	voters := council.Devices(g.Replica.State().Council())
 	if len(voters) == 1 { // an only voter sends no message that would note its room
-		g.noteRoom(g.Device.Self, &wire.Peer{RoomPages: g.Room(), DiskPages: g.DiskRoom()}, true)
+		g.noteRoom(g.Device.Self, g.nameRoom(new(wire.Peer)), true)
 	}
 	return g.reports.Limit(voters, g.shared.Liveness.Away)
 }
@@ -98,8 +104,11 @@ func (g gauge) Refresh(ctx context.Context, w quota.Want) {
 	ctx, cancel := context.WithTimeout(ctx, roomPatience)
 	defer cancel()
 	asked, wanted := time.Now(), w.Pages
-	if g.reports == &g.disks {
+	switch g.reports {
+	case &g.disks:
 		wanted = w.Used
+	case &g.transients:
+		wanted = w.Transient
 	}
 	g.reports.Await(ctx, g.sendWant(w, true), asked, wanted)
 }

@@ -34,8 +34,8 @@ type voter struct {
 	lifetimes roster.Lifetimes
 	appends   appends
 	strain    atomic.Pointer[sequencer.Strain]
-	// rooms bound the strand's size, and disks the pages that it has in use.
-	rooms, disks quota.Rooms
+	// rooms bound the strand's size, disks the pages that it has in use, and transients those that one write may change.
+	rooms, disks, transients quota.Rooms
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
@@ -143,6 +143,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Countdown:   v.lifetimes.Countdown(),
 		Room:        gauge{v, &v.rooms},
 		Disks:       gauge{v, &v.disks},
+		Transients:  gauge{v, &v.transients},
 		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	}))
 	v.Device.Metrics.Tenures.Inc()

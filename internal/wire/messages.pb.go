@@ -2193,6 +2193,8 @@ type Peer struct {
 	// from its other strands if it has so much. Without, the write has been refused, and the room is given back.
 	WantPages uint32 `protobuf:"varint,75,opt,name=want_pages,json=wantPages,proto3" json:"want_pages,omitempty"`
 	WantUsed  uint32 `protobuf:"varint,76,opt,name=want_used,json=wantUsed,proto3" json:"want_used,omitempty"`
+	// How many pages the sender's disk can hold for a while, until it has saved a write and trimmed its log. 0 if that is no limit.
+	TransientPages uint32 `protobuf:"varint,83,opt,name=transient_pages,json=transientPages,proto3" json:"transient_pages,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
@@ -2325,6 +2327,13 @@ func (x *Peer) GetWantPages() uint32 {
 func (x *Peer) GetWantUsed() uint32 {
 	if x != nil {
 		return x.WantUsed
+	}
+	return 0
+}
+
+func (x *Peer) GetTransientPages() uint32 {
+	if x != nil {
+		return x.TransientPages
 	}
 	return 0
 }
@@ -3758,7 +3767,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xae\x04\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xd7\x04\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3778,7 +3787,8 @@ const file_messages_proto_rawDesc = "" +
 	"\fanswers_room\x18J \x01(\bH\x00R\vanswersRoom\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
-	"\twant_used\x18L \x01(\rR\bwantUsed\x12\x1b\n" +
+	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
+	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x01R\x06curbed\x88\x01\x01\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\x0f\n" +
 	"\r_answers_roomB\t\n" +
