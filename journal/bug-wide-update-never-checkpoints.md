@@ -8,6 +8,6 @@ A model found this, in the part `core`.
 
 **Fix.** A checkpoint of over 4 MiB doesn't begin unless it fits above the last reserve, counting the file's free slots and leaving out pages of zeros. One that has failed waits for the 15 s check. The log keeps the commits meanwhile.
 
-**Cost.** Until there is room, the changed pages stay in memory, the log isn't trimmed, and each start replays it.
+**Cost.** Until there is room, the changed pages stay in memory, the log isn't trimmed, and each start replays it. A rewrite that a majority could not save is now [refused](bug-rewrite-fills-voters.md), so this is left for a minority, and for a disk that fills afterwards.
 
 **Test.** `TestACheckpointThatCannotFitLeavesTheDiskToTheStrands`.

@@ -62,15 +62,22 @@ func TestBusyStrandsLogsTogetherDoNotFillTheDisk(t *testing.T) {
 }
 
 func TestACheckpointThatCannotFitLeavesTheDiskToTheStrands(t *testing.T) {
-	run(t, 1, 0, func(c *cluster) {
+	run(t, 3, 0, func(c *cluster) { // the write would be refused if a majority lacked the disk
 		d := c.devices[0]
 		d.mustExec("CREATE TABLE wide AS SELECT 5 AS v, printf('%.950c', 'x') AS pad FROM generate_series(1, 40000)")
+		d.wantCount(strand.Fresh, 0)
 		d.stop()
 		disk := countedDisk{d.fs, 64 * megabyte, 0}
 		disk.others = disk.size - disk.used("/data") - 24*megabyte // all the reserves of such a disk come to 20
 		d.adapt = func(config *node.Config) { config.FS = disk }
 		d.start()
 		d.mustExec("UPDATE wide SET v = 6")
+		d.wantCount(strand.Fresh, 0)
+		spare := c.devices[1]
+		if spare == c.leader() {
+			spare = c.devices[2]
+		}
+		spare.stop() // so that each commit needs the short disk
 		for range 40 {
 			time.Sleep(time.Second)
 			d.mustExec(increment)
