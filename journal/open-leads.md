@@ -11,14 +11,10 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - While two copies of one of two voters both run, the other's messages may go to the one that has given way, and then nothing commits until one is stopped.
 - An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
-- A write of 490 MB kills a voter that is capped at 300 MB of memory, again at each start. Decoding would have to stream to the disk.
-- A leader of an earlier release can still fill its voters' disks by refilling free pages. `status` and `doctor` don't warn when only refilling is refused.
-- A catch-up that has chosen the log keeps to it when the disk refuses an entry, though the pages of a later state might fit.
-- A voter that goes back to its seat from a copy, or restarts on a full disk, says that it votes until it has refused an entry.
+- A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - An index build or a migration holds up all payments, for up to two minutes.
-- The database that an import or a `restore` makes of a SQL script can use the disk's reserves until it is deleted. On Windows a killed `export` leaves its partial file.
+- On Windows a killed `export` leaves its partial file.
 - While three or more copies of one relay run, a member may take up to 19 s to commit after a further move.
-- A host deletes the strands that have removed it when its quota runs short, but when its disk does, only once a new strand comes.
 
 ## Tests
 
@@ -28,5 +24,4 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
-- A strand's only member can't delete it.
 - The `libsql` package sends no named arguments.
