@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
@@ -31,13 +32,16 @@ func (s *Strand) Relays() ([]string, error) {
 // AddRelay adds a relay, or replaces the entry of one that the strand already has.
 // It refuses to replace an address that works with one that doesn't.
 // If it finds no majority, this device looks for one at that relay from then on, even if the call fails.
+// A storage device that is no admin's likewise waits there for the admin, while no listed relay works.
 func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error) {
 	if err := s.checkReplacement(ctx, address); err != nil {
 		return 0, err
 	}
 	receipt, err := s.change(ctx, roster.AddRelay(address))
-	if _, malformed := relay.ParseAddress(address); errors.Is(err, ErrNoQuorum) && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
-		err = failure.New(ErrNoQuorum, "%v. This device now looks for the strand at that relay too: "+
+	// The storage devices may still reach each other, by relays of their own or directly, where no admin can find them.
+	needsHint := errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrForbidden) && council.Has(s.strand().Membership().GetCouncil(), s.owner.node().Device())
+	if _, malformed := relay.ParseAddress(address); needsHint && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
+		err = failure.New(failure.From(err).Code, "%v. This device now looks for the strand at that relay too: "+
 			"do the same on most of the storage devices, and then again on an admin's", err)
 	}
 	return positionOf(receipt, err)

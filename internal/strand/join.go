@@ -157,9 +157,11 @@ func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, vo
 	return a.histories.arbiter.Follow(ctx, invited.GetCouncil(), vouch)
 }
 
-// HintRelay has the device look for the strand at another relay too, whenever those that it lists lead to no majority.
+// HintRelay has the device look for the strand at another relay too, until one that it lists leads to a majority, and
+// again whenever none does.
 func (a *Admission) HintRelay(address string) error {
 	const maxHints = 8
+	defer a.circle.presence.Lost()
 	defer a.circle.update()
 	return a.Remember(func(m *wire.Membership) {
 		hints := append(slices.DeleteFunc(m.GetRelayHints(), func(hint string) bool { return hint == address }), address)
