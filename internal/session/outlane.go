@@ -58,6 +58,8 @@ type outLane struct {
 	// The receiver must be told the floor, below which nothing more will come, once that has passed an abandoned chunk.
 	// Then floorOwed adds it to the next packet, and floorDue asks for such a packet.
 	floorOwed, floorDue bool
+	// burstFrom is where the next burst of resends starts.
+	burstFrom uint64
 	// resent counts bytes, until they are collected.
 	resent int
 }
@@ -185,14 +187,25 @@ func (c *chunk) lose() {
 
 // resendOldest queues some packets' worth of chunks, to follow a timeout.
 func (l *outLane) resendOldest(packets int) {
+	var oldest []*chunk
 	room := packets * maxFrames
 	for _, c := range l.open {
 		if c.settled() {
 			continue
 		}
 		if room -= c.size(); room < 0 {
-			return
+			break
 		}
+		oldest = append(oldest, c)
+	}
+	// A full queue takes only the start of a burst, and several bursts may leave before any is acknowledged.
+	// So each starts at another place, or they would all deliver the same chunk.
+	start := 0
+	if packets > 1 && len(oldest) > 0 {
+		start = max(slices.IndexFunc(oldest, func(c *chunk) bool { return c.seq >= l.burstFrom }), 0)
+		l.burstFrom = oldest[start].seq + 1
+	}
+	for _, c := range slices.Concat(oldest[start:], oldest[:start]) {
 		c.lose()
 	}
 }

@@ -159,6 +159,10 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		}
 	}
 	s.flying, s.bytes = dropFront(s.flying, keptFrom), s.bytes-acked
+	// If a full queue has taken all of each burst but its start, no packet has been overtaken yet to show the loss.
+	if s.quorum && s.timeouts > 1 && len(s.flying) > 0 {
+		s.window.lossyRounds = lossMemory
+	}
 	s.timerFrom, s.timeouts, s.spare = now, 0, 0
 	if !newestAt.IsZero() {
 		sample := now.Sub(newestAt)

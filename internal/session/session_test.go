@@ -440,3 +440,45 @@ func TestBulkOnAShortPathIsNotHeldDownByBusyMachines(t *testing.T) {
 		}
 	}
 }
+
+// A full queue lets only the first packet of each burst through, and no acknowledgement comes in time.
+func TestAQuorumsBurstsOfResendsStartWithDifferentChunks(t *testing.T) {
+	p := connect(1)
+	p.a.Quorum = true
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: make([]byte, 5*maxFrames)})
+	for bursts := 0; len(p.b.got) == 0; p.now = p.a.Deadline() {
+		timedOut := p.a.Expire(p.now, func(time.Duration) bool { return true })
+		if timedOut {
+			bursts++
+		}
+		if bursts > 12 {
+			t.Fatal("the message has not arrived")
+		}
+		for first := timedOut; ; first = false {
+			packet, _ := p.a.Next(p.now, make([]byte, 0, MaxPacket), &p.a.queue, 0)
+			if packet == nil {
+				break
+			}
+			if first {
+				a := Arrival{Limits: p.b.limits}
+				p.b.Open(p.now, packet, &a)
+				p.b.got = append(p.b.got, a.Messages...)
+			}
+		}
+	}
+}
+
+// The queue has taken the first packet, and none since. So nothing has been overtaken, and nothing is known to be lost.
+func TestAQuorumPressesOnAfterALateAndPartialAcknowledgement(t *testing.T) {
+	p := connect(1)
+	p.a.Quorum = true
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: make([]byte, 5*maxFrames)})
+	first, _ := p.a.Next(p.now, make([]byte, 0, MaxPacket), &p.a.queue, 0)
+	p.flying, p.loss = []flying{{p.now.Add(time.Second), p.b, first}}, 1
+	p.run(time.Second - 1)
+	p.a.free, p.loss = p.now.Add(time.Hour), 0 // only the acknowledgement gets through
+	p.run(100 * time.Millisecond)
+	if out := p.a.senders[Urgent]; out.ackedTo == 0 || !out.isPressing() {
+		t.Errorf("with %d acknowledged, it waits until %v for the rest", out.ackedTo, out.deadline().Sub(p.now))
+	}
+}
