@@ -16,6 +16,9 @@ A model found it while it built [the commit client](commit-client.md), and it st
 
 **Still open.** A path that lengthens by degrees, or whose delay varies, looks just like a queue that builds, and takes up to 20 s. So does one of a device with under six in flight.
 
+A second attempt let a plateau begin at any time, measured against the load at which the congestion began. It accepted the test's path after 7.6 s, too late for the test, and in one of 40 floods a phone took a real queue of 600 ms for its path. It was not kept.
+The test wants payments to commit from 4 s on. But the first verdict that shows the wait to have stopped growing comes at 4.2 to 5.6 s, and until then the device sees just what it would behind a queue that others fill at five fourths of its rate. So a fix needs word from the bottleneck itself, such as a relay's report of its queue.
+
 **Cost.** A queue that other traffic fills at once and holds steady is accepted after 4 s, where it was after 20.
 
 **Tests.** `TestABusyDeviceDoesNotTakeALongerPathForAnOverload`. `TestAPathThatLengthensGraduallyStillPassesForAnOverload` shows what is left.

@@ -14,7 +14,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | a08520a: a guest with no copy counts as having dropped one | The new check on where a transaction ran needs to know | Any lost reply or internal error that says "closed", for the guest's whole life | It has an effect of its own, which only the two new checks heed |
 | 0a6709a: the canary goes in small writes | A large write lies sealed in the log, so the search could miss it. The old one was wrong | A leak that only large writes have | It goes both ways |
 | 7f6dc49: `TestOneWriteDoesNotTakeAHostFarPastItsQuota` writes 6 MB, not 12 | Time under the race detector | The larger write, in plain runs too | 12 MB, except under the race detector |
-| 5f30a09: `TestBulkYieldsOnUnknownLinks` leaves headers out of the link | Two cases missed four fifths | A fall to 74% in the other three, which carry 86% or more | Those have the old bound. **The two, at 75% and 79%, keep the lower one**: a matter of speed |
+| 5f30a09: `TestBulkYieldsOnUnknownLinks` leaves headers out of the link | Two cases missed four fifths | A fall to 74% in the other three, which carry 86% or more | Those have the old bound. **The two, at 75% and 79%, keep the lower one**: see below |
 | 1359afe: `TestALargeEntryReachesACurrentFollowerByTheFeed` begins with an unchecked write | A first large write is now staged, so the old form finds no large entry | Catch-up for that first write | It too must come by the feed |
 | 754d397: `TestARestoreTrimsOldSkipLists` went with the trimming | SQLite 3.55 reads old lists rightly | A wrong search after restoring an old file, and restoring one by patches | `TestAnOlderExportIsMendedAsItIsRestored` does both |
 | a89d321: the phone subscribes before it is emptied | The old form waits for a ticket that only a feed brings. It fails 55 runs of 60 | A new link that fails for a phone emptied sooner | `TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery` has the old timing, and passes |
@@ -27,7 +27,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | d107e82: two tests of a stolen voter gain the users' `join` | They no longer demand that members carry on unaided, which [the design](consent.md#a-contest) gave up on purpose. Two planted calls back to the thief fail both. They now also demand the halt before the `join`, which could have hidden a device that went on |
 | The script `ex-admin-removes-voter` was deleted | **It still exits with 1.** The false acknowledgement is gone, but the phone halts on the false history where the script wants it back unaided. That is the same choice, and `contest_test.go` fails if the halt is taken out |
 | a08520a: `evict` mends the link if the host's own write awaits a verdict | The old one contradicted the promise that no queued write is lost. The rig demands the refusal and the write, and `TestAHostEvictsAStrandWithOrWithoutItsMajority` covers the rest. The manual gained the exception in the same commit |
-| 299214f: two crowd tests have a queue for each phone | On the single queue they still fail, 6 and 3 runs of 160, on the share of seats and the order of finishing. That link is less even than the mesh, and the new one more so. No test has the mesh's own unevenness |
+| 299214f: two crowd tests have a queue for each phone | On the single queue they still fail, 6 and 3 runs of 160, on the share of seats and the order of finishing. That link is less even than the mesh, and the new one more so. No test has the mesh's own unevenness. They can't be restored by a small change: on one queue a phone's share is its credit, which it steers by its own round trips alone, so nothing evens the shares out. [Seven changes to the credit](storm.md) left failures or broke other tests. It would take a donor that schedules replies, which the mesh already does beneath it |
+| 5f30a09: the two cases of `TestBulkYieldsOnUnknownLinks` with the most in flight | They miss four fifths only by their start. Bulk has 31% and 64% of the 10 Mbit link in the first two sixths of the run, and 28% and 81% of the 100 Mbit one. After that it has 87 to 90%, of the 92% that headers leave. It starts from 8 packets, stops doubling at 3 ms of queue, and then adds at most 6 ms a round. Those rules keep the echo within this test's other limit, and [quicker growth](congestion.md#several-transfers-on-one-link) delayed it by 147 ms on the first of these links |
 | 15f6454: two tests of the doze wait 10 s longer | The doze was doubled on purpose, and the manual says so. Both wait just 1 s past its longest |
 | 9662f80: three packets a payment on a lossy link, not two | A lone packet is now sent twice on purpose, and it takes 2.6. The limit on the wait fell from 250 to 180 ms |
 | `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |

@@ -10,15 +10,15 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could stop a strand or a device
 
 - While two copies of one of two voters both run, the other's messages may go to the one that has given way, and then nothing commits until one is stopped.
-- An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md).
+- An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md). On the virtual clock, 40 phones recover within 4 s behind a narrow link or a slow leader, so it needs real processor time. Look first at [the catch-up that ends a doze](bug-doze-ends-in-a-burst.md), 10 to 20 s later.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - An index build or a migration holds up all payments, for up to two minutes.
 - On Windows a killed `export` leaves its partial file.
-- While three or more copies of one relay run, a member may take up to 19 s to commit after a further move.
+- While three or more copies of one relay run, a member may take up to 19 s to commit after a further move. It didn't repeat on the virtual clock: in 310 seeded histories of five to seven moves, with restarts and unequal distances, no commit took over 3 s.
 
 ## Tests
 
-- `TestHubsOvertakeACrowdOnASlowLeg` took 1.08 s against its 1 s in one run of 500. Its link drops packets from a full queue in an order that goroutines decide, and this is the tail that [congestion.md](congestion.md) measured. `FuzzFrames` (20,000 runs) and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` (84, on a loaded machine) did not repeat their one failure each.
+- `TestHubsOvertakeACrowdOnASlowLeg` took 1.06 s against its 1 s in one run of 5,600, since [two causes were mended](bug-quorum-resends-same-chunk.md). `FuzzFrames` (20,000 runs) and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` (84, on a loaded machine) did not repeat their one failure each.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 - The recoveries of `strandlab faults` always name the lost voters, so they never wait for one.
 
