@@ -1,14 +1,20 @@
 package node_test
 
 import (
+	"context"
+	"crypto/ed25519"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
 )
 
 func TestAHostThatIsShortOfDiskDeletesTheStrandsThatHaveRemovedIt(t *testing.T) {
@@ -165,4 +171,91 @@ func TestARemoteReadOnAHungVoterDoesNotDenyTheMajority(t *testing.T) {
 		_, err := member.strand().Remote(c.Context(), member.program("SELECT n FROM t"))
 		c.wantCode(err, failure.Overloaded)
 	})
+}
+
+func TestARestartedLeaderKeepsAHostThatIsJustOverItsQuota(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin := c.devices[0]
+		var hosts []*device
+		for _, limit := range []int64{3, 6, 40} {
+			hosts = append(hosts, c.newHost(node.HostQuota{Bytes: limit * megabyte}))
+			c.must(admin.enlist(hosts[len(hosts)-1], 0))
+		}
+		c.awaitVoters(4, hosts...)
+		c.must(admin.op(roster.Grant(admin.id.String(), caps.MustParse("admin"))))
+		c.awaitVoters(3, hosts...)
+		c.eventually("the largest host leads", func() bool {
+			if _, err := admin.exec(addsNothing); err != nil || hosts[2].strand().Status().Leader == hosts[2].id {
+				return err == nil
+			}
+			leader := c.leader()
+			leader.crash()
+			_, _ = admin.exec(addsNothing)
+			leader.start()
+			time.Sleep(10 * time.Second)
+			return false
+		})
+		hosts[0].stop()
+		c.eventually("a full strand", func() bool {
+			for range 100 {
+				if _, err := admin.exec(grow(200_000)); err != nil {
+					return errors.Is(err, failure.DiskFull) && admin.strand().Status().Bytes > 5*megabyte
+				}
+			}
+			return false
+		})
+		for range 3 { // so that the log no longer reaches back to the first host
+			c.eventually("a rewrite", func() bool {
+				_, err := admin.exec("UPDATE t SET pad = randomblob(length(pad)) WHERE rowid BETWEEN 2 AND 12")
+				return err == nil
+			})
+		}
+		time.Sleep(time.Minute)
+		hosts[0].start()
+		c.eventually("a commit", func() bool { _, err := admin.exec(addsNothing); return err == nil })
+		time.Sleep(10 * time.Second)
+		calling, stop := context.WithCancel(c.Context())
+		defer stop()
+		go func(s *strand.Strand) { // the first host keeps calling for a copy, and so is not away
+			for task.Sleep(calling, 50*time.Millisecond) {
+				go s.Poll(calling) //nolint:errcheck // it only has to be heard
+			}
+		}(hosts[0].strand())
+		for range 20 { // the first election must fall after the new leader has heard from the first host
+			hosts[2].crash()
+			time.Sleep(time.Second)
+			hosts[2].start()
+			time.Sleep(time.Second)
+			c.eventually("a commit", func() bool { _, err := admin.exec(addsNothing); return err == nil })
+		}
+		admin.mustExec("DELETE FROM t")
+	})
+}
+
+func TestAnInvitationFindsTheDiskThatHasBeenFreed(t *testing.T) {
+	run(t, 2, 1, func(c *cluster) {
+		admin, member := c.devices[0], c.devices[2]
+		c.must(admin.op(roster.Grant(member.id.String(), caps.MustParse("write,invite"))))
+		disks := []*atomic.Uint64{admin.startWithFree(90 * megabyte), c.devices[1].startWithFree(90 * megabyte)}
+		c.eventually("a commit", func() bool { _, err := member.exec(addsNothing); return err == nil })
+		c.wantCode(member.tryInvite(), failure.DiskFull)
+		busy, stop := context.WithCancel(c.Context())
+		defer stop()
+		for _, voter := range c.devices[:2] {
+			go func() { // the voters hear each other, as through another strand, and so need no ping
+				for task.Sleep(busy, 50*time.Millisecond) {
+					_ = voter.strand().Poll(busy)
+				}
+			}()
+		}
+		disks[0].Store(900 * megabyte)
+		disks[1].Store(900 * megabyte)
+		c.eventually("an invitation", func() bool { return member.tryInvite() == nil })
+	})
+}
+
+func (d *device) tryInvite() error {
+	public, _, err := ed25519.GenerateKey(nil)
+	d.must(err)
+	return d.op(roster.Invite(roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse("read"), Lifetime: time.Hour}))
 }

@@ -33,7 +33,8 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	if v := s.voter.Load(); v != nil && p.GetNeed() != wire.Probe_CURIOUS && !a.turnedAway {
 		switch {
 		case p.GetNeed() == wire.Probe_INSISTENT:
-			if v.group.Wake(); s.sequencer.Load() != nil {
+			// A new leader has no tenure until a majority takes its first entry, which a cramped voter may be refusing.
+			if v.group.Wake(); v.group.Status().Leader == s.Device.Self {
 				v.callOnCramped()
 			}
 		case p.GetReading() && !p.GetWriting():
