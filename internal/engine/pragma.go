@@ -2,9 +2,11 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -132,4 +134,28 @@ func forbidPragma(name string, hasValue bool) *failure.Error {
 		return unsupported("setting PRAGMA "+name, "it must be the same on every replica")
 	}
 	return nil
+}
+
+const pragmaPrefix = "pragma_"
+
+// hidesPragma reports whether a table or view of this name would answer in place of a pragma's function.
+// The engine's own checks read those.
+func hidesPragma(name string) bool {
+	pragma, prefixed := strings.CutPrefix(caps.Fold(name), pragmaPrefix)
+	_, listed := pragmas[pragma]
+	return prefixed && listed
+}
+
+const hidesPragmaReason = "it would hide SQLite's function of that name; choose another"
+
+// pragmaHiders lists the tables and views that hide a pragma's function. An earlier release allowed them.
+func (c *conn) pragmaHiders() (names []string, _ error) {
+	rows, err := c.query(`SELECT name FROM main.sqlite_schema WHERE type IN ('table', 'view')
+		UNION ALL SELECT name FROM temp.sqlite_schema WHERE type IN ('table', 'view')`)
+	for _, row := range rows {
+		if name := text(row[0]); hidesPragma(name) {
+			names = append(names, name)
+		}
+	}
+	return names, err
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -59,7 +60,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if err := c.noteNewTable(&p.definition); err != nil {
 		return err
 	}
-	if err := c.executeDefinition(p, args); err != nil {
+	if err := c.defineWithoutHiding(p, args); err != nil {
 		return err
 	}
 	if p.edit != nil {
@@ -88,6 +89,25 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		return nil
 	}
 	return c.checkSystemSchema(before)
+}
+
+// defineWithoutHiding runs a definition, unless that gives something the name of a pragma's function.
+func (c *conn) defineWithoutHiding(p *prepared, args []byte) error {
+	if !strings.Contains(caps.Fold(p.sql), pragmaPrefix) {
+		return c.executeDefinition(p, args)
+	}
+	before, err := c.pragmaHiders()
+	if err == nil {
+		err = c.executeDefinition(p, args)
+	}
+	if err != nil {
+		return err
+	}
+	after, err := c.pragmaHiders()
+	if i := slices.IndexFunc(after, func(name string) bool { return !slices.Contains(before, name) }); i >= 0 {
+		return unsupported("the name "+after[i], hidesPragmaReason)
+	}
+	return err
 }
 
 func (c *conn) executeDefinition(p *prepared, args []byte) error {

@@ -87,6 +87,8 @@ func (f *plainFile) checkUsable() error {
 		case isExport && slices.Contains(exportedTables, name):
 		case isSystem(name) || isSystem(table):
 			found.add(objectType, name, fmt.Errorf("names that start with %s belong to the system", systemPrefix))
+		case (objectType == "table" || objectType == "view") && hidesPragma(name):
+			found.add(objectType, name, errors.New(hidesPragmaReason))
 		case screenDefinition(sql, isExport) != nil:
 			found.add(objectType, name, screenDefinition(sql, isExport))
 		case o[4] == int64(0) && objectType == "table" && !isExport && lacksOwnContent(sql.text) && isTable(name+"_content"):
