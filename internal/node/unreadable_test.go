@@ -13,8 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/lab/simnet"
+	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -90,29 +93,32 @@ func TestANewLeaderThatCannotReadItsLogForAWhileStillFindsResults(t *testing.T) 
 }
 
 // This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// It runs on the real clock, as the virtual one stops while anything waits for a mutex that the read holds.
 func TestAReadOnADiskThatHangsForReadsEndsByItsDeadline(t *testing.T) {
-	run(t, 1, 0, func(c *cluster) {
-		d := c.devices[0]
-		var hung atomic.Bool
-		d.inject(func(op errorfs.Op) error {
-			for op.Kind == errorfs.OpFileReadAt && hung.Load() {
-				time.Sleep(time.Second)
-			}
-			return nil
-		})
-		d.mustExec(increment)
-		time.Sleep(5 * time.Minute) // the replica forgets its pages
-		hung.Store(true)
-		time.AfterFunc(time.Minute, func() { hung.Store(false) })
-		ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
-		defer cancel()
-		began := time.Now()
-		if reading, err := d.strand().Read(ctx, strand.Stale); err == nil {
-			_ = d.node.Pool().System(reading.Base, func(engine.System) error { return nil }) // only its time matters
-			reading.Release()
+	t.Parallel()
+	const deadline, hangsFor = time.Second, 5 * time.Second
+	d := (&cluster{T: t, net: simnet.New(healthy)}).newDevice()
+	defer d.stop()
+	_, err := d.node.Create(t.Context(), "s", node.CreateOptions{})
+	d.must(err)
+	d.mustExec("CREATE TABLE cold AS SELECT randomblob(1000) AS v FROM generate_series(1, 1000)")
+	var hung atomic.Bool
+	d.inject(func(op errorfs.Op) error {
+		for op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/pages/") && hung.Load() {
+			time.Sleep(10 * time.Millisecond)
 		}
-		if time.Since(began) < time.Minute {
-			c.Error(faultIsGone)
-		}
+		return nil
 	})
+	tx, err := d.strand().Transactions().Begin(t.Context(), txn.Options{Level: txn.Optimistic})
+	d.must(err)
+	defer tx.Close()
+	_, err = tx.Run(t.Context(), engine.Statement{SQL: "SELECT 1"})
+	d.must(err)
+	hung.Store(true)
+	time.AfterFunc(hangsFor, func() { hung.Store(false) })
+	ctx, cancel := context.WithTimeout(t.Context(), deadline)
+	defer cancel()
+	if _, err := tx.Run(ctx, engine.Statement{SQL: "SELECT max(v) FROM cold"}); hung.Load() {
+		t.Errorf("it gave %v: %s", err, faultIsGone)
+	}
 }
