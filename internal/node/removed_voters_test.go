@@ -99,3 +99,57 @@ func TestVotersThatJoinedAfterARecoveryTellTheOldOnesOfIt(t *testing.T) {
 		hosts[0].wantCount(strand.Fresh, 1)
 	})
 }
+
+func TestADisputedRecoveryStaysDeadWhenItsFounderIsAnAdminAgain(t *testing.T) {
+	for _, how := range []string{"demoted", "removed"} {
+		t.Run(how, func(t *testing.T) {
+			run(t, 3, 0, func(c *cluster) {
+				voters, admin := c.devices[:3], c.devices[0]
+				dismiss, appoint := func(d *device) { admin.grant(d, "write") }, func(d *device) { admin.grant(d, "admin") }
+				if how == "removed" {
+					dismiss, appoint = admin.remove, func(d *device) {
+						_, err := d.node.Join(c.Context(), admin.invite("admin"), "again")
+						c.must(err)
+					}
+				}
+				exAdmin, sleeper, _ := c.forkSleeper(dismiss)
+				sleeper.stop()
+				host := c.newHost(node.HostQuota{})
+				c.isolate(exAdmin, host)
+				c.must(exAdmin.enlist(host, 0))
+				time.Sleep(time.Minute)
+				c.net.SetFate(healthy)
+				c.eventually("the way back", func() bool { return len(exAdmin.abandoned()) == 1 })
+				for _, d := range voters { // they keep no note of a dispute
+					d.stop()
+					d.start()
+				}
+				time.Sleep(time.Minute)
+
+				appoint(exAdmin)
+				time.Sleep(2 * timing.OutageRetry) // the host calls
+				admin.wantCount(strand.Fresh, 1000)
+				sleeper.start()
+				c.converge(1001, admin, sleeper, exAdmin)
+			})
+		})
+	}
+}
+
+func TestARecoveryDoesNotGoOnFromADisputedOneWhoseFounderIsAnAdminAgain(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.devices[0]
+		exAdmin, sleeper, _ := c.forkSleeper(func(d *device) { admin.grant(d, "write") })
+		sleeper.stop()
+		c.net.SetFate(healthy)
+		c.converge(1000, admin, exAdmin)
+		admin.grant(exAdmin, "admin")
+		admin.awaitFresh(1000)
+		for _, d := range []*device{exAdmin, c.devices[1], c.devices[2]} {
+			d.stop()
+		}
+		sleeper.start()
+		admin.mustRecover(c.devices[1:3]...)
+		admin.wantCount(strand.Fresh, 1000)
+	})
+}

@@ -96,7 +96,7 @@ func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, er
 func (a *Arbiter) checkRight(recovery *wire.Council) error {
 	s := a.State()
 	if !s.Usable() || !council.IsChildOf(recovery, s.History()) || council.Continues(recovery, s.History(), s.Point()) ||
-		MayRecover(s.Roster, council.Authority(recovery)) {
+		hadRight(s.Roster, council.Authority(recovery), recovery) {
 		return nil
 	}
 	return failure.New(failure.Forbidden, "the link is from a recovery by device %s, which had lost the right to make one: "+

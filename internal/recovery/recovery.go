@@ -6,7 +6,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -90,4 +92,9 @@ func (a *Arbiter) Moved() {
 // MayRecover reports whether a roster lets a device or recovery key authorize a recovery.
 func MayRecover(r *roster.Roster, authority ids.Device) bool {
 	return r != nil && r.MayRecover(authority)
+}
+
+// hadRight is [MayRecover] for a recovery that has been made. An earlier release's appeal may not say which, and it is then nil.
+func hadRight(r *roster.Roster, authority ids.Device, recovery *wire.Council) bool {
+	return r != nil && r.MayRecoverFrom(authority, cmp.Or(recovery.GetAdopted(), math.MaxUint64))
 }

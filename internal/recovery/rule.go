@@ -47,7 +47,7 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 		// A founder that leads the history that it left has been rolled back to before its own recovery, which nobody can continue.
 		leader := a.Voters.Leader()
 		rolledBack := !hasLeft && !leader.IsZero() && (leader == authority || leader == council.Founder(recovery))
-		reply.Disputed, reply.Removed = !MayRecover(state.Roster, authority) || rolledBack, state.Removed(from)
+		reply.Disputed, reply.Removed = !hadRight(state.Roster, authority, recovery) || rolledBack, state.Removed(from)
 		if reply.GetDisputed() {
 			return reply
 		}
@@ -60,12 +60,13 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 			a.pursue()
 		}
 	}
-	reply.Confirmed = hasConfirmed(a.Membership()) && (hasLeft || MayRecover(a.State().Roster, council.Authority(recovery)))
+	reply.Confirmed = hasConfirmed(a.Membership()) && (hasLeft || hadRight(a.State().Roster, council.Authority(recovery), recovery))
 	return reply
 }
 
 func (a *Arbiter) isByAnAdmin(recovery *wire.Council, s *replica.State) bool {
-	return s.Roster != nil && council.IsRecovery(recovery) && council.Advance(a.Strand, nil, []*wire.Council{recovery}, s.Roster.MayRecover) != nil
+	mayRecover := func(authority ids.Device) bool { return hadRight(s.Roster, authority, recovery) }
+	return council.IsRecovery(recovery) && council.Advance(a.Strand, nil, []*wire.Council{recovery}, mayRecover) != nil
 }
 
 // pursue has a voter follow a recovery that it has confirmed, once enough of the others have. The appeal that was answered

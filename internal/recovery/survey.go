@@ -155,8 +155,10 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	if reply.GetHistory() == call.GetHistory() {
 		return progress{device: d, index: reply.GetIndex()}
 	}
-	move, ok := s.moveAlong(reply.GetCouncils(), s.Replica.State().Roster.MayRecover)
-	if !ok || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
+	r := s.Replica.State().Roster
+	move, ok := s.moveAlong(reply.GetCouncils(), r.MayRecover)
+	isFalse := func(recovery *wire.Council) bool { return !hadRight(r, council.Authority(recovery), recovery) }
+	if !ok || slices.ContainsFunc(move.recoveries(), isFalse) || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
 		return progress{device: d}
 	}
 	return progress{device: d, index: reply.GetIndex(), move: &move}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
+	"maps"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -173,6 +174,13 @@ func (c *change) grantMember(member string, can caps.Set) error {
 	}
 	if !can.Has(caps.Admin) {
 		if err := c.keepsAnAdmin(Target{Member: member}); err != nil {
+			return err
+		}
+	} else if !c.Members[member].Caps.Has(caps.Admin) {
+		promoted := map[string]uint64{}
+		maps.Copy(promoted, c.promoted)
+		promoted[member], c.promoted = c.Applied, promoted
+		if err := c.saveSettings(c.db); err != nil {
 			return err
 		}
 	}

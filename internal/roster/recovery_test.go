@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 )
 
 var recoveryKey = Offer{Kind: Recovery}
@@ -109,4 +111,40 @@ func TestTheFounderStoresOnlyWhileHostsAreTooFew(t *testing.T) {
 		w.ok(w.do("root", Unseat("host1")))
 		w.holds("root", "admin")
 	})
+}
+
+func TestOnlyARightFromBeforeARecoveryCountsForIt(t *testing.T) {
+	w := newWorld(t)
+	w.join("ada", "admin")
+	authorities := []ids.Device{device("ada"), ids.DeviceOf(w.link("ada", recoveryKey).Key)}
+	want := func(index uint64, want bool) {
+		t.Helper()
+		for i, authority := range authorities {
+			if got := w.roster().MayRecoverFrom(authority, index); got != want {
+				t.Errorf("authority %d, from index %d of %d: got %v", i, index, w.position, got)
+			}
+		}
+	}
+	early := w.position
+	w.ok(w.do("root", Grant("ada", caps.MustParse("admin"))))
+	want(early, true)
+	w.ok(w.do("root", Grant("ada", caps.MustParse("write"))))
+	want(early, false)
+	w.ok(w.do("root", Grant("ada", caps.MustParse("admin"))))
+	want(early, false)
+	want(w.position, true)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestARightThatAnEarlierReleaseGaveBackDoesNotCountForARecovery(t *testing.T) {
+	w := newWorld(t)
+	w.join("ada", "admin")
+	early := w.position
+	w.ok(w.do("root", Grant("ada", caps.MustParse("write"))))
+	w.ok(w.writer.System(func(s engine.System) error { // which is all that its grant wrote
+		return s.Exec(`UPDATE strand_members SET can = ? WHERE name = 'ada'`, caps.MustParse("admin").String())
+	}))
+	if !w.roster().MayRecoverFrom(device("ada"), early) {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
 }

@@ -39,6 +39,8 @@ type Roster struct {
 	defaultStorage ids.Device
 	// adminsAtRecovery are the devices whose members were admins at any recovery. Earlier releases recorded none.
 	adminsAtRecovery []ids.Device
+	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
+	promoted map[string]uint64
 }
 
 // Member is a person or a host. Its id is never reused.

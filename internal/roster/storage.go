@@ -103,9 +103,17 @@ func (c *change) setStorage(d ids.Device, seat uint64) error {
 
 // MayRecover reports whether authority is an admin's device, or the public half of a recovery key that would work.
 func (r *Roster) MayRecover(authority ids.Device) bool {
-	_, holds, _ := r.Authority(authority) // a stranger holds nothing
+	return r.MayRecoverFrom(authority, math.MaxUint64)
+}
+
+// MayRecoverFrom is [Roster.MayRecover] for a recovery that went on from a log index. A right that was given since, or given
+// back, doesn't count, or it would bring to life a recovery that had been made without it.
+func (r *Roster) MayRecoverFrom(authority ids.Device, index uint64) bool {
+	if member, holds, _ := r.Authority(authority); holds.Has(caps.Admin) { // a stranger holds nothing
+		return max(r.promoted[member], r.Devices[authority].LogFrom) < index
+	}
 	secret := invite.SecretOf(authority[:])
-	return holds.Has(caps.Admin) || slices.ContainsFunc(r.RecoveryKeys(), func(v Invitation) bool { return v.Secret == secret })
+	return slices.ContainsFunc(r.RecoveryKeys(), func(v Invitation) bool { return v.Secret == secret && r.promoted[v.Issuer] < index })
 }
 
 // Recover leaves survivor as the only storage device, if [Roster.MayRecover] accepts the authority.

@@ -128,7 +128,7 @@ func (r *Roster) addSettings(w *row) {
 	}
 	r.Name, r.Relays, r.namesDevices, r.hasAliases = s.Name, s.Relays, s.NamesDevices, s.HasAliases
 	r.defaultStorage, _ = ids.DeviceFrom(s.DefaultStorage)
-	r.adminsAtRecovery = ids.DevicesFrom(s.AdminsAtRecovery)
+	r.adminsAtRecovery, r.promoted = ids.DevicesFrom(s.AdminsAtRecovery), s.Promoted
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
@@ -170,11 +170,11 @@ func (r *Roster) addInvitation(w *row) {
 func (r *Roster) saveSettings(s engine.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
-	m.AdminsAtRecovery = ids.BytesOf(r.adminsAtRecovery)
+	m.AdminsAtRecovery, m.Promoted = ids.BytesOf(r.adminsAtRecovery), r.promoted
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}
-	b, err := proto.Marshal(m)
+	b, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
 	if err != nil {
 		return fmt.Errorf("save settings: %w", err)
 	}

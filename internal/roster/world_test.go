@@ -73,6 +73,7 @@ func (w *world) is(err, want error) {
 func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 	w.position++
 	c := Context{Strand: strand, Actor: device(actor), Now: w.now, Latest: w.now.Add(-w.ahead), Position: w.position, Seated: func(d ids.Device) bool { return w.seated[d] }}
+	c.Applied = w.position - 1
 	before, kept := w.roster(), w.roster()
 	var o Outcome
 	err = w.writer.System(func(s engine.System) (err error) {

@@ -675,11 +675,12 @@ type Settings struct {
 	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	DefaultCan       string                 `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
 	Relays           []string               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
-	DiscoveryKeys    []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`            // newest first
-	NamesDevices     bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`              // strand_private_device_names exists
-	DefaultStorage   []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`         // the device that created or recovered the strand, and stores it whenever there are too few hosts
-	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                    // strand_private_aliases exists
-	AdminsAtRecovery [][]byte               `protobuf:"bytes,9,rep,name=admins_at_recovery,json=adminsAtRecovery,proto3" json:"admins_at_recovery,omitempty"` // the devices whose members were admins when the strand was recovered, any time
+	DiscoveryKeys    []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`                                              // newest first
+	NamesDevices     bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`                                                // strand_private_device_names exists
+	DefaultStorage   []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`                                           // the device that created or recovered the strand, and stores it whenever there are too few hosts
+	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                      // strand_private_aliases exists
+	AdminsAtRecovery [][]byte               `protobuf:"bytes,9,rep,name=admins_at_recovery,json=adminsAtRecovery,proto3" json:"admins_at_recovery,omitempty"`                                   // the devices whose members were admins when the strand was recovered, any time
+	Promoted         map[string]uint64      `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each member that a grant has made an admin, a log index from just before the last such grant
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -773,6 +774,13 @@ func (x *Settings) GetHasAliases() bool {
 func (x *Settings) GetAdminsAtRecovery() [][]byte {
 	if x != nil {
 		return x.AdminsAtRecovery
+	}
+	return nil
+}
+
+func (x *Settings) GetPromoted() map[string]uint64 {
+	if x != nil {
+		return x.Promoted
 	}
 	return nil
 }
@@ -936,7 +944,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xd6\x02\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xda\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -948,7 +956,12 @@ const file_roster_proto_rawDesc = "" +
 	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\x12\x1f\n" +
 	"\vhas_aliases\x18\b \x01(\bR\n" +
 	"hasAliases\x12,\n" +
-	"\x12admins_at_recovery\x18\t \x03(\fR\x10adminsAtRecovery\"2\n" +
+	"\x12admins_at_recovery\x18\t \x03(\fR\x10adminsAtRecovery\x12E\n" +
+	"\bpromoted\x18\n" +
+	" \x03(\v2).strandline.roster.Settings.PromotedEntryR\bpromoted\x1a;\n" +
+	"\rPromotedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
@@ -968,7 +981,7 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
@@ -979,6 +992,7 @@ var file_roster_proto_goTypes = []any{
 	(*Settings)(nil),     // 6: strandline.roster.Settings
 	(*DiscoveryKey)(nil), // 7: strandline.roster.DiscoveryKey
 	(*ReplaceRelay)(nil), // 8: strandline.roster.ReplaceRelay
+	nil,                  // 9: strandline.roster.Settings.PromotedEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1, // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
@@ -987,11 +1001,12 @@ var file_roster_proto_depIdxs = []int32{
 	4, // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
 	8, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
 	7, // 5: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 6: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -1020,7 +1035,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
