@@ -40,3 +40,38 @@ func TestReadsThatFailAtRandomAreNoBadSector(t *testing.T) {
 		}
 	})
 }
+
+// A disk that has dropped out can fail reads at once, keep writes waiting, and leave some sectors in the kernel's cache.
+func TestADiskThatComesBackDuringTheTrialWriteHasNoBadSector(t *testing.T) {
+	for name, size := range map[string]int64{"pages": 8 * pages.Size, "records": 8 * pages.Size, "one sector": sectorSize} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				disk, uncached, back := vfs.NewMem(), min(3*pages.Size, size-sectorSize), time.Now().Add(30*time.Second)
+				ok(t, disk.MkdirAll("data", 0o700))
+				ok(t, folder{disk, "data"}.write("file", make([]byte, size)))
+				ok(t, folder{disk, "data"}.write(keyFile, []byte("cached")))
+				away := folder{dir: "data", fs: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileSync {
+						time.Sleep(time.Until(back))
+					} else if op.Kind == errorfs.OpFileReadAt && op.Offset == uncached && time.Now().Before(back) {
+						return syscall.EIO
+					}
+					return nil
+				}))}
+				slots := slotFile{folder: away, name: "file", unreadable: new(unreadable)}
+				sectors, err := (&sectorFS{FS: away.fs, probes: away}).Open("data/file")
+				ok(t, err)
+				for page := new(pages.Page); time.Now().Before(back); time.Sleep(time.Second) {
+					if name == "pages" {
+						err = slots.readSlot(3, page)
+					} else {
+						_, err = sectors.ReadAt(page[:], uncached)
+					}
+					if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
+						t.Fatal("the read gave", err)
+					}
+				}
+			})
+		})
+	}
+}

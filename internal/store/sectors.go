@@ -70,7 +70,7 @@ func (s *sectorFS) newSuspect(since time.Time) bool {
 }
 
 // isBad is told that a file has a sector that fails while another doesn't. confirm makes sure of that, at some cost.
-func (s *sectorFS) isBad(name string, confirm func() bool) bool {
+func (s *sectorFS) isBad(name string, fails, confirm func() bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, file := time.Now(), s.suspects[name]
@@ -86,9 +86,7 @@ func (s *sectorFS) isBad(name string, confirm func() bool) bool {
 		s.suspects = map[string]suspect{}
 	}
 	s.suspects[name] = file
-	// What can be read may come from the kernel's cache, but a synced write can't.
-	const probe = "sector.probe"
-	return file.confirmed && s.probes.write(probe, []byte{0}) == nil && s.probes.remove(probe) == nil
+	return file.confirmed && failsOnASoundDisk(s.probes, "sector.probe", fails)
 }
 
 type sectorFile struct {
@@ -139,7 +137,8 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 			if last == 0 {
 				other, spare = elsewhere, elsewhere
 			}
-			return (at != other && !fails(other) || at != spare && !fails(spare)) && f.fs.isBad(f.name, func() bool { return failsAlone(fails, at, other, spare) })
+			return (at != other && !fails(other) || at != spare && !fails(spare)) &&
+				f.fs.isBad(f.name, func() bool { return fails(at) }, func() bool { return failsAlone(fails, at, other, spare) })
 		}
 	}
 	return false

@@ -54,7 +54,11 @@ func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 	if time.Since(first.at) < badSectorAfter || !failsAlone(fails, slot, 0, 1) {
 		return false
 	}
-	// What can be read may come from the kernel's cache, but a synced write can't.
-	probe := f.name + ".probe"
-	return f.folder.write(probe, scratch[:1]) == nil && f.folder.remove(probe) == nil
+	return failsOnASoundDisk(f.folder, f.name+".probe", func() bool { return fails(slot) })
+}
+
+// failsOnASoundDisk reports whether the disk takes a write, and a read then still fails. What can be read may come from
+// the kernel's cache, but a synced write can't. The disk may have come back just in time for it, or have kept it waiting.
+func failsOnASoundDisk(f folder, probe string, fails func() bool) bool {
+	return f.write(probe, []byte{0}) == nil && f.remove(probe) == nil && fails()
 }
