@@ -10,4 +10,4 @@ A model found this, in the part `operator`.
 
 **Cost.** One unsynced write at each start.
 
-**Test.** `TestAMovedOnlyVoterGoesOnOnceItReachesItsRelay`.
+**Test.** `TestAMovedOnlyVoterGoesOnOnceItReachesItsRelays`.

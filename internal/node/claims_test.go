@@ -56,11 +56,11 @@ func raftMessage(message []byte) *raftpb.Message {
 	return m
 }
 
-// promotes reports whether a message holds an entry that gives a learner its vote.
-func promotes(message []byte) bool {
+// changesSeat reports whether a message holds an entry that makes a kind of change to the group.
+func changesSeat(message []byte, kind raftpb.ConfChangeType) bool {
 	return slices.ContainsFunc(raftMessage(message).GetEntries(), func(e *raftpb.Entry) bool {
 		change := new(raftpb.ConfChange)
-		return e.GetType() == raftpb.EntryConfChange && proto.Unmarshal(e.GetData(), change) == nil && change.GetType() == raftpb.ConfChangeAddNode
+		return e.GetType() == raftpb.EntryConfChange && proto.Unmarshal(e.GetData(), change) == nil && change.GetType() == kind
 	})
 }
 
@@ -69,7 +69,7 @@ func TestALearnerThatMissedItsPromotionShutsAnOriginalOut(t *testing.T) {
 		moved, other, third := c.devices[0], c.devices[1], c.join("write")
 		promoted := false // the network's lock guards it
 		c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-			promoted = promoted || promotes(message)
+			promoted = promoted || changesSeat(message, raftpb.ConfChangeAddNode)
 			return oneWay, promoted && to == third.id && envelopeOf(message).GetPeer() != nil
 		})
 		moved.grant(third, "write,storage")

@@ -1,11 +1,16 @@
 package node_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -57,4 +62,50 @@ func TestOneOfTwoVotersCanBeRestoredFromAnImageWithItsClock(t *testing.T) {
 		restored.awaitCount(1)
 		other.mustExec(increment)
 	})
+}
+
+// The voter that was let go never heard that this had committed, so it still takes itself for one of two.
+func TestABackupDoesNotResumeOnTheWordOfAVoterThatItsOriginalLetGo(t *testing.T) {
+	for name, restored := range map[string]bool{"it is restored": true, "it is moved before the change commits": false} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
+				stays, goes := c.devices[0], c.devices[1]
+				backup := stays.image()
+				stays.commitsWithin(time.Minute)
+				var sent, answered atomic.Bool
+				c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					if from == goes.id {
+						acknowledges := sent.Load() && raftMessage(message).GetType() == raftpb.MsgAppResp
+						answered.CompareAndSwap(false, acknowledges)
+						return oneWay, sent.Load() && !restored
+					}
+					return oneWay, !sent.CompareAndSwap(false, changesSeat(message, raftpb.ConfChangeRemoveNode))
+				})
+				stays.must(stays.op(roster.Unseat(goes.id.String())))
+				c.eventually("the change", answered.Load)
+				goes.stop()
+				want := int64(1)
+				if restored {
+					stays.commitsWithin(time.Minute)
+					time.Sleep(5 * time.Second)
+					want++
+				}
+				stays.stop()
+				c.net.SetFate(healthy)
+				goes.start()
+				if original := stays.snapshot(); restored {
+					stays.restore(backup)
+					time.Sleep(2 * time.Minute)
+					stays.wantNoQuorum()
+					stays.stop()
+					stays.fs = original
+					stays.start()
+				} else {
+					stays.restore(original)
+				}
+				stays.awaitCount(want)
+				stays.mustExec(increment)
+			})
+		})
+	}
 }

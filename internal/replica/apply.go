@@ -271,16 +271,17 @@ func (r *Replica) publish(s *step) (divergence error) {
 	return divergence
 }
 
-// NextHandOver returns the index of the first stored entry that changes the voters and is not yet applied, or 0.
-func (r *Replica) NextHandOver() (index uint64) {
+// NextHandOver returns the index of the first stored entry that changes the voters and is not yet applied, or 0,
+// and the voters after it.
+func (r *Replica) NextHandOver() (index uint64, voters *wire.Council) {
 	state := r.State()
 	_ = r.log.scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool { // unreadable counts as none
 		if next := *state; e.GetType() == raftpb.EntryConfChange && changeSeats(&next, e.GetData()) == nil && next.Council() != state.Council() {
-			index = e.GetIndex()
+			index, voters = e.GetIndex(), next.Council()
 		}
 		return index == 0
 	})
-	return index
+	return index, voters
 }
 
 // ApplyLog applies the stored entries up to last, which the caller knows to be committed.

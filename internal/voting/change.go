@@ -27,7 +27,8 @@ func (s *Seat) Inherit(stop func()) {
 	}
 	stop()
 	if s.Replica.State().Council() == pair {
-		_ = s.Replica.ApplyLog(s.Replica.NextHandOver()) // a failure damages the replica, which says so
+		index, _ := s.Replica.NextHandOver()
+		_ = s.Replica.ApplyLog(index) // a failure damages the replica, which says so
 	}
 }
 

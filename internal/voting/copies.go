@@ -52,7 +52,8 @@ func (c copyStanding) mayResume(claimed bool) bool {
 		// After a change of voters, the other copy may have no need of the one that holds it to the claim.
 		return claimed && c.outwaited && !c.changing
 	case c.voters == 2:
-		return claimed || !c.unstopped
+		// An earlier version, which honours no claim, doesn't say either whether a change leaves the original alone.
+		return claimed || !c.unstopped && !c.changing
 	default:
 		return true
 	}

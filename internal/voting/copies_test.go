@@ -18,6 +18,8 @@ func TestWhenACopyMayStandInForItsOriginal(t *testing.T) {
 		"one of two after a stop":                 {copyStanding{voters: 2}, false, true},
 		"one of two after a crash":                {copyStanding{voters: 2, unstopped: true}, true, true},
 		"the same beside an earlier version":      {copyStanding{voters: 2, unstopped: true}, false, false},
+		"one of two that stopped, beside one":     {copyStanding{voters: 2}, false, true},
+		"the same while the voters change":        {copyStanding{voters: 2, changing: true}, false, false},
 		"one of two whose original has just come": {copyStanding{voters: 2, displaced: true}, true, false},
 		"one of two whose rival has gone":         {copyStanding{voters: 2, rivalled: true, outwaited: true}, true, true},
 		"the same with no claim":                  {copyStanding{voters: 2, rivalled: true, outwaited: true}, false, false},

@@ -109,9 +109,10 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 			s.Log.Debug("not every storage device answered the roll call", "error", err)
 			return nil, false
 		}
-		standing := s.copyOf(m.GetSeatDisk(), voters)
+		holders := answers.holders(s.Device.Self, voters)
+		standing := s.copyOf(m.GetSeatDisk(), holders)
 		standing.changing = answers.changing()
-		return answers, answers.vouchesFor(s.Device.Self, voters, standing.mayResume(claim == nil || answers.honour(claim)))
+		return answers, answers.vouchesFor(s.Device.Self, holders, standing.mayResume(claim == nil || answers.honour(claim)))
 	}
 	answers, vouched := ask(nil)
 	if m.GetSeatDisk() != 0 && s.isSuperseded(m) {
@@ -194,6 +195,17 @@ func (r roll) changing() bool {
 		}
 	}
 	return false
+}
+
+// holders returns the voters of which a majority has had every commit. A change that leaves the caller as the only one
+// may have committed, and much after it, without the other ever hearing so.
+func (r roll) holders(self ids.Device, voters *wire.Council) *wire.Council {
+	for _, p := range r {
+		if next := p.GetNext(); council.Follows(voters, next) && slices.Equal(council.Devices(next), []ids.Device{self}) {
+			return council.Renumbered(voters, voters.GetNumber(), self)
+		}
+	}
+	return voters
 }
 
 // joining returns the devices that may be about to join the voters, and have not answered.
@@ -288,7 +300,8 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claim *wire.
 	answer.BelowFloor = end.Before(consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()})
 	// One that is changing seats votes only after a commit, which its old seat can't help with either.
 	answer.BelowFloor = answer.GetBelowFloor() || !state.Seat(m.GetSeat()).GetVoting()
-	if s.Replica.NextHandOver() != 0 {
+	if _, next := s.Replica.NextHandOver(); next != nil {
+		answer.Next = council.Renumbered(next, next.GetNumber(), council.Devices(next)...)
 		for _, seat := range state.Config.GetSeats() {
 			answer.Joining = append(answer.Joining, seat.GetDevice())
 		}

@@ -416,7 +416,9 @@ type Attendance struct {
 	// The log ends before the floor of an earlier roll call, so this voter waits for a better one to stand.
 	BelowFloor bool `protobuf:"varint,8,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
 	// The claims that it honours, the call's among them.
-	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
+	// With joining: the voters after that change. An earlier version doesn't say.
+	Next          *Council `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,13 @@ func (x *Attendance) GetBelowFloor() bool {
 func (x *Attendance) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Attendance) GetNext() *Council {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -646,7 +655,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\x99\x02\n" +
+	"\vUNWITNESSED\x10\x03\"\xc7\x02\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -658,7 +667,9 @@ const file_witness_proto_rawDesc = "" +
 	"\ajoining\x18\x06 \x03(\fR\ajoining\x12\x1f\n" +
 	"\vbelow_floor\x18\b \x01(\bR\n" +
 	"belowFloor\x12.\n" +
-	"\x06claims\x18\t \x03(\v2\x16.strandline.wire.ClaimR\x06claimsJ\x04\b\a\x10\b\"B\n" +
+	"\x06claims\x18\t \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
+	"\x04next\x18\n" +
+	" \x01(\v2\x18.strandline.wire.CouncilR\x04nextJ\x04\b\a\x10\b\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
@@ -702,13 +713,14 @@ var file_witness_proto_depIdxs = []int32{
 	0,  // 3: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
 	8,  // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
 	9,  // 5: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
-	6,  // 6: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
-	10, // 7: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 6: strandline.wire.Attendance.next:type_name -> strandline.wire.Council
+	6,  // 7: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	10, // 8: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
