@@ -59,6 +59,8 @@ type busyStrand struct {
 	silenced atomic.Pointer[string]
 	// slowFeed makes the feed 100 ms late.
 	slowFeed atomic.Bool
+	// lostFeed loses it.
+	lostFeed atomic.Bool
 	// overhear, if set, sees every message.
 	overhear atomic.Pointer[func(*wire.Envelope)]
 }
@@ -105,10 +107,14 @@ func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStra
 			}
 			silenced := b.silenced.Load()
 			lost := silenced != nil && (from.String() == *silenced || to.String() == *silenced)
+			if e := new(wire.Envelope); b.lostFeed.Load() && wire.Unmarshal(message, e) == nil && e.GetFeed() != nil {
+				lost = true
+			}
 			return delay + time.Duration(random.Int64N(int64(2*time.Millisecond))), lost
 		})
 		time.Sleep(5 * time.Second)
 		test(b)
+		b.lostFeed.Store(false)
 		for _, n := range devices { // the audit needs a ledger at rest
 			if err := n.SyncOnce(ctx); err != nil {
 				t.Fatal(err)

@@ -67,8 +67,11 @@ func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *
 		}
 		return inner.Finish(ctx, refusal == nil)
 	}
-	receipt, err := acrossDrop(s, func(m *txn.Manager) (txn.Receipt, error) { return m.Retry(ctx, o.Options, attempt) })
-	if err = cmp.Or(err, refusal); err != nil {
+	receipt, err := acrossDrop(s, func(m *txn.Manager) (txn.Receipt, error) {
+		receipt, err := m.Retry(ctx, o.Options, attempt)
+		return receipt, cmp.Or(err, refusal)
+	})
+	if err != nil {
 		return t, 0, err
 	}
 	return t, receipt.Position, nil

@@ -18,15 +18,17 @@ import (
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
 // Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest. It takes [WithQueued].
-// A query that asks for the time is run again every second.
+// A query that asks for the time is run again every second. A result with LacksOwnWrites is followed by one without.
 func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) iter.Seq2[*Result, error] {
 	queued := gather(opts).queued
 	return func(yield func(*Result, error) bool) {
 		var shown *Result
 		show := func(r *Result) bool {
-			unchanged := shown != nil && sameAnswer(shown, r)
+			if shown != nil && sameAnswer(shown, r) && (!shown.LacksOwnWrites || r.LacksOwnWrites) {
+				return true
+			}
 			shown = r
-			return unchanged || yield(r, nil)
+			return yield(r, nil)
 		}
 		if err := s.outlast(ctx, func(p *part) error {
 			live, stop := p.WhileMember(ctx)
@@ -74,6 +76,9 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		if queued && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
 			from.tables = []string{engine.AnyTable} // a queued write may read any of them
 		}
+		if timed := from.outdated; r.LacksOwnWrites { // they may be to other tables, whose changes don't wake it
+			from.outdated = func() bool { return !p.MayLackOwnWrites() || timed != nil && timed() }
+		}
 		if !show(r) {
 			return nil
 		}
@@ -89,7 +94,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 // inputs is what can change a live query's answer.
 type inputs struct {
 	tables []string
-	// outdated, if time is among them, reports whether that may have changed it.
+	// outdated, if there are others, such as the time, reports whether they may have changed it.
 	outdated func() bool
 }
 

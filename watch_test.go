@@ -104,3 +104,36 @@ func TestALiveQueryDropsAQueuedWriteThatHasExpired(t *testing.T) {
 	}
 	t.Error("it still counts the write")
 }
+
+func TestALiveQuerySaysWhenItNoLongerLacksOwnWrites(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
+		defer cancel()
+		b.lostFeed.Store(true)
+		must(device.Exec(ctx, "UPDATE flag SET n = 1"))
+		var lacks []bool
+		for r, err := range device.Watch(ctx, strandline.SQL("PRAGMA user_version")) {
+			lacks = append(lacks, must(r, err).LacksOwnWrites)
+			b.lostFeed.Store(false)
+		}
+		if fmt.Sprint(lacks) != "[true false]" {
+			b.Errorf("the live query's results lacked the write: %v", lacks)
+		}
+	})
+}
+
+// Drizzle's migrate() begins like this.
+func TestAStaleReadAfterAWriteThatChangedNothingIsCurrentOrSaysSo(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		onePayer(t, func(b *busyStrand, device, leader *strandline.Strand) {
+			b.slowFeed.Store(true)
+			b.lostFeed.Store(lost)
+			must(leader.Exec(b.Context(), "UPDATE flag SET n = 1"))
+			must(device.Exec(b.Context(), "CREATE TABLE IF NOT EXISTS flag(n)"))
+			r := must(device.Query(b.Context(), strandline.SQL("SELECT n FROM flag"), strandline.Stale()))
+			if old := r.Rows[0][0] == int64(0); old != lost || r.LacksOwnWrites != lost {
+				b.Errorf("with the feed lost %v, it read %v with %+v", lost, r.Rows, r.Stamp)
+			}
+		})
+	}
+}

@@ -72,3 +72,12 @@ func TestNoStatementOfAnEndedTransactionCommitsAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestARollbackOnThePoolDoesNotClaimToUndoAnything(t *testing.T) {
+	phone, _ := devices(t)
+	must(phone.Exec("BEGIN"))
+	must(phone.Exec(take, 5))
+	if _, err := phone.Exec("ROLLBACK"); err == nil || !strings.Contains(err.Error(), "nothing was undone") {
+		t.Errorf("the ROLLBACK gave %v", err)
+	}
+}

@@ -170,3 +170,28 @@ func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
 	c.send(batching(true, []string{"ROLLBACK"}), getAutocommit, closeStream)
 	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
 }
+
+func TestTheGoDriverIsToldThatAPooledRollbackUndoesNothing(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: goDriver}
+	for _, sql := range []string{"BEGIN", debit} {
+		c.send(sending(sql))
+		c.send(closeStream) // as it takes the connection from its pool again
+	}
+	c.send(sending("ROLLBACK")).want(t, 200, "nothing was undone")
+	c.d.wantBalances(t, 90, 100)
+
+	c.send(sending("BEGIN"))
+	c.send(sending("INSERT OR ROLLBACK INTO accounts(balance) VALUES (-1)"))
+	for range 2 { // on a connection that it holds
+		c.send(sending("ROLLBACK")).want(t, 200, `"results":[{"type":"ok"`)
+	}
+}
+
+func TestAStoredCommitMayBeFollowedByTheStreamsEnd(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t)}
+	c.send(`{"type": "store_sql", "sql_id": 1, "sql": "COMMIT"}`, sending("BEGIN"), sending(debit))
+	c.send(batching(true, []string{credit}, `{"stmt": {"sql_id": 1}}`), getAutocommit, closeStream).want(t, 200)
+	c.d.wantBalances(t, 90, 110)
+}

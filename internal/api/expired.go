@@ -26,7 +26,7 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 	if keyed && errors.Is(err, errBatonUnknown) && mayCommit(p) { // a key invites repeats, and clients take an expiry for a rollback
 		return errMayHaveCommitted
 	}
-	if !closesUnasked(p.Requests) || cutsOff(p) {
+	if !closesUnasked(p.Requests) || new(stream).cutsOff(p) { // its stored texts went with the stream
 		return err
 	}
 	// The libsql package gives up a baton only on a reply with status 200, and would never work again.

@@ -80,8 +80,8 @@ func closesUnasked(requests []hrana.Request) bool {
 
 // cutsOff recognizes a statement that the libsql package prepared outside the transaction in which it now runs.
 // The answer must be an HTTP error. After any other, the client drops its baton, and the rest of its transaction would commit alone.
-func cutsOff(p hrana.Pipeline) bool {
-	return strings.HasPrefix(p.Baton, openBaton) && closesUnasked(p.Requests) && !slices.ContainsFunc(p.Requests[0].Steps, endsTransaction)
+func (s *stream) cutsOff(p hrana.Pipeline) bool {
+	return strings.HasPrefix(p.Baton, openBaton) && closesUnasked(p.Requests) && !slices.ContainsFunc(p.Requests[0].Steps, s.endsTransaction)
 }
 
 // beginsAnew recognizes how the libsql package sends BEGIN. Its application then takes any earlier transaction to be over.

@@ -5,9 +5,10 @@ import (
 
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
 )
 
-// libSQL's Go driver sends a call of several statements as a batch, in two ways that its application knows nothing of.
+// libSQL's Go driver does some things that its application knows nothing of.
 
 // dropAddedRollback disarms the ROLLBACK that the driver appends for a call that fails, unless the call is a whole transaction.
 // The application takes its transaction to be open, as in SQLite, and its later statements would commit alone.
@@ -20,14 +21,23 @@ func (s *stream) dropAddedRollback(requests []hrana.Request) {
 	if last.Stmt.SQL != "ROLLBACK" || last.If.Kind != hrana.Not || !last.If.Of[0].IsAfter(len(steps)-2) {
 		return
 	}
-	if !s.autocommit() || !slices.ContainsFunc(steps[:len(steps)-1], endsTransaction) {
+	if !s.autocommit() || !slices.ContainsFunc(steps[:len(steps)-1], s.endsTransaction) {
 		last.Stmt.SQL = ""
 	}
 }
 
-func endsTransaction(step hrana.Step) bool {
-	kind := engine.Classify(step.Stmt.SQL)
+func (s *stream) endsTransaction(step hrana.Step) bool {
+	statement, _ := s.resolve(&step.Stmt) // an unknown text fails when it is run
+	kind := engine.Classify(statement.SQL)
 	return kind == engine.Commit || kind == engine.Rollback
+}
+
+var errPooledRollback = failure.New(failure.SQL, "no transaction is active, so nothing was undone: this driver closes its stream between the calls of a sql.DB, "+
+	"and each statement since BEGIN has committed alone; use DB.Begin")
+
+// rollsBackNothing recognizes a ROLLBACK on a connection that the driver has just taken from its pool.
+func rollsBackNothing(p hrana.Pipeline) bool {
+	return p.Baton == "" && len(p.Requests) == 1 && p.Requests[0].Op == hrana.Execute && engine.Classify(p.Requests[0].Stmt.SQL) == engine.Rollback
 }
 
 // failPartOfScript gives a step's error to the whole request, if that is part of a script of over 20 MiB. The driver sends

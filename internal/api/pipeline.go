@@ -92,7 +92,7 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 	} else if err != nil {
 		return err
 	}
-	if cutsOff(pipeline) {
+	if stream.cutsOff(pipeline) {
 		stream.abort()
 		s.streams.putBack(pipeline.Baton, stream)
 		return errCutOff
@@ -166,6 +166,9 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	}
 	if isGo {
 		stream.failPartOfScript(requests, responses)
+		if rollsBackNothing(p) {
+			responses[0] = hrana.Response{Err: hrana.ErrorFrom(errPooledRollback)}
+		}
 	}
 	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {

@@ -43,6 +43,9 @@ func (s *Strand) Read(ctx context.Context, level Level) (*txn.Reading, error) {
 	return s.reader.Fresh(ctx)
 }
 
+// MayLackOwnWrites reports whether the replica may lack a commit that was acknowledged to this device.
+func (s *Strand) MayLackOwnWrites() bool { return s.local.Own.MayLack(s.local.Replica.State().Index) }
+
 // WaitApplied returns once the replica has reached a committed index. See [txn.Reader.WaitApplied].
 func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 	return s.reader.WaitApplied(ctx, index)
