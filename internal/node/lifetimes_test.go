@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // The links last a day.
@@ -24,5 +27,33 @@ func TestALinkExpiresUnderANewLeaderThoughEveryClockHasGoneBack(t *testing.T) {
 		phone.isRefused(late, failure.InviteExpired)
 		_, err := phone.node.Join(c.Context(), prompt, phone.name)
 		c.must(err)
+	})
+}
+
+// A monotonic clock stops while its machine sleeps, so to the voters two days' sleep is a jump of every wall clock.
+// They sleep while the redemption travels, and what they said before that arrives after it.
+func TestALinkExpiresWhileTheVotersSleep(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		voters, phone := c.devices[:3], c.newDevice()
+		l := voters[0].invite("write")
+		voters[0].mustExec(increment)
+		var sleep sync.Once
+		c.overhear(func(e *wire.Envelope) bool {
+			if e.GetSubmit() != nil {
+				sleep.Do(func() {
+					for _, v := range voters {
+						v.clockError.Store(int64(48 * time.Hour))
+					}
+				})
+			}
+			return false
+		}, func() {
+			if _, err := phone.node.Join(c.Context(), l, phone.name); !errors.Is(err, failure.Overloaded) && !errors.Is(err, failure.InviteExpired) {
+				c.Fatal("joining gave", err)
+			}
+		})
+		time.Sleep(5 * time.Second)
+		c.newDevice().isRefused(l, failure.InviteExpired)
+		c.join("write")
 	})
 }

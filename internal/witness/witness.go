@@ -79,6 +79,7 @@ type Witness struct {
 	// metStranger says that a relay has shown this run a mark that its disk doesn't descend from.
 	metStranger bool
 	peers       map[ids.Device]*peer
+	sleeps      sleeps
 	// unsaved are the stamps that the next raise of the counter takes to the disk.
 	unsaved map[ids.Device]*wire.Stamp
 }
@@ -213,6 +214,7 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 	}
 	p.clock = time.UnixMilli(stamp.GetTimeMs())
 	p.at = time.Now()
+	w.sleeps.lastEnded(w.now())
 	return finding
 }
 
@@ -263,6 +265,8 @@ func (w *Witness) Time(others []ids.Device) (earliest, latest time.Time) {
 	fresh := append(make([]time.Time, 0, 8), earliest)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// What a peer said before a sleep may arrive just after it.
+	trustedFrom := w.sleeps.lastEnded(w.now()).Add(freshFor)
 	for _, d := range others {
 		p := w.peers[d]
 		if p == nil || p.at.IsZero() {
@@ -270,7 +274,7 @@ func (w *Witness) Time(others []ids.Device) (earliest, latest time.Time) {
 		}
 		age := time.Since(p.at)
 		clock := p.clock.Add(age)
-		if age < freshFor {
+		if age < freshFor && p.at.After(trustedFrom) {
 			fresh = append(fresh, clock)
 		}
 		if clock.Before(earliest) {
