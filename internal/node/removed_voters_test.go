@@ -153,3 +153,28 @@ func TestARecoveryDoesNotGoOnFromADisputedOneWhoseFounderIsAnAdminAgain(t *testi
 		admin.wantCount(strand.Fresh, 1000)
 	})
 }
+
+func TestOldVotersThatHaveOnlyHeldAnElectionAbandonNothing(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		lost, admin := c.devices[:3], c.join("admin")
+		admin.awaitFresh(0)
+		for _, d := range lost {
+			d.crash()
+		}
+		admin.mustRecover(lost...)
+		admin.mustExec(increment)
+		c.isolate(admin)
+		for _, d := range lost {
+			d.start()
+		}
+		c.converge(0, lost...)
+		c.net.SetFate(healthy)
+		time.Sleep(2 * timing.OutageRetry)
+		c.converge(1, c.devices...)
+		for _, d := range lost {
+			if len(d.abandoned()) > 0 || d.warnsOf("went on without") {
+				c.Error(d.name, "kept", d.abandoned())
+			}
+		}
+	})
+}

@@ -119,8 +119,8 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	if s.RecoveryKey != nil {
 		council.Authorize(s.RecoveryKey, s.Strand, next)
 	}
-	// The seat is saved first: after a crash in between, the recovery has either not happened or is whole.
-	if err := s.Remember(func(m *wire.Membership) { m.TakeSeat(seat, s.Disk); m.VerifiedDisk = s.Disk }); err != nil {
+	// The seat is noted first and taken on entering, so after a crash or an error the recovery has either changed nothing or is whole.
+	if err := s.Remember(func(m *wire.Membership) { m.RecoverySeat, m.RecoveryDisk = seat, s.Disk }); err != nil {
 		return err
 	}
 	first := replica.Beginning{

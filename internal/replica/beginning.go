@@ -37,11 +37,8 @@ func (b Beginning) Install(ctx context.Context, pool *engine.Pool, p *store.Page
 	if err != nil {
 		return err
 	}
-	var page pages.Page
-	for n := range whole.Count() {
-		if err := errors.Join(ctx.Err(), whole.Read(n, &page), staging.Write(n, &page)); err != nil {
-			return err
-		}
+	if err := stageDifferences(ctx, staging, whole); err != nil {
+		return errors.Join(err, staging.Discard())
 	}
 	sum, err := pages.Sum(whole)
 	if err != nil {
@@ -52,4 +49,22 @@ func (b Beginning) Install(ctx context.Context, pool *engine.Pool, p *store.Page
 	config := &wire.Config{Seats: []*wire.Seat{{Id: b.Seat, Device: voters.GetDevices()[0], Voting: true}}, Councils: b.Councils}
 	mark := store.Mark{Index: first, Term: first, Position: max(voters.GetOrigin(), first), Checksum: sum, Meta: wire.Marshal(config)}
 	return staging.Install(mark, whole.Count())
+}
+
+// stageDifferences leaves out the pages that are there already, so that a recovery needs no room for a second copy.
+func stageDifferences(ctx context.Context, staging *store.Staging, whole pages.Source) error {
+	var page pages.Page
+	for n := range whole.Count() {
+		held, err := staging.Check(n, &page)
+		if err := errors.Join(err, ctx.Err(), whole.Read(n, &page)); err != nil {
+			return err
+		}
+		if held != (pages.Digest{}) && held == pages.DigestOf(page[:]) {
+			continue
+		}
+		if err := staging.Write(n, &page); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -49,6 +49,25 @@ func (s *State) Point() council.Point {
 	return council.Point{Index: s.Index, Term: s.Term, Position: s.Position}
 }
 
+// AtLastCommit returns the state with the index and term that it had before any last entries that committed nothing, such as
+// an election's. It goes back only as far as the log shows, and only its [State.Point] is of that time.
+func (r *Replica) AtLastCommit() *State {
+	s := *r.State()
+	for range maxRecent {
+		entries, err := r.log.Entries(s.Index, s.Index+1, 0)
+		if err != nil || len(entries) == 0 || entries[0].GetTerm() != s.Term {
+			break
+		}
+		batch, unreadable := batchOf(entries[0])
+		term, err := r.log.Term(s.Index - 1)
+		if unreadable != nil || err != nil || batch.GetCommits() > 0 {
+			break
+		}
+		s.Index, s.Term = s.Index-1, term
+	}
+	return &s
+}
+
 // Covers reports whether the state holds every commit up to an index that the strand's voters have named.
 func (s *State) Covers(index uint64) bool {
 	return s.Index >= index && !s.Abandoned()

@@ -75,7 +75,7 @@ func (h *histories) moveExclusively(m recovery.Move) error {
 		return errMovedMeanwhile
 	}
 	h.roles.drop()
-	if m.Abandons(h.Replica.State()) {
+	if m.Abandons(h.Replica.AtLastCommit()) {
 		h.Replica.Diverge(errRecoveredWithout)
 	}
 	if err := h.Replica.SaveDivergence(); err != nil {
@@ -109,7 +109,15 @@ func (h *histories) enter(m recovery.Move, state *replica.State) error {
 	}
 	h.circle.lock.Lock()
 	defer h.circle.lock.Unlock()
-	if err := h.Remember(func(to *wire.Membership) { m.Record(to, state, h.Device.Self, h.Device.Now()) }); err != nil {
+	installed := h.Replica.State()
+	if err := h.Remember(func(to *wire.Membership) {
+		m.Record(to, state, h.Device.Self, h.Device.Now())
+		if installed.Seat(to.GetRecoverySeat()) != nil {
+			to.TakeSeat(to.GetRecoverySeat(), to.GetRecoveryDisk())
+			to.VerifiedDisk = to.GetRecoveryDisk()
+		}
+		to.RecoverySeat, to.RecoveryDisk = 0, 0
+	}); err != nil {
 		return err
 	}
 	h.ForgetIndexes()

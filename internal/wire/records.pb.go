@@ -527,6 +527,9 @@ type Membership struct {
 	// The disk on which the seat was taken, and the one on which the replica was last known to be current.
 	SeatDisk     uint64 `protobuf:"fixed64,5,opt,name=seat_disk,json=seatDisk,proto3" json:"seat_disk,omitempty"`
 	VerifiedDisk uint64 `protobuf:"fixed64,6,opt,name=verified_disk,json=verifiedDisk,proto3" json:"verified_disk,omitempty"`
+	// The seat that a recovery by this device would give it, and the disk on which that was begun.
+	RecoverySeat uint64 `protobuf:"fixed64,33,opt,name=recovery_seat,json=recoverySeat,proto3" json:"recovery_seat,omitempty"`
+	RecoveryDisk uint64 `protobuf:"fixed64,34,opt,name=recovery_disk,json=recoveryDisk,proto3" json:"recovery_disk,omitempty"`
 	Removed      bool   `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Kept until the database has been copied.
 	Link       string `protobuf:"bytes,8,opt,name=link,proto3" json:"link,omitempty"`
@@ -646,6 +649,20 @@ func (x *Membership) GetSeatDisk() uint64 {
 func (x *Membership) GetVerifiedDisk() uint64 {
 	if x != nil {
 		return x.VerifiedDisk
+	}
+	return 0
+}
+
+func (x *Membership) GetRecoverySeat() uint64 {
+	if x != nil {
+		return x.RecoverySeat
+	}
+	return 0
+}
+
+func (x *Membership) GetRecoveryDisk() uint64 {
+	if x != nil {
+		return x.RecoveryDisk
 	}
 	return 0
 }
@@ -1342,7 +1359,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xcc\b\n" +
+	"\x04KEPT\x10\x02\"\x96\t\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1350,7 +1367,9 @@ const file_records_proto_rawDesc = "" +
 	"\acouncil\x18\x03 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x12\n" +
 	"\x04seat\x18\x04 \x01(\x06R\x04seat\x12\x1b\n" +
 	"\tseat_disk\x18\x05 \x01(\x06R\bseatDisk\x12#\n" +
-	"\rverified_disk\x18\x06 \x01(\x06R\fverifiedDisk\x12\x18\n" +
+	"\rverified_disk\x18\x06 \x01(\x06R\fverifiedDisk\x12#\n" +
+	"\rrecovery_seat\x18! \x01(\x06R\frecoverySeat\x12#\n" +
+	"\rrecovery_disk\x18\" \x01(\x06R\frecoveryDisk\x12\x18\n" +
 	"\aremoved\x18\a \x01(\bR\aremoved\x12\x12\n" +
 	"\x04link\x18\b \x01(\tR\x04link\x12\x1f\n" +
 	"\vmember_name\x18\t \x01(\tR\n" +

@@ -1,0 +1,98 @@
+package node_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// failToRecover restarts the device, and has it recover while its pages can't be written.
+func (d *device) failToRecover(lost []*device) {
+	d.Helper()
+	var full atomic.Bool
+	d.stop()
+	d.adapt = func(config *node.Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "pages") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}
+	d.start()
+	full.Store(true)
+	defer full.Store(false)
+	if _, err := d.strand().Recover(d.Context(), lost[0].id, lost[1].id); !errors.Is(err, failure.DiskFull) {
+		d.Fatal("recovering on a full disk gave", err)
+	}
+}
+
+func TestARecoveryThatFailsCostsNoVote(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, lost := c.devices[0], c.devices[1:3]
+		for _, d := range lost {
+			d.stop()
+		}
+		admin.failToRecover(lost)
+		lost[0].start()
+		time.Sleep(time.Minute)
+		lost[0].mustExec(increment)
+	})
+}
+
+func TestARecoveryThatFailsDoesNotVouchForARestoredFolder(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.devices[0]
+		backup := admin.image()
+		admin.awaitFresh(0)
+		admin.mustExec(increment)
+		admin.wantCount(strand.Fresh, 1)
+		for _, d := range c.devices {
+			d.stop()
+		}
+		admin.fs = backup
+		c.must(backup.Remove("/data/seal"))
+		admin.failToRecover(c.devices[1:3])
+		time.Sleep(time.Minute)
+		if n, err := admin.count(strand.Stale); err == nil {
+			c.Error("it had shown 1, and now shows", n)
+		}
+	})
+}
+
+func TestARecoveryWritesNoSecondCopyOfTheStrand(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		voter, admin := c.devices[0], c.join("admin")
+		voter.mustExec("UPDATE t SET pad = randomblob(4000000)")
+		admin.awaitFresh(0)
+		voter.stop()
+		admin.stop()
+		admin.start()
+		before := admin.pageFileBytes()
+		admin.mustRecover(voter)
+		if grown := admin.pageFileBytes() - before; grown > before/4 {
+			c.Errorf("%d bytes of pages grew by %d", before, grown)
+		}
+		admin.mustExec(increment)
+	})
+}
+
+func (d *device) pageFileBytes() (total int64) {
+	names, err := d.fs.List("/data/pages")
+	d.must(err)
+	for _, name := range names {
+		info, err := d.fs.Stat("/data/pages/" + name)
+		d.must(err)
+		total += info.Size()
+	}
+	return total
+}
