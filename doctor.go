@@ -94,6 +94,9 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 			Advice: "Keep the other storage devices running until it has caught up and votes.",
 		})
 	}
+	if s.strand().NoRoom() != nil && errors.Is(err, ErrNoQuorum) {
+		findings[0].Advice = "Ask the owners of the storage devices to free some disk, or to raise their quotas." + meanwhile
+	}
 	if advice := s.strand().Advice(); advice != "" && errors.Is(err, ErrNoQuorum) {
 		summary, next, _ := strings.Cut(advice, ". ")
 		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+meanwhile

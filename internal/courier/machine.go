@@ -172,10 +172,12 @@ func (m *machine) noQuorum(now time.Time) error {
 			answering++
 		}
 	}
-	switch {
+	switch room := m.room(now); {
 	case m.crowded:
 		return failure.New(failure.NoQuorum,
 			"a relay is letting in a crowd, and no majority has been reached yet; this device is still in line, so try again")
+	case room.full > 0:
+		return room.failure(failure.NoQuorum)
 	case answering >= council.Majority(m.council):
 		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them can lead", answering, voters)
 	}

@@ -81,9 +81,36 @@ func TestVotersThatRestartOnFullDisksAreNoMajorityForAWrite(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		_, err := member.exec(increment)
-		c.wantCode(err, failure.NoQuorum)
+		c.wantCode(err, failure.DiskFull)
 		time.Sleep(time.Minute)
 		member.wantCount(strand.Fresh, 1) // no entry is left that they would have to take first
+	})
+}
+
+func TestAWriteSaysWhetherTheVotersAreFullOrAway(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, disks := c.devices[3], []*atomic.Uint64{}
+		for _, voter := range c.devices[:3] {
+			disks = append(disks, voter.startWithFree(900*megabyte))
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		refused := func(code failure.Code, says string) {
+			time.Sleep(time.Minute)
+			for range 5 { // the leader gives up on the way
+				_, err := member.exec(increment)
+				if c.wantCode(err, code); !strings.Contains(err.Error(), says) {
+					c.Fatal("it says", err)
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		for _, disk := range disks {
+			disk.Store(40 * megabyte)
+		}
+		refused(failure.DiskFull, "quota")
+		c.devices[0].stop()
+		c.devices[1].stop()
+		refused(failure.NoQuorum, "1 of 3 storage members answered, and the disks or quotas of 1 have no room")
 	})
 }
 

@@ -90,6 +90,9 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	}
 	began := time.Now()
 	receipt, err := deliver(ctx)
+	if !r.Harmless && receipt.Index == 0 && errors.Is(err, failure.NoQuorum) {
+		err = cmp.Or(s.Courier.NoRoom(), err)
+	}
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
 	}

@@ -827,6 +827,8 @@ type Standing struct {
 	// As in Peer.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	DiskPages uint32 `protobuf:"varint,77,opt,name=disk_pages,json=diskPages,proto3" json:"disk_pages,omitempty"`
+	// The voter's disk or quota has no room for commits.
+	Full bool `protobuf:"varint,78,opt,name=full,proto3" json:"full,omitempty"`
 	// From a leader, to a probe that is writing: its node has more strands waiting than it can serve, so send nothing for a while.
 	Crowded bool `protobuf:"varint,24,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// From a leader that has room for an upload of the asker's: the id of the one that it holds, if any, and the next index.
@@ -998,6 +1000,13 @@ func (x *Standing) GetDiskPages() uint32 {
 		return x.DiskPages
 	}
 	return 0
+}
+
+func (x *Standing) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 func (x *Standing) GetCrowded() bool {
@@ -3637,7 +3646,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xe7\x05\n" +
+	"\tINSISTENT\x10\x02\"\xfb\x05\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3662,7 +3671,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x1d\n" +
 	"\n" +
-	"disk_pages\x18M \x01(\rR\tdiskPages\x12\x18\n" +
+	"disk_pages\x18M \x01(\rR\tdiskPages\x12\x12\n" +
+	"\x04full\x18N \x01(\bR\x04full\x12\x18\n" +
 	"\acrowded\x18\x18 \x01(\bR\acrowded\x12/\n" +
 	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06upload\x12.\n" +
 	"\x06claims\x180 \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\v\n" +
