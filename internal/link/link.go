@@ -158,6 +158,10 @@ type Network interface {
 	// Relays reports on a strand's relays, or on all of them for the zero strand.
 	Relays(strand ids.Strand) []RelayState
 
+	// StandAside leaves all peers to another running copy of this device, for as long as that has its place at one of
+	// a strand's relays. Meanwhile no message is sent or received.
+	StandAside(strand ids.Strand)
+
 	// Suspend closes every socket and stops every timer, until Resume.
 	Suspend()
 	Resume()

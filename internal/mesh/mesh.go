@@ -69,6 +69,8 @@ type Mesh struct {
 	calls     handshakes
 	records   records
 	counts    counts
+	// asideFor is the strand for whose sake the device stands aside, or zero.
+	asideFor ids.Strand
 	// arrival and inbox are for the goroutine that is reading packets.
 	arrival session.Arrival
 	inbox   []delivery
@@ -122,7 +124,7 @@ func (m *Mesh) Send(to ids.Device, message link.Message) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	if m.awake == nil || message.Lane > link.Bulk || len(message.Data) > link.MaxMessage || !m.peer(to, now).enqueue(now, message) {
+	if m.awake == nil || m.standsAside(now) || message.Lane > link.Bulk || len(message.Data) > link.MaxMessage || !m.peer(to, now).enqueue(now, message) {
 		m.counts.dropped++
 	}
 	m.kick()

@@ -89,7 +89,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	kind, index, ok := session.Classify(f.Body)
 	c, named := m.peers.byIndex[index], f.Type == hop.TypeCalled
 	switch {
-	case !ok:
+	case !ok || m.standsAside(now):
 	case kind == session.KindCall && named:
 		m.called(now, from, f.Device, index, f.Body)
 	case kind == session.KindReset:

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,6 +106,34 @@ func TestABackupDoesNotResumeOnTheWordOfAVoterThatItsOriginalLetGo(t *testing.T)
 				}
 				stays.awaitCount(want)
 				stays.mustExec(increment)
+			})
+		})
+	}
+}
+
+func TestTwoVotersGoOnBesideASecondRunningCopyOfOne(t *testing.T) {
+	for history := range 16 {
+		copied, folder, relays, stopped := history&1, history&2 != 0, 1+history>>2&1*2, history>>3
+		t.Run(fmt.Sprint(history), func(t *testing.T) {
+			runWorld(t, relays, func(w *world) {
+				voters := w.foundWith(2)
+				original, phone := voters[copied], w.admit(voters[0], w.newNode(), "write")
+				time.Sleep(10 * time.Second)
+				twin := &device{cluster: w.cluster, name: "twin", fs: original.snapshot()}
+				if folder {
+					twin.copyFolder()
+				}
+				w.devices, w.hosts[twin] = append(w.devices, twin), w.newHost()
+				w.restartWith(twin)
+				for began := time.Now(); time.Since(began) < 5*time.Minute; time.Sleep(5 * time.Second) {
+					for _, d := range []*device{phone, voters[1-copied]} {
+						if _, err := d.exec(increment); err != nil && time.Since(began) > 2*time.Minute {
+							w.Fatal(d.name, "got", err, "after", time.Since(began))
+						}
+					}
+				}
+				[]*device{original, twin}[stopped].stop()
+				phone.commitsWithin(3 * time.Minute)
 			})
 		})
 	}

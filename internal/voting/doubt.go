@@ -59,7 +59,11 @@ func (s *Seat) Reclaim(ctx context.Context) {
 	defer cancel()
 	before, disk, voters := s.Membership(), s.Device.Witness.Disk(), s.Courier.Voters()
 	fate := s.Device.Witness.FateOf(before.GetSeatDisk())
-	if !s.copyOf(before.GetSeatDisk(), voters).mayCallRoll() {
+	standing := s.copyOf(before.GetSeatDisk(), voters)
+	if standing.voters == 2 && standing.displaced && fate.Change > store.Touched {
+		s.Device.Network.StandAside(s.ID) // every commit needs the other copy, whose messages this one would draw
+	}
+	if !standing.mayCallRoll() {
 		return
 	}
 	if fate.Spared && !s.shared.OldSeats[before.GetSeat()] && s.claims().On(before.GetSeat()) == nil {
