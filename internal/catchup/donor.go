@@ -124,6 +124,18 @@ func (d *Donor) Drop(strand ids.Strand, device ids.Device) {
 	d.forget(func(who visitor, _ *visit) bool { return who == visitor{strand, device} })
 }
 
+// Unpin lets go of a strand's states before an index. Their receivers go on from a newer one, and keep the pages that it shares.
+func (d *Donor) Unpin(strand ids.Strand, before uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range d.pins[strand] {
+		if p.snapshot.Mark().Index < before {
+			p.since = time.Time{}
+		}
+	}
+	d.forget(func(visitor, *visit) bool { return false })
+}
+
 // Close ends every transfer, and releases every snapshot.
 func (d *Donor) Close() {
 	d.mu.Lock()

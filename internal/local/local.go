@@ -63,6 +63,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks) (*Strand, e
 	if err == nil {
 		s.Replica, err = replica.Open(replica.Options{
 			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Logger: s.Log, KeepLog: s.keepLog, Changed: hooks.Changed,
+			Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
 		})
 	}
 	if err != nil {

@@ -94,6 +94,8 @@ type Options struct {
 	// KeepLog says whether others may want old entries, and the index after which none may be dropped.
 	// It may be called before Open has returned.
 	KeepLog func(*State) (keep bool, pinned uint64)
+	// Unpin ends the transfers to other devices of the states before an index.
+	Unpin func(before uint64)
 	// Changed is called when the roster, the configuration or the replica's health has changed. It must not block.
 	Changed func()
 }
@@ -166,6 +168,7 @@ func (r *Replica) reload() error {
 	head := r.pages.Head()
 	defer head.Release()
 	r.noteFreePages(head)
+	r.refusal.Store(nil) // these pages may be past the entries that didn't fit
 	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
 	next := &State{Mark: head.Mark(), Config: new(wire.Config), lineage: newLineage()}
 	divergence := r.log.State().GetDivergence()

@@ -75,6 +75,9 @@ func (r *Replica) tidy() {
 			resting = false
 		}
 	}
+	if r.failed.Load() || r.DiskFull() {
+		r.Unpin(r.checkpointed.Load()) // a slow copy can hold a second version of every page, and commits matter more
+	}
 	if pressed || r.DiskFull() {
 		r.giveBack()
 	} else if r.bloated() {

@@ -39,7 +39,7 @@ func foundedReplica(t *testing.T, pool *engine.Pool) *replica.Replica {
 	check(replica.Beginning{From: pages.Empty{}, Change: genesis, Councils: []*wire.Council{council.New(0, 0, founder)}, Seat: 1}.Install(t.Context(), pool, held))
 	r, err := replica.Open(replica.Options{
 		Strand: strand, Disk: disk, Pool: pool, Logger: slog.New(slog.DiscardHandler),
-		KeepLog: func(*replica.State) (bool, uint64) { return false, 0 }, Changed: func() {},
+		KeepLog: func(*replica.State) (bool, uint64) { return false, 0 }, Unpin: func(uint64) {}, Changed: func() {},
 	})
 	check(err)
 	t.Cleanup(func() { check(errors.Join(r.Close(), disk.Close())) })
