@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,6 +138,31 @@ func TestAnOustedLeaderConfirmsNoRead(t *testing.T) {
 		original.node.Resume()
 		if n, err := original.count(strand.Fresh); err == nil {
 			c.Fatal("a fresh read gave", n)
+		}
+	})
+}
+
+// An original stops once it hears of the claim. Until then it is up to the others to ignore it.
+func TestAVoterDoesNotAnswerAnOriginalThatHasNotHeardOfTheClaim(t *testing.T) {
+	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
+		moved, other := c.devices[0], c.devices[1]
+		original := moved.moveAfterACrash()
+		other.awaitCount(0)
+		other.mustExec(increment)
+		moved.crash()
+		time.Sleep(time.Minute)
+		var asked atomic.Bool
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			kind := raftMessage(message).GetType()
+			if asked.CompareAndSwap(false, from == moved.id && kind == raftpb.MsgPreVote); kind == raftpb.MsgPreVoteResp && from == other.id {
+				c.Error("the other voter weighed the original's candidacy")
+			}
+			return oneWay, isRollCall(message) || from == other.id && envelopeOf(message).GetPeer() != nil
+		})
+		moved.fs = original
+		moved.start()
+		if moved.wantNoQuorum(); !asked.Load() {
+			c.Fatal("the original never stood")
 		}
 	})
 }

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -122,29 +124,47 @@ func TestAStagedWriteStopsOnceOthersHaveTakenTheDisk(t *testing.T) {
 }
 
 func TestPagesThatOtherStrandsHaveYetToSaveCountAgainstTheDisk(t *testing.T) {
-	run(t, 1, 0, func(c *cluster) {
-		voter := c.devices[0]
-		voter.stop()
-		disk := countedDisk{voter.fs, 256 * megabyte, 205 * megabyte} // 19 MB above the reserve
-		voter.adapt = func(config *node.Config) { config.FS = disk }
-		voter.start()
-		var err error
-		for i := 0; i < 15 && err == nil; i++ {
-			var s *strand.Strand
-			s, err = voter.node.Create(c.Context(), fmt.Sprint("s", i), node.CreateOptions{})
-			c.must(err)
-			// These pages take little log. Pages of zeros would take no disk either.
-			_, err = s.Submit(c.Context(), strand.Request{Program: voter.program("CREATE TABLE t AS SELECT printf('%.1500000c', 'x')")})
-			if i == 0 {
-				c.must(err)
+	for name, late := range map[string]bool{"they are saved at once": false, "their checkpoints are put off": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) { c.fillWithUnsavedPages(late) })
+		})
+	}
+}
+
+func (c *cluster) fillWithUnsavedPages(late bool) {
+	voter := c.devices[0]
+	var putOff atomic.Bool
+	voter.stop()
+	disk := countedDisk{voter.fs, 256 * megabyte, 205 * megabyte} // 19 MB above the reserve
+	voter.adapt = func(config *node.Config) {
+		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if putOff.Load() && op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "/pages/") {
+				return syscall.EIO
 			}
+			return nil
+		}))
+	}
+	voter.start()
+	var err error
+	strands := make([]*strand.Strand, 15)
+	for i := range strands {
+		strands[i], err = voter.node.Create(c.Context(), fmt.Sprint("s", i), node.CreateOptions{})
+		c.must(err)
+	}
+	putOff.Store(late)
+	for i := 0; i < len(strands) && err == nil; i++ {
+		// These pages take little log. Pages of zeros would take no disk either.
+		_, err = strands[i].Submit(c.Context(), strand.Request{Program: voter.program("CREATE TABLE t AS SELECT printf('%.1500000c', 'x')")})
+		if i == 0 {
+			c.must(err)
 		}
-		c.wantCode(err, failure.DiskFull)
-		time.Sleep(2 * time.Minute) // every strand saves its pages
-		if usage, _ := disk.GetDiskUsage(""); usage.AvailBytes < 32*megabyte {
-			c.Fatal("they have left only", usage.AvailBytes)
-		}
-	})
+	}
+	c.wantCode(err, failure.DiskFull)
+	putOff.Store(false)
+	time.Sleep(2 * time.Minute) // every strand saves its pages
+	if usage, _ := disk.GetDiskUsage(""); usage.AvailBytes < 32*megabyte {
+		c.Fatal("they have left only", usage.AvailBytes)
+	}
 }
 
 // guestsOf makes strands that vote on their founders and on a host.
