@@ -19,6 +19,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 754d397: `TestARestoreTrimsOldSkipLists` went with the trimming | SQLite 3.55 reads old lists rightly | A wrong search after restoring an old file, and restoring one by patches | `TestAnOlderExportIsMendedAsItIsRestored` does both |
 | a89d321: the phone subscribes before it is emptied | The old form waits for a ticket that only a feed brings. It fails 55 runs of 60 | A new link that fails for a phone emptied sooner | `TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery` has the old timing, and passes |
 | a7ae77f: the simulation accepts `invite_expired` for a link made during a long jump of a clock | An only voter with no relay can't tell that link from one that ran out, so the old check was wrong there. The manual gained the exception in the same commit | The same refusal when the slow clock was that of a device that doesn't vote | Only a storage device's clock excuses it. It still does so where a strand that began with one voter has more |
+| 8880ce3 deleted `heavy_test.go` | By accident | Three tests of large writes and full disks | They are back, and pass unchanged |
+| 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
 
 ## Less strict, and left so
 
@@ -38,6 +40,10 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 
 | Change | Verdict |
 |---|---|
+| d262207: `TestALearnersOutdatedClaimStopsNoLeader` gives the leader the later claim | The old set-up had a claim that no later one replaced, which must oust. The new one fails if claims aren't passed on. Nothing tested that a voter ignores an original, and now a test does |
+| 1987a76: a moved only voter goes on once it reaches all its relays, not one | The old form demanded [a way to lose a commit](bug-backup-passes-for-move.md). The new one also demands a refusal at each step, and fails without the fix |
+| 8880ce3: the checkpoint's short disk is on one voter of three | An only voter now rightly refuses that write. Each commit still needs the short disk, and it fails if a checkpoint that can't fit is begun |
+| 91a0740: `device.id` joins the unreadable files. 847339b: the hanging read runs on the real clock | One more case, and the same fault shown with less waiting |
 | 38ac5a9: `TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun` expects a read, not an error | The error was a needless refusal. With the guard taken out, the new form fails |
 | 56c399a: the lab's clients await ids that end in `-unrecorded` | No device can list what its disk never took. Other ids must still be listed, and these must get a true verdict |
 | a08520a: refusals are judged by the node's other answers; a look on a voter must have been asked for; `driverPeek` is held to a fresh read; `ex-admin` must read the outbox, and its rejections bind; CI runs the long faults | All stricter |

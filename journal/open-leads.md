@@ -9,7 +9,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
-- While two copies of one of two voters both run, the other's messages may go to the one that has given way, and then nothing commits until one is stopped.
 - An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md). On the virtual clock, 40 phones recover within 4 s behind a narrow link or a slow leader, so it needs real processor time. Look first at [the catch-up that ends a doze](bug-doze-ends-in-a-burst.md), 10 to 20 s later.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - An index build or a migration holds up all payments, for up to two minutes.

@@ -57,6 +57,22 @@ func TestOneWriteDoesNotFillAPhone(t *testing.T) {
 	})
 }
 
+func TestAPhoneThatHasCopiedPastAWriteTooLargeForItFollowsAgainAtOnce(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		phone.startWithFree(66 * megabyte)
+		phone.stop()
+		voter.mustExec("INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 56)")
+		voter.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+		phone.start()
+		phone.awaitCount(0)
+		voter.mustExec(increment)
+		if phone.wantCount(strand.Fresh, 1); phone.warnsOf("disk is full") {
+			c.Error("it takes its disk for full")
+		}
+	})
+}
+
 func TestAQueuedWriteCanBeCancelledAtTheBrim(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		member := c.devices[1]
