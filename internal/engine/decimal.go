@@ -11,16 +11,37 @@ import (
 // keepSignOfZero has decimal arithmetic give -0.00 where SQLite 3.54 did. Indexes, generated columns and checks hold that text
 // for something as common as a settled debt, and devices of the first two releases look for it there.
 func (m module) keepSignOfZero() error {
-	return errors.Join(m.signZero("decimalAddFunc", 1), m.signZero("decimalSubFunc", 1), m.signZero("decimalMulFunc", 2))
+	return errors.Join(m.signZero("decimalAddFunc", 1), m.signZero("decimalSubFunc", 1), m.signZero("decimalMulFunc", 2),
+		m.signZeroSum("decimalSumValue"), m.signZeroSum("decimalSumFinalize"))
+}
+
+func isZero(result sqlite3.Value) bool {
+	return result.Type() == sqlite3.TEXT && len(bytes.Trim(result.RawText(), "0.")) == 0
+}
+
+// signZeroSum keeps the sign of a running sum, which is its first byte. SQLite clears that as it shows a zero.
+func (m module) signZeroSum(function string) error {
+	return intercept(m, function, func(original func(ctx int32)) func(ctx int32) {
+		return func(ctx int32) {
+			sum := uint32(m.Xsqlite3_aggregate_context(ctx, 0))
+			negative := sum != 0 && m.Buf[sum] != 0
+			if original(ctx); !negative {
+				return
+			}
+			m.Buf[sum] = 1 // for a window's next row
+			m.withResult(ctx, func(c sqlite3.Context, result sqlite3.Value) {
+				if isZero(result) {
+					c.ResultText("-" + result.Text())
+				}
+			})
+		}
+	})
 }
 
 // signZero gives a function's result of zero a minus sign if one of so many first arguments is negative.
 func (m module) signZero(function string, signed int) error {
 	return m.afterFunction(function, func(ctx sqlite3.Context, result sqlite3.Value, args []sqlite3.Value) {
-		if result.Type() != sqlite3.TEXT || len(bytes.Trim(result.RawText(), "0.")) > 0 {
-			return
-		}
-		if slices.ContainsFunc(args[:signed], isNegativeDecimal) {
+		if isZero(result) && slices.ContainsFunc(args[:signed], isNegativeDecimal) {
 			ctx.ResultText("-" + result.Text())
 		}
 	})

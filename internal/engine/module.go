@@ -148,12 +148,16 @@ func (m module) afterFunction(name string, amend func(ctx sqlite3.Context, resul
 	return intercept(m, name, func(original function) function {
 		return func(ctx, argc, argv int32) {
 			original(ctx, argc, argv)
-			// A context starts with the pointer to its result, and so passes for a list of one value.
-			m.CallWithContextValues(ctx, 1, ctx, func(_ sqlite3.Context, result ...sqlite3.Value) {
-				m.CallWithContextValues(ctx, argc, argv, func(c sqlite3.Context, args ...sqlite3.Value) { amend(c, result[0], args) })
+			m.withResult(ctx, func(_ sqlite3.Context, result sqlite3.Value) {
+				m.CallWithContextValues(ctx, argc, argv, func(c sqlite3.Context, args ...sqlite3.Value) { amend(c, result, args) })
 			})
 		}
 	})
+}
+
+// withResult shows fn what a function has set. A context starts with the pointer to its result, and so passes for a list of one value.
+func (m module) withResult(ctx int32, fn func(sqlite3.Context, sqlite3.Value)) {
+	m.CallWithContextValues(ctx, 1, ctx, func(c sqlite3.Context, result ...sqlite3.Value) { fn(c, result[0]) })
 }
 
 // SQLite takes a CHECK for a fact about its row, and skips it wherever that can't have changed. Here a check may ask

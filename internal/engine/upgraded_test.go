@@ -105,6 +105,10 @@ func TestDecimalArithmeticGivesZeroTheSignThatStoredDataHas(t *testing.T) {
 	} {
 		s.want(`SELECT decimal_`+call, want)
 	}
+	const entries = ` FROM (VALUES('-1.50'), ('1.5'), (0), (2), (-2), (-3), (3))`
+	s.want(`SELECT decimal_sum(column1)`+entries, "-0.00")
+	s.want(`SELECT decimal_sum(column1) OVER (ROWS UNBOUNDED PRECEDING)`+entries, "-1.50 -0.00 -0.00 2.00 0.00 -3.00 -0.00")
+	s.want(`SELECT decimal_sum(1) WHERE 0`, "<nil>")
 }
 
 func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
@@ -112,9 +116,7 @@ func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
 	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
 		return f.exec(`CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9'), ('1e-2')` + redefine("rtrim", "decimal"))
 	}))
-	s := newStrand(t, "")
-	must(t, s.restoreFrom(t, path, true))
-	s.want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
+	importStrand(t, path).want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
 }
 
 func TestATransactionThatSawAnEarlierReleasesPowCommits(t *testing.T) {
