@@ -52,7 +52,7 @@ func (c *conn) noteGivenID(ctx sqlite3.Context, args ...sqlite3.Value) {
 func (c *conn) compileNoting(p *prepared) error {
 	s := shapeOf(p.text)
 	l := lexer{text: p.text, end: s.source}
-	if ahead := l; p.noting != nil || ahead.accept("default") {
+	if ahead := l; p.noting != nil || p.givesNoID || ahead.accept("default") {
 		return nil
 	}
 	columns := p.columns
@@ -66,18 +66,17 @@ func (c *conn) compileNoting(p *prepared) error {
 		}
 	}
 	end := endOfSource(l)
-	if parts := partsOf(p.text[s.source:end]); len(parts) > 1 && slices.ContainsFunc(parts[1:], hasManyRows) {
-		// SQLite makes such a list a subquery, whose affinity and collation depend on all that is around it.
-		for i, column := range columns {
-			if column == p.target.rowIDColumn && slices.ContainsFunc(parts, func(part lexer) bool { return !givesNull(part, i) }) {
-				return forbidden("giving row ids from a compound query with a later VALUES of several rows needs the write capability: " +
-					"give NULL, or put that list first")
-			}
-		}
+	source := p.text[s.source:end]
+	if !mayGiveID(source, columns, p.target.rowIDColumn) {
+		p.givesNoID = true
 		return nil
 	}
+	if combinesLaterList(source) {
+		return forbidden("giving row ids from a compound query with a later VALUES of several rows needs the write capability: " +
+			"give NULL, or put that list first")
+	}
 	noting := &prepared{shape: p.shape, sql: p.sql}
-	noting.text = p.text[:s.source] + " " + notingSource(p.text[s.source:end], columns, p.target.rowIDColumn) + " " + p.text[end:]
+	noting.text = p.text[:s.source] + " " + notingSource(source, columns, p.target.rowIDColumn) + " " + p.text[end:]
 	if _, err := c.compile(noting, &c.members); err != nil {
 		return err
 	}
@@ -121,7 +120,7 @@ func partsOf(query string) []lexer {
 	}
 	parts := []lexer{{text: query, end: l.start}}
 	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
-		if t.is("union") || t.is("except") || t.is("intersect") {
+		if joinsParts(t) {
 			l.accept("all")
 			parts = append(parts, l)
 		}
@@ -129,10 +128,31 @@ func partsOf(query string) []lexer {
 	return parts
 }
 
-// hasManyRows reports whether a part of a query is a VALUES of several rows.
-func hasManyRows(part lexer) bool {
-	return part.accept("values") && part.nextOuter().is(")") && part.accept(",")
+// mayGiveID reports whether any row of a query has more than the word NULL for its id.
+func mayGiveID(query string, columns []string, id string) bool {
+	parts := partsOf(query)
+	for i, column := range columns {
+		if column == id && slices.ContainsFunc(parts, func(part lexer) bool { return !givesNull(part, i) }) {
+			return true
+		}
+	}
+	return false
 }
+
+// combinesLaterList reports whether a VALUES of several rows follows a compound's operator, at any depth.
+// SQLite makes such a list a subquery, whose affinity and collation depend on all that is around it.
+func combinesLaterList(query string) bool {
+	l, compound := lexer{text: query}, false
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		compound = compound || joinsParts(t)
+		if list := l; compound && t.is("values") && list.nextOuter().is(")") && list.accept(",") {
+			return true
+		}
+	}
+	return false
+}
+
+func joinsParts(t token) bool { return t.is("union") || t.is("except") || t.is("intersect") }
 
 // givesNull reports whether a part of a query has the bare word NULL in a column of every row.
 func givesNull(part lexer, column int) bool {

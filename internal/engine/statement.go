@@ -39,6 +39,7 @@ type prepared struct {
 	nestedUses []string
 
 	noting        *prepared // see compileNoting
+	givesNoID     bool      // and so needs no such form
 	copiesRecords bool      // see planCopy
 	skippedChecks []check
 
