@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -76,7 +77,8 @@ type rowWatch struct {
 	mayErase  bool     // the statement is one that a member who can't drop those triggers runs, and no DELETE
 	replacing []string // the tables that its own OR REPLACE, or theirs, reaches through triggers
 	erased    []string // the tables that have lost a row in that way
-	reduced   []string // those of replacing that have lost a row in any way
+	// doubted counts the rows that tables of replacing have lost in any way, less those that a DELETE is known to have taken.
+	doubted map[string]int
 	// The latest of those rows: its table, and SQLite's total of changes at the time.
 	lastReduced string
 	totalThen   int64
@@ -195,13 +197,31 @@ func (c *conn) noteErasure(row *sqlite3.PreUpdateData) {
 		!deleted && table == w.lastReduced && c.db.TotalChanges() == w.totalThen:
 		w.erased = addName(w.erased, table)
 	case deleted && slices.Contains(w.replacing, table):
-		w.reduced, w.lastReduced, w.totalThen = addName(w.reduced, table), table, c.db.TotalChanges()
+		w.lastReduced, w.totalThen = table, c.db.TotalChanges()
+		if w.doubted == nil {
+			w.doubted = map[string]int{}
+			c.db.UpdateHook(c.afterRowChange)
+		}
+		w.doubted[table]++
+	}
+}
+
+// afterRowChange is SQLite's update hook, which is told of no row that REPLACE erases, nor of any in a table WITHOUT ROWID.
+func (c *conn) afterRowChange(op sqlite3.AuthorizerActionCode, _, table string, _ int64) {
+	if table = caps.Fold(table); op == sqlite3.AUTH_DELETE && c.rows.doubted[table] > 0 {
+		c.rows.doubted[table]--
 	}
 }
 
 func (c *conn) checkErased() error {
+	if c.rows.doubted != nil {
+		c.db.UpdateHook(nil)
+	}
 	// A foreign key's action is such a step too, and would come between the two rows.
-	for _, table := range c.rows.reduced {
+	for _, table := range slices.Sorted(maps.Keys(c.rows.doubted)) {
+		if c.rows.doubted[table] == 0 {
+			continue
+		}
 		actions, err := c.query(`SELECT 1 FROM main.sqlite_schema s, main.pragma_foreign_key_list(s.name) k
 			WHERE s.type = 'table' AND k."table" = ? COLLATE NOCASE AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')`, table)
 		if err != nil {
@@ -238,7 +258,7 @@ func (c *conn) mustBeAtomic(p *prepared) bool {
 // act with the schema's authority. So do virtual tables, whose own statements change tables other than the target.
 func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	w := &c.rows
-	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.reduced != nil) {
+	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.doubted != nil) {
 		c.noteErasure(&row)
 	}
 	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -45,12 +46,30 @@ func TestExplainingAQueryOfAVirtualTableCausesNoConflict(t *testing.T) {
 	must(t, s.commit(admin, tx))
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// pruneParent has a member without schema replace a setting, whose trigger puts a row into a log and takes out another.
+func pruneParent(t *testing.T, options string, added, pruned int) (*testStrand, error) {
+	s := newStrand(t, `CREATE TABLE settings(name PRIMARY KEY, added, pruned); CREATE TABLE log(id INTEGER PRIMARY KEY)`+options+`;
+		CREATE TABLE notes(entry REFERENCES log ON DELETE CASCADE); CREATE TABLE gone(id); INSERT INTO log VALUES(1), (2); INSERT INTO notes VALUES(1), (2);
+		CREATE TRIGGER watch BEFORE DELETE ON log BEGIN INSERT INTO gone VALUES(OLD.id); END;
+		CREATE TRIGGER record AFTER INSERT ON settings BEGIN INSERT INTO log VALUES(NEW.added); DELETE FROM log WHERE id = NEW.pruned; END`)
+	return s, s.try(member("eve", "write"), fmt.Sprintf(`INSERT OR REPLACE INTO settings VALUES('size', 4, 0), ('colour', %d, %d)`, added, pruned))
+}
+
 func TestATriggerMayPruneAParentTableUnderOrReplace(t *testing.T) {
-	s := newStrand(t, `CREATE TABLE settings(name PRIMARY KEY); CREATE TABLE log(id INTEGER PRIMARY KEY); CREATE TABLE notes(entry REFERENCES log ON DELETE CASCADE);
-		CREATE TRIGGER watch BEFORE DELETE ON log BEGIN SELECT 1; END; INSERT INTO log VALUES(1);
-		CREATE TRIGGER record AFTER INSERT ON settings BEGIN INSERT INTO log VALUES(NULL); DELETE FROM log WHERE id = 1; END`)
-	if s.try(member("eve", "write"), `INSERT OR REPLACE INTO settings VALUES('colour')`) == nil {
+	s, err := pruneParent(t, "", 3, 1)
+	must(t, err)
+	s.want(`SELECT id FROM gone`, "1")
+	for _, options := range []string{"", " WITHOUT ROWID"} {
+		for pruned := range 3 {
+			_, err = pruneParent(t, options, 2, pruned)
+			wantFailure(t, err, failure.Forbidden, "would skip the trigger watch")
+		}
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace(t *testing.T) {
+	if _, err := pruneParent(t, " WITHOUT ROWID", 3, 1); err == nil {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }
