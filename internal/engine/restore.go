@@ -259,7 +259,7 @@ func (r *restore) add(sql string, args ...any) {
 
 // putRows fills a new table, or mends one that is kept. Deleting comes first, so that no key is taken twice.
 func (r *restore) putRows(table object, kept bool) error {
-	key, columns, err := r.columnsOf(table)
+	key, collations, columns, err := r.columnsOf(table)
 	if err != nil {
 		return err
 	}
@@ -270,9 +270,17 @@ func (r *restore) putRows(table object, kept bool) error {
 	for _, c := range columns {
 		own, theirs = append(own, "a."+c+" COLLATE BINARY", fmt.Sprintf(kind, "a."+c)), append(theirs, "b."+c, fmt.Sprintf(kind, "b."+c))
 	}
+	// SQLite uses no index for IN if a row value on its left has collations. For one column, 3.54 may overlook that on the right.
+	if len(key) == 1 {
+		keys += collations[0]
+	}
+	var ownKey, givenKey []string
+	for i, c := range key {
+		ownKey, givenKey = append(ownKey, "a."+c+collations[i]), append(givenKey, fmt.Sprint("column", i+1, collations[i]))
+	}
 	lackedBy := func(schema string) string {
-		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (a.%s) AND %s)",
-			schema, name, strings.Join(key, ", b."), strings.Join(key, ", a."), allSame(own, theirs))
+		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (%s) AND %s)",
+			schema, name, strings.Join(key, ", b."), strings.Join(ownKey, ", "), allSame(own, theirs))
 	}
 	missing := "SELECT " + all + " FROM main." + name + " a"
 	switch {
@@ -280,7 +288,7 @@ func (r *restore) putRows(table object, kept bool) error {
 		r.add("DELETE FROM main." + name)
 	case kept:
 		missing += lackedBy("held")
-		remove := "DELETE FROM main." + name + " WHERE (" + keys + ") IN (SELECT * FROM (VALUES %s))"
+		remove := "DELETE FROM main." + name + " WHERE (" + keys + ") IN (SELECT " + strings.Join(givenKey, ", ") + " FROM (VALUES %s))"
 		if err := r.copyRows("SELECT "+keys+" FROM held."+name+" a"+lackedBy("main"), remove); err != nil {
 			return err
 		}
@@ -299,28 +307,29 @@ func allSame(own, theirs []string) string {
 	return strings.Join(tests, " AND ")
 }
 
-// columnsOf returns the quoted columns that identify a row, each with the collation under which it does, and all those that
+// columnsOf returns the quoted columns that identify a row, the COLLATE clauses under which they do, and all those that
 // make it up, a hidden row id included. There is no key if the table's columns have taken every name of its row id.
-func (r *restore) columnsOf(table object) (key, columns []string, err error) {
+func (r *restore) columnsOf(table object) (key, collations, columns []string, err error) {
 	if columns, err = r.file.storedColumns("main", table.name); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	name := sqlite3.Quote(table.name)
 	// index_xinfo describes a table only if it is WITHOUT ROWID.
 	rows, err := r.file.query(`SELECT name, coll FROM pragma_index_xinfo(` + name + `, 'main') WHERE key`)
 	for _, row := range rows {
-		key = append(key, sqlite3.QuoteIdentifier(text(row[0]))+" COLLATE "+sqlite3.QuoteIdentifier(text(row[1])))
+		key = append(key, sqlite3.QuoteIdentifier(text(row[0])))
+		collations = append(collations, " COLLATE "+sqlite3.QuoteIdentifier(text(row[1])))
 	}
 	if err != nil || key != nil {
-		return key, columns, err
+		return key, collations, columns, err
 	}
 	rows, err = r.file.query(`SELECT column1 FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
 		WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(` + name + `, 'main'))`)
 	if len(rows) == 0 {
-		return nil, columns, err
+		return nil, nil, columns, err
 	}
 	rowID := text(rows[0][0])
-	return []string{rowID}, append([]string{rowID}, columns...), nil
+	return []string{rowID}, []string{""}, append([]string{rowID}, columns...), nil
 }
 
 // copyRows adds statements for a query's rows, many at a time. Their parameters replace the last %s in template.
