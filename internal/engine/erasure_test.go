@@ -41,6 +41,15 @@ func TestASearchTableMayKeepDeletedWords(t *testing.T) {
 	s.want(`SELECT v FROM t_config WHERE k = 'secure-delete'`, "0")
 }
 
+func TestAContentlessTableThatAllowsDeletesCanBeMade(t *testing.T) {
+	for _, option := range []string{"contentless_delete = 1", "Contentless = '1'", "contentless_unindexed = 1, contentless_delete = 1"} {
+		s := newStrand(t, `CREATE VIRTUAL TABLE t USING fts5(body, content = '', `+option+`)`)
+		s.exec(`INSERT INTO t VALUES('rent'), ('rent'); DELETE FROM t WHERE rowid = 1`)
+		s.want(`SELECT rowid FROM t('rent')`, "2")
+	}
+	newStrand(t, `CREATE VIRTUAL TABLE t USING fts5(body, content = '', contentless_delete = 0)`).want(`SELECT v FROM t_config WHERE k = 'secure-delete'`, "1")
+}
+
 // SQLite leaves copies of rows behind as it moves them within and between pages.
 func TestRowsThatHaveMovedLeaveNoTrace(t *testing.T) {
 	const fill = `; INSERT INTO t(id, body) SELECT value * 1237 % 3001, printf('secret%05d %.*c', value * 1237 % 3001, value * 37 % 100 + iif(value % 97, 0, 6000), 'x')

@@ -6,9 +6,8 @@ import (
 	"testing"
 )
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// Without content of its own, nothing says which of an index's words belong to a document that has gone.
-func TestAnOldIndexWithNoContentForgetsADeletedDocument(t *testing.T) {
+// oldIndexWithNoContent has the words of its deleted row 2, as SQLite 3.54 left them.
+func oldIndexWithNoContent(t *testing.T) *testStrand {
 	path := filepath.Join(t.TempDir(), "old.db")
 	must(t, os.WriteFile(path, olderSQLitesFile(t), 0o600))
 	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
@@ -16,7 +15,68 @@ func TestAnOldIndexWithNoContentForgetsADeletedDocument(t *testing.T) {
 	}))
 	file, err := os.ReadFile(path)
 	must(t, err)
-	s := openPages(t, file)
+	return openPages(t, file)
+}
+
+func TestAnOldIndexWithNoContentForgetsADeletedDocument(t *testing.T) {
+	s := oldIndexWithNoContent(t)
+	s.want(`SELECT rowid FROM edited('rent')`, "2 3")
+	s.scrub()
+	s.exec(`INSERT INTO edited(rowid, body) VALUES(2, 'milk')`)
+	s.want(`SELECT rowid FROM edited('rent')`, "3")
+	s.want(`SELECT rowid FROM edited('the')`, "1 3")
+	s.want(`SELECT v FROM edited_config WHERE k = 'secure-delete'`, "1")
+}
+
+// Each index is compared with one that never had the deleted documents. It takes several steps.
+func TestAScrubDropsStrayWordsAndNoOthers(t *testing.T) {
+	for _, options := range []string{
+		`content = ''`, `content = docs, prefix = 2`, `content = docs, tokenize = porter`, `content = '', tokenize = trigram`, `content = '', detail = none`,
+	} {
+		t.Run(options, func(t *testing.T) {
+			s := writtenByPlainSQLite(t, `CREATE TABLE docs(a, b); INSERT INTO docs SELECT 'x', printf('agreed houses generalizations univers université 日本語 '||
+					'w%x longprefix%d a b c d', value * 2654435761, value) FROM generate_series(1, 6000);
+				CREATE VIRTUAL TABLE f USING fts5(a UNINDEXED, b, `+options+`); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+				CREATE VIRTUAL TABLE g USING fts5(a UNINDEXED, b, `+options+`);
+				INSERT INTO f(rowid, b) SELECT rowid, b FROM docs; DELETE FROM docs WHERE rowid % 1000 = 7; INSERT INTO g(rowid, b) SELECT rowid, b FROM docs;
+				DELETE FROM f_docsize WHERE id % 1000 = 7; UPDATE f_data SET block = (SELECT block FROM g_data WHERE id = 1) WHERE id = 1;
+				CREATE VIRTUAL TABLE f_words USING fts5vocab(f, row); CREATE VIRTUAL TABLE g_words USING fts5vocab(g, row)`)
+			const differences = `SELECT term FROM (SELECT * FROM f_words EXCEPT SELECT * FROM g_words) UNION SELECT term FROM (SELECT * FROM g_words EXCEPT SELECT * FROM f_words)`
+			if len(s.query(differences)) == 0 {
+				t.Fatal("there are no stray words")
+			}
+			s.scrub()
+			s.want(differences, "")
+			s.want(`SELECT f.block = g.block FROM f_data f JOIN g_data g USING (id) WHERE id = 1`, "1") // the totals
+			s.want(`PRAGMA integrity_check`, "ok")
+		})
+	}
+}
+
+func TestAScrubTakesNoWordsOfARowIDThatOnlyLacksASize(t *testing.T) {
+	for options, setUp := range map[string]string{
+		`columnsize = 0`: `CREATE TABLE f_docsize(id); INSERT INTO f_docsize VALUES(8), (9)`,
+		`columnsize = 1`: `INSERT INTO f(rowid, a) VALUES(1, 'milk'); INSERT INTO f(f, rowid, a) VALUES('delete', 1, 'milk')`,
+	} {
+		s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE f USING fts5(a, content = '', `+options+`); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+			INSERT INTO f(rowid, a) VALUES(1, 'rent'); INSERT INTO f(rowid, a) VALUES(3, 'rent');`+setUp)
+		s.scrub()
+		s.want(`SELECT rowid FROM f('rent')`, "1 3")
+	}
+}
+
+func TestAScrubMergesAnIndexThatItCannotSearch(t *testing.T) {
+	s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+		INSERT INTO f(rowid, a) VALUES(1, 'rent'); INSERT INTO f(rowid, a) VALUES(3, 'rent'); ALTER TABLE f_docsize RENAME id TO other`)
+	s.scrub()
+	s.want(`SELECT count(DISTINCT id >> 37) FROM f_data WHERE id > 10`, "1")
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// Without content of its own, nothing says which of a row id's words belong to the document that had it before.
+func TestAnOldIndexForgetsADocumentWhoseRowIDWasUsedAgain(t *testing.T) {
+	s := oldIndexWithNoContent(t)
+	s.exec(`INSERT INTO edited(rowid, body) VALUES(2, 'milk')`)
 	if s.scrub(); show(s.query(`SELECT rowid FROM edited('rent')`)) != "2 3" {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}

@@ -76,9 +76,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		c.quotedBodies = append(c.quotedBodies, p.object)
 	}
 	if p.searchTable != "" {
-		// FTS5 would otherwise keep the words of deleted rows, in their order, for every later member to read.
-		name := sqlite3.QuoteIdentifier(p.searchTable)
-		if err := c.exec("INSERT INTO main." + name + "(" + name + ", rank) VALUES('secure-delete', 1)"); err != nil {
+		if err := c.deleteSecurely(p.searchTable); err != nil {
 			return err
 		}
 	}
@@ -89,6 +87,20 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		return nil
 	}
 	return c.checkSystemSchema(before)
+}
+
+// deleteSecurely keeps a new FTS5 table from holding the words of deleted rows, in their order, for every later member to read.
+// One with contentless_delete can't be told to. It is known by a column, since FTS5 takes that option under several names.
+func (c *conn) deleteSecurely(index string) error {
+	sizes, err := c.query(pragmaOn("table_info", index+sizesSuffix))
+	if err != nil || slices.ContainsFunc(sizes, func(column []any) bool { return column[1] == "origin" }) {
+		return err
+	}
+	return c.exec(setSecureDelete(index), int64(1))
+}
+
+func setSecureDelete(index string) string {
+	return "INSERT INTO " + shadowTable(index, "") + "(" + sqlite3.QuoteIdentifier(index) + ", rank) VALUES('secure-delete', ?)"
 }
 
 // defineWithoutHiding runs a definition, unless that gives something the name of a pragma's function.

@@ -28,8 +28,14 @@ type Scrub struct {
 	Unchecked, Stale int64
 }
 
-// scrubbed is the value of a field that is done, and merging that of Row while an FTS5 index is being merged.
-const scrubbed, merging = math.MaxInt64, -1
+// scrubbed is the value of a field that is done.
+const scrubbed = math.MaxInt64
+
+// Row has these values, last to first, while an FTS5 index is being renewed. A [wordCursor] is taken from the first.
+const merging, searched, searching = -1, -2, -3
+
+// SearchesWords reports whether the next step is one that reads a lot, and seldom writes.
+func (s Scrub) SearchesWords() bool { return s.Row <= searching }
 
 // Done reports whether nothing is left.
 func (s Scrub) Done() bool { return !s.ChecksIndexes() && s.Table == scrubbed && s.Page == scrubbed }
@@ -70,6 +76,10 @@ func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
 		return err
 	})
 	if f, ok := errors.AsType[*failure.Error](err); ok && (f.SQLite != 0 || f.Code == failure.TooLarge) && !IsShortage(err) && at.Table != scrubbed {
+		if at.SearchesWords() { // the rest may yet work
+			at.Row = searched
+			return at, nil
+		}
 		return at.atTable(at.Table + 1), nil
 	}
 	return next, err
@@ -96,10 +106,7 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 		return next, err
 	}
 	if part == leavesSuffix && at.Row <= 0 && at.Page != scrubbed {
-		more, err := c.renewIndex(owner, at.Row == merging)
-		if at.Row = 1; more {
-			at.Row = merging
-		}
+		at.Row, err = c.renewIndex(owner, at.Row)
 		return at, err
 	}
 	rows, err := c.query("SELECT rowid FROM "+shadowTable(table, "")+" WHERE rowid >= ? ORDER BY rowid LIMIT ?", at.Row, int64(rowsPerScrub))
@@ -127,33 +134,50 @@ func (c *conn) scrubRows(at Scrub) (Scrub, error) {
 	return next, err
 }
 
-// renewIndex drops the old words of edited documents, and reports whether there is more to do. Only a small index with content
-// of its own can be rebuilt unasked. In any other, a merge at least drops those that a delete would uncover.
-// It goes in steps, since merging all at once takes as much room again as the index.
-func (c *conn) renewIndex(index string, begun bool) (more bool, _ error) {
-	if begun {
+// renewIndex drops the old words of edited documents, and returns the next value of [Scrub.Row]. Only a small index with content
+// of its own can be rebuilt unasked. Any other loses those that a delete has uncovered, and in a merge those that one would.
+// That goes in steps, since merging all at once takes as much room again as the index.
+func (c *conn) renewIndex(index string, row int64) (next int64, _ error) {
+	switch {
+	case row == merging:
 		return c.mergeSome(index, leavesPerMerge)
+	case row == searched:
+		return c.mergeSome(index, -leavesPerMerge) // the sign has it take on all segments
+	case row <= searching:
+		cursor, err := c.dropStrayWords(index, searching-row)
+		if cursor == 0 {
+			return searched, err
+		}
+		return searching - cursor, err
 	}
 	found, err := c.query("SELECT (SELECT total(length(block)) FROM "+shadowTable(index, leavesSuffix)+") <= ? FROM "+shadowTable(index, "_config")+
 		" WHERE k = 'secure-delete' AND v", int64(maxRenewedBytes))
 	if len(found) == 0 {
-		return false, err
+		return 1, err
 	}
-	definition, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ?`, index)
-	if len(definition) == 0 {
-		return false, err
+	definition, err := c.definitionOf(index)
+	if _, external := contentOption(definition); external || found[0][0] != int64(1) || err != nil {
+		return searching, err
 	}
-	if _, external := contentOption(text(definition[0][0])); external || found[0][0] != int64(1) {
-		return c.mergeSome(index, -leavesPerMerge) // the sign has it take on all segments
-	}
-	return false, c.exec(searchCommand(index, "rebuild"))
+	return 1, c.exec(searchCommand(index, "rebuild"))
 }
 
-// mergeSome reports whether it found work, which FTS5 shows by changing more rows than the command's own.
-func (c *conn) mergeSome(index string, leaves int64) (bool, error) {
+func (c *conn) definitionOf(table string) (string, error) {
+	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ?`, table)
+	if len(found) == 0 {
+		return "", err
+	}
+	return text(found[0][0]), nil
+}
+
+// mergeSome returns merging if it found work, which FTS5 shows by changing more rows than the command's own.
+func (c *conn) mergeSome(index string, leaves int64) (next int64, _ error) {
 	before := c.db.TotalChanges()
 	err := c.exec("INSERT INTO "+shadowTable(index, "")+"("+sqlite3.QuoteIdentifier(index)+", rank) VALUES('merge', ?)", leaves)
-	return c.db.TotalChanges()-before > 1, err
+	if c.db.TotalChanges()-before > 1 {
+		return merging, err
+	}
+	return 1, err
 }
 
 func searchCommand(index, command string) string {

@@ -77,10 +77,16 @@ func (h *head) checkIndexes() (bool, error) {
 	return true, h.advanceScrub(next)
 }
 
-// scrub takes a step for each batch, and goes on until the batch has changed so many pages.
+// maxSearches keeps a join from holding up all writes for more than a few seconds.
+const maxSearches = 32
+
+// scrub takes a step for each batch, and goes on until the batch has changed so many pages, or has searched for long.
 func (h *head) scrub(maxPages int) error {
 	s := &h.memory.scrub
-	for ; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages); s.batch = h.open {
+	for searches := 0; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages && searches < maxSearches); s.batch = h.open {
+		if s.SearchesWords() {
+			searches++
+		}
 		h.limitScrub()
 		next, err := h.writer.Scrub(s.Scrub)
 		if engine.IsShortage(err) { // the batch's own writes may need less, and make room

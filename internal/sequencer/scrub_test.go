@@ -88,6 +88,21 @@ func TestIndexesAreCheckedBeforeAnyJobAndAgainAfterAShortage(t *testing.T) {
 	}
 }
 
+func TestAJoinDoesNotWaitForALargeIndexToBeSearched(t *testing.T) {
+	h, _ := upgradedHead(t, []byte{})
+	h.runAll(t)
+	err := h.writer.System(func(s engine.System) error {
+		return s.Exec(`CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+			INSERT INTO f(rowid, a) SELECT value, replace(hex(zeroblob(70000)), '00', value || ' ') FROM generate_series(1, 36)`)
+	})
+	if err == nil {
+		err = h.scrub(joinSweepPages)
+	}
+	if err != nil || !h.memory.scrub.SearchesWords() {
+		t.Errorf("after one batch the scrub is at %+v: %v", h.memory.scrub.Scrub, err)
+	}
+}
+
 func TestAScrubThatIsShortOfRoomHoldsUpNoWrite(t *testing.T) {
 	h, source := upgradedHead(t, []byte{})
 	source.short = true
