@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/engine"
 )
 
 const goDriver, nativeClient = "libsql-remote-go-9d5d30", "libsql-remote-0.9.30"
@@ -156,6 +157,13 @@ func TestAWriteIsDescribedByTheLatestSchema(t *testing.T) {
 	must(ada.Strand("bank").Run(ctx, client.Transaction{SQL: `CREATE TABLE photos(image)`}))
 	ben.node.Resume()
 	c := &connection{T: t, d: ben, client: nativeClient}
+	c.send(`{"type": "describe", "sql": "INSERT INTO photos VALUES (?)"}`).want(t, 200, `"params"`)
+
+	// It needs no snapshot of the replica, and so waits for none. A query's description does.
+	for range engine.MaxOpen {
+		defer must(must(ben.node.Strand("bank")).Begin(ctx, strandline.Stale())).Discard()
+	}
+	c.send(`{"type": "describe", "sql": "SELECT * FROM photos"}`).want(t, 200, "OVERLOADED")
 	c.send(`{"type": "describe", "sql": "INSERT INTO photos VALUES (?)"}`).want(t, 200, `"params"`)
 }
 
