@@ -6,7 +6,7 @@ A model found it while it tested other fixes to SQL.
 
 **Cause.** SQLite makes a later `VALUES` of several rows a subquery, whose affinity and collation depend on what is around it. `notingSource` wraps the compound to note its row ids.
 
-**Fix.** Such a compound runs as it is if every part gives the word `NULL` for the id. Otherwise it is refused. In 80,000 random compounds, no stored value now differs between members.
+**Fix.** Any `INSERT` runs as it is if every part gives the word `NULL` for the id. Otherwise such a compound is refused, also if the list is in a subquery, where a later review found the same fault. In 80,000 random compounds, no stored value now differs between members.
 
 **Cost.** Such a member who gives ids must put that list first.
 

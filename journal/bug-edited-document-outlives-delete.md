@@ -7,7 +7,7 @@ A model found it, testing the clients and connectors (`clients`).
 **Cause.** The strand switches `secure-delete` on. SQLite 3.54 then looked for the flag of a delete in the first byte of a size that can have two. An edit left the old words beneath the new, and the delete uncovered them.
 
 **Fix.** SQLite 3.55, which also mends [skip lists](bug-search-finds-next-word.md) and [`tokendata`](bug-tokendata-search-says-corrupt.md).
-[The scrub](scrub.md) rebuilds each old index of at most 16 MiB that has its own content, and merges the others in steps. An export whose index fails its check is rebuilt as it is read.
+[The scrub](scrub.md) rebuilds each old index of at most 16 MiB that has its own content, and merges the others in steps, after [dropping the words of documents that have gone](bug-old-index-finds-deleted-document.md). An export whose index fails its check is rebuilt as it is read.
 
 A new SQLite can make an index on an expression stale, so 18 expressions were compared between the two on 60,000 numbers. Two differed: `round` gives 0 for -0, which compares equal, and `strftime('%J')` differs in its last digit for up to 0.4% of them.
 
@@ -15,4 +15,4 @@ A new SQLite can make an index on an expression stale, so 18 expressions were co
 
 **Test.** `TestALongDocumentThatWasEditedCanBeDeleted`, `TestAScrubDropsTheOldWordsOfEditedDocuments` and `TestAnOlderExportIsMendedAsItIsRestored`.
 
-**Still open.** `TestAnOldIndexWithNoContentForgetsADeletedDocument` is expected to fail. A merge keeps such words, and a rebuild would change an index that covers only some of its external content, or holds other text than that. Equal row ids and word counts would not rule out the second.
+**Still open** for [a row id that was used again](bug-old-index-finds-deleted-document.md).

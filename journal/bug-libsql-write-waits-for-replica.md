@@ -10,4 +10,4 @@ A model found it, testing the clients and connectors (`clients`).
 
 **Cost.** That member compiles it, and the round trip is the same.
 
-**Test.** `TestAWriteIsDescribedByTheLatestSchema` covers the new path, but can't hold a replica back. On a link of 16 Mbit/s with 50 MB to catch up, the real client's write now commits in 0.3 s.
+**Test.** `TestAWriteIsDescribedByTheLatestSchema` has a write described while no snapshot of the replica can be had. On a link of 16 Mbit/s with 50 MB to catch up, the real client's write now commits in 0.3 s.

@@ -8,10 +8,10 @@ A model found it, reviewing the guard against `REPLACE` skipping a `DELETE` trig
 
 **Fix.** SQLite adds to its total of changes as each step of a trigger ends. A row was erased only if its table gets its next row with that total unchanged.
 
-A foreign key's action is a step too, and comes between an erased row and its successor. So a table that is the parent of an `ON DELETE` action is still judged in the old way, which refuses too much but lets nothing past.
+A foreign key's action is a step too, and comes between an erased row and its successor. So in the parent of an `ON DELETE` action, a row counts as erased unless SQLite's update hook reports it, which it does only for a real `DELETE`.
 
 **Cost.** One query of the schema for a `REPLACE` whose triggers delete from a table that they fill.
 
-**Test.** `TestReplaceIsNotBlamedForATriggersOwnDelete`.
+**Test.** `TestReplaceIsNotBlamedForATriggersOwnDelete` and `TestATriggerMayPruneAParentTableUnderOrReplace`.
 
-**Still open** for such a parent: `TestATriggerMayPruneAParentTableUnderOrReplace` is expected to fail. The hook shows the same rows and totals for a trigger's delete and insert as for an erased row, its action and its successor.
+**Still open** for such a parent that is `WITHOUT ROWID`, of which that hook hears nothing: `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` is expected to fail. It refuses too much, but lets nothing past.

@@ -69,3 +69,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 0e000e3, e148052: one voter as well as three, and more cases | Stricter |
 | New arguments and stubs in some 25 files, and new cases added to old files | No assertion changed |
 | 41 other scripts were deleted from `known-issues/` | Each exits with 0 |
+| bf57b22: `TestWithoutAMajority` wants one error in a chain, and the rest skipped | The old one demanded what ends a program that uses `@libsql/client`. The new one has a longer chain and a keyed case, which fails if the skipped steps are taken for decided |
+| 73c2e30: the scrub's row is longer | It also demands that every index was checked, and none left stale. It fails without that check |
+| 7c2bac3: `TestAScrubPassesOverAnIndexThatItCannotRebuild` is replaced by two | The old one demanded the fault. The new ones fail with the old limit on size, if sound indexes are rebuilt, and if a write may use a stale one |
+| 4e40483: the test of a compound `INSERT` demands its fix | The same case, inverted, and more |
+| `TestAWriteIsDescribedByTheLatestSchema` replaced a test that was to hold a replica back | It passed without its fix. It now fails |

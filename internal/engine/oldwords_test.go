@@ -34,6 +34,7 @@ func TestAScrubDropsStrayWordsAndNoOthers(t *testing.T) {
 		`content = ''`, `content = docs, prefix = 2`, `content = docs, tokenize = porter`, `content = '', tokenize = trigram`, `content = '', detail = none`,
 	} {
 		t.Run(options, func(t *testing.T) {
+			t.Parallel()
 			s := writtenByPlainSQLite(t, `CREATE TABLE docs(a, b); INSERT INTO docs SELECT 'x', printf('agreed houses generalizations univers université 日本語 '||
 					'w%x longprefix%d a b c d', value * 2654435761, value) FROM generate_series(1, 6000);
 				CREATE VIRTUAL TABLE f USING fts5(a UNINDEXED, b, `+options+`); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
