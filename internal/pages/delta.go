@@ -51,8 +51,27 @@ func recycle(page *Page) {
 // oldPages is a delta's address space: page i of its list starts at address i*Size.
 type oldPages []*Page
 
-// copies are the old pages that had to be read, since their source wouldn't lend them.
+// copies are the old pages that had to be read, since their source wouldn't lend them. It is also a [Scratch] in memory.
 type copies []*Page
+
+// Count implements [Source].
+func (c *copies) Count() uint32 { return uint32(len(*c)) }
+
+// Lend implements [Lender].
+func (c *copies) Lend(n uint32) *Page { return (*c)[n] }
+
+// Read implements [Source].
+func (c *copies) Read(n uint32, dst *Page) error {
+	*dst = *c.Lend(n)
+	return nil
+}
+
+// Append implements [Scratch].
+func (c *copies) Append(page *Page) error {
+	kept := pagePool.Get().(*Page)
+	*kept, *c = *page, append(*c, kept)
+	return nil
+}
 
 // load returns page n of base. It is valid until recycle.
 func (c *copies) load(base Source, n uint32) (*Page, error) {

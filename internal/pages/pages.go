@@ -19,6 +19,13 @@ type Source interface {
 	Read(n uint32, dst *Page) error
 }
 
+// Scratch is a Source that starts empty, and holds pages for a while.
+type Scratch interface {
+	Source
+	// Append adds a copy of a page.
+	Append(page *Page) error
+}
+
 // Lender is a Source that holds some of its pages in memory, and can spare a reader the copy.
 type Lender interface {
 	// Lend returns page n, which must be below Count, or nil if it has to be read.

@@ -76,11 +76,11 @@ func FindParcel(base Source, key ParcelKey, among []uint32) (*Parcel, error) {
 	for n, found := byNumber[0]; found; n, found = byNumber[len(p.frames)] {
 		p.frames = append(p.frames, n)
 	}
-	return p, p.open(base)
+	return p, p.open(base, &p.contents)
 }
 
-// open fills p.contents. A parcel may have been cut short, so it ends at the first block that isn't whole and sound.
-func (p *Parcel) open(base Source) error {
+// open adds the contents to into. A parcel may have been cut short, so it ends at the first block that isn't whole and sound.
+func (p *Parcel) open(base Source, into Scratch) error {
 	p.isFrame = make(map[uint32]bool, len(p.frames))
 	block, page := p.key.cipher(), new(Page)
 	var packed, plain []byte
@@ -96,27 +96,30 @@ func (p *Parcel) open(base Source) error {
 				break
 			}
 			more, err := Decompress(plain, packed[:end], blockSize)
-			if err != nil || len(more) == len(plain) || len(p.contents) >= MaxChanged {
-				p.take(plain, true)
-				return nil //nolint:nilerr // the parcel ends here
+			if err != nil || len(more) == len(plain) || into.Count() >= MaxChanged {
+				return appendPadded(into, plain) // the parcel ends here
 			}
-			packed, plain = packed[:copy(packed, packed[end:])], p.take(more, false)
+			whole := len(more) / Size * Size
+			if err := appendPadded(into, more[:whole]); err != nil {
+				return err
+			}
+			packed, plain = packed[:copy(packed, packed[end:])], more[:copy(more, more[whole:])]
 		}
 	}
-	p.take(plain, true)
-	return nil
+	return appendPadded(into, plain)
 }
 
-// take moves whole pages from plain to p.contents, or all of it, and returns the rest.
-func (p *Parcel) take(plain []byte, all bool) []byte {
-	rest := plain
-	for len(rest) >= Size || all && len(rest) > 0 {
-		page := pagePool.Get().(*Page)
-		copied := copy(page[:], rest)
-		clear(page[copied:])
-		p.contents, rest = append(p.contents, page), rest[copied:]
+// appendPadded adds bytes as pages, and fills the last with zeros.
+func appendPadded(into Scratch, plain []byte) error {
+	for part := range slices.Chunk(plain, Size) {
+		if len(part) < Size {
+			part = append(part, zero[len(part):]...)
+		}
+		if err := into.Append((*Page)(part)); err != nil {
+			return err
+		}
 	}
-	return plain[:copy(plain, rest)]
+	return nil
 }
 
 func (p *Parcel) holdsFrame(n uint32) bool { return p != nil && p.isFrame[n] }
@@ -140,16 +143,7 @@ func (p *Parcel) header() []byte {
 	return b
 }
 
-// openParcel opens the parcel that a delta starts with, if it does, and returns the rest of the delta.
-func openParcel(base Source, delta []byte) (*Parcel, []byte, error) {
-	p, rest, err := splitParcel(base.Count(), delta)
-	if p == nil {
-		return nil, rest, err
-	}
-	return p, rest, p.open(base)
-}
-
-// splitParcel is openParcel for a base of so many pages, which it doesn't read.
+// splitParcel returns the parcel that a delta starts with, if it does, unopened, and the rest of the delta. Its base has so many pages.
 func splitParcel(count uint32, delta []byte) (*Parcel, []byte, error) {
 	const keyEnd = 1 + len(ParcelKey{})
 	if len(delta) < keyEnd || delta[0] != formatParcel {

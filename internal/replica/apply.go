@@ -89,6 +89,8 @@ type step struct {
 	tables, named []string
 	// borrowed says that the pages are the sequencer's too, so that they can't be used again.
 	borrowed bool
+	// saved lists the pages that have gone straight to the disk, and so are not among the changes.
+	saved []uint32
 }
 
 // applyStep applies as many of the first entries as go together, and returns how many. It keeps those before a failure.
@@ -99,7 +101,16 @@ func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (appli
 	reshaped := false
 	for ; applied < len(entries) && !reshaped && !s.borrowed && len(s.Changes.Pages) < maxStepPages; applied++ {
 		var next effect
-		if next, err = r.effectOf(&s, entries[applied]); err != nil {
+		if next, err = r.effectOf(&s, entries[applied], maxLightPages); errors.Is(err, pages.ErrHeavy) {
+			if err = nil; applied > 0 {
+				break // it is a step of its own
+			}
+			if r.saveHeavy(&s, next, entries[0]) {
+				return 1, nil
+			}
+			next, err = r.effectOf(&s, entries[0], pages.MaxChanged)
+		}
+		if err != nil {
 			break
 		}
 		// A restart must not forget a removal that this device has acted on.
@@ -120,7 +131,7 @@ func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (appli
 	if s.Count() > head.Count() {
 		r.Quota.Grew(r.Strand, int64(s.Count())*pages.Size)
 	}
-	r.announceDivergence(r.publish(&s))
+	r.announceDivergence(r.publish(&s, func() { r.pages.Advance(s.state.Mark, s.Changes) }))
 	if reshaped {
 		r.Changed()
 	}
@@ -154,7 +165,8 @@ func union(names, more []string) []string {
 	return names
 }
 
-func (r *Replica) effectOf(s *step, e *raftpb.Entry) (next effect, err error) {
+// effectOf fails with [pages.ErrHeavy] rather than decode more than maxPages.
+func (r *Replica) effectOf(s *step, e *raftpb.Entry, maxPages int) (next effect, err error) {
 	batch, err := batchOf(e)
 	if err != nil {
 		return next, damage(err)
@@ -168,7 +180,7 @@ func (r *Replica) effectOf(s *step, e *raftpb.Entry) (next effect, err error) {
 	case e.GetType() == raftpb.EntryConfChange:
 		err = damage(changeSeats(&next.state, e.GetData()))
 	case batch != nil:
-		err = r.applyBatch(&next, &s.Overlay, batch)
+		err = r.applyBatch(&next, &s.Overlay, batch, maxPages)
 	}
 	return next, err
 }
@@ -186,15 +198,24 @@ func follows(e *raftpb.Entry, batch *wire.Batch, index uint64) bool {
 	return cmp.Or(batch.GetLeapsFrom(), e.GetIndex()-1) == index && e.GetIndex() > index
 }
 
-func (r *Replica) applyBatch(next *effect, before pages.Source, batch *wire.Batch) (err error) {
+func (r *Replica) applyBatch(next *effect, before pages.Source, batch *wire.Batch, maxPages int) (err error) {
 	if batch.GetBefore() != uint64(next.state.Checksum) {
 		return nil // every replica skips a batch that was built on other pages
 	}
 	if next.changes, next.borrowed = r.takePrepared(batch); !next.borrowed {
-		if next.changes, err = decodeBatch(before, batch); err != nil {
+		if next.changes, err = decodeBatch(before, batch, maxPages); err != nil {
 			return err
 		}
 	}
+	r.countBatch(next, batch)
+	if batch.GetRosterChanged() {
+		return r.loadRoster(&next.state, pages.Overlay{Base: before, Changes: next.changes}, batch.GetRosterIds())
+	}
+	return nil
+}
+
+// countBatch adds what a batch says of itself.
+func (r *Replica) countBatch(next *effect, batch *wire.Batch) {
 	next.state.Checksum = pages.Checksum(batch.GetAfter())
 	next.state.Position += batch.GetCommits()
 	if len(batch.GetTables()) > 0 {
@@ -203,21 +224,27 @@ func (r *Replica) applyBatch(next *effect, before pages.Source, batch *wire.Batc
 	if next.named = r.tables; batch.GetCommits() > 0 {
 		next.tables = r.tables
 	}
-	if batch.GetRosterChanged() {
-		return r.loadRoster(&next.state, pages.Overlay{Base: before, Changes: next.changes}, batch.GetRosterIds())
-	}
-	return nil
 }
 
 // decodeBatch returns what a batch does to the pages that it was built on.
-func decodeBatch(before pages.Source, batch *wire.Batch) (pages.Changes, error) {
-	changes, sum, err := pages.Decode(before, pages.Checksum(batch.GetBefore()), batch.GetDelta())
-	if err == nil && uint64(sum) != batch.GetAfter() {
-		err = damage(errors.New("the pages differ from the leader's"))
-	} else if errors.Is(err, pages.ErrBadDelta) {
-		err = damage(err)
+func decodeBatch(before pages.Source, batch *wire.Batch, maxPages int) (pages.Changes, error) {
+	delta, err := pages.Open(before, batch.GetDelta())
+	if err != nil {
+		return pages.Changes{}, judgeDecoding(batch, 0, err)
+	} else if len(delta.Numbers) > maxPages {
+		return pages.Changes{}, pages.ErrHeavy
 	}
-	return changes, err
+	changes, sum, err := delta.Changes(pages.Checksum(batch.GetBefore()))
+	return changes, judgeDecoding(batch, sum, err)
+}
+
+func judgeDecoding(batch *wire.Batch, sum pages.Checksum, err error) error {
+	if err == nil && uint64(sum) != batch.GetAfter() {
+		return damage(errors.New("the pages differ from the leader's"))
+	} else if errors.Is(err, pages.ErrBadDelta) {
+		return damage(err)
+	}
+	return err
 }
 
 func changeSeats(next *State, data []byte) error {
@@ -245,8 +272,8 @@ func changeSeats(next *State, data []byte) error {
 	return nil
 }
 
-// publish makes a step's state the replica's. It returns an error if that shows the replica to have diverged.
-func (r *Replica) publish(s *step) (divergence error) {
+// publish makes a step's state the replica's, as advance does its pages. It returns an error if that shows the replica to have diverged.
+func (r *Replica) publish(s *step, advance func()) (divergence error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next, prev := new(s.state), r.State()
@@ -261,7 +288,7 @@ func (r *Replica) publish(s *step) (divergence error) {
 			next.lineage.abandoned.Store(true)
 		}
 	}
-	r.pages.Advance(next.Mark, s.Changes)
+	advance()
 	r.state.Store(next)
 	if len(s.tables) > 0 || next.Position != prev.Position {
 		for w := range r.watchers {

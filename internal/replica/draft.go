@@ -63,7 +63,7 @@ func (d *Draft) addBatch(batch *wire.Batch) error {
 	if batch.GetBefore() != uint64(d.checksum) {
 		return nil // every replica skips a batch that was built on other pages
 	}
-	changes, err := decodeBatch(d, batch)
+	changes, err := decodeBatch(d, batch, pages.MaxChanged)
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,9 @@ func (t *Trail) note(s *step) {
 	for n := range s.Changes.Pages {
 		t.pages[n] = struct{}{}
 	}
+	for _, n := range s.saved {
+		t.pages[n] = struct{}{}
+	}
 	for _, table := range s.named {
 		t.tables[table] = struct{}{}
 	}

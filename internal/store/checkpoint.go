@@ -122,12 +122,17 @@ func (p *Pages) commit(next state, publish func()) error {
 	if err := p.root.commit(next); err != nil {
 		return err
 	}
+	p.adopt(next, publish)
+	return nil
+}
+
+// adopt is the second half of commit.
+func (p *Pages) adopt(next state, publish func()) {
 	p.saved, p.file.busy = next, nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	publish()
 	p.limitMemory()
-	return nil
 }
 
 // findFreeSlots works out which slots are busy, if a commit or a failure has changed that.

@@ -169,10 +169,8 @@ func (g *Staging) Install(m Mark, count uint32) error {
 		if err := head.check(m.Checksum); err != nil {
 			return err
 		}
-		return p.commit(state{m, head, p.emptyTable()}, func() {
-			p.replaceHead(&Snapshot{mark: m, count: count, written: p.head.written}, &view{table: head})
-			p.unsaved = false
-		})
+		next := state{m, head, p.emptyTable()}
+		return p.commit(next, func() { p.install(next) })
 	})
 }
 
