@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/memory"
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
@@ -116,6 +117,7 @@ func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
 func (c Config) open() (*node.Node, error) {
 	config := node.Config{
 		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true,
+		Memory: memory.Limit(),
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics})
 		},

@@ -464,6 +464,8 @@ type Status struct {
 	Leader  ids.Device // zero if unknown
 	Leading bool
 	Awake   bool
+	// Hung says that the disk is long overdue with a write of the log, so that no commit can count on this member.
+	Hung bool
 	// Commit is the commit index, and Seats the configuration that the member has applied.
 	Commit uint64
 	Seats  []*wire.Seat
@@ -473,7 +475,15 @@ type Status struct {
 func (g *Group) Status() Status {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return Status{Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats()}
+	return Status{
+		Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats(),
+		Hung: g.appendLate(timing.Search), // a disk that is only slow should delay commits, and not refuse them
+	}
+}
+
+// appendLate reports whether the write that is under way has passed its deadline by so much.
+func (g *Group) appendLate(by time.Duration) bool {
+	return !g.appendDeadline.IsZero() && time.Since(g.appendDeadline) > by
 }
 
 // awake reports whether the strand is in use.

@@ -258,7 +258,7 @@ func (g *Group) checkFitness() {
 	if time.Since(g.active) >= timing.Pursuit {
 		return
 	}
-	hung := !g.appendDeadline.IsZero() && time.Now().After(g.appendDeadline)
+	hung := g.appendLate(0)
 	stuck := g.applying.lasted(g.Applied, g.commit) > missedQuestions*overdue
 	heirless := g.heirless
 	if g.heirless = (time.Time{}); hung || stuck || g.abandoned > 1 || g.Host.DiskFull() {

@@ -105,8 +105,8 @@ type Outcome struct {
 	Err error
 	// OutOfTime reports that Err is too_large only because the budget's Time or Elapsed ran out.
 	OutOfTime bool
-	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages.
-	OutOfPages bool
+	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages, and OutOfDirtyPages that it was the second.
+	OutOfPages, OutOfDirtyPages bool
 	// OutOfResults reports that Err is too_large because of the size of the results.
 	OutOfResults bool
 	// Wrote reports that the program committed, rather than failing or only being validated.

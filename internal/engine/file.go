@@ -37,8 +37,8 @@ type file struct {
 
 	// err explains the last I/O error that SQLite was given: a limit that was passed, or a fault of the source.
 	err error
-	// outOfPages says that the limit was maxCount or maxWritten.
-	outOfPages bool
+	// outOfPages says that the limit was maxCount or maxWritten, and outOfWritten that it was the second.
+	outOfPages, outOfWritten bool
 }
 
 // maxSpare bounds the page buffers kept for the next transaction.
@@ -168,6 +168,7 @@ func (f *file) checkLimits(n uint32) error {
 		return failure.New(failure.TooLarge, "the strand has reached its size limit, which for this member is %.0f MiB: delete something to make room",
 			float64(f.maxCount)/pagesPerMiB)
 	case f.maxWritten > 0 && len(f.written) >= f.maxWritten:
+		f.outOfWritten = true
 		return failure.New(failure.TooLarge, "the transaction changes more than %g MiB of pages: split it into several",
 			float64(f.maxWritten)/pagesPerMiB)
 	}

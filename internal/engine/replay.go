@@ -39,7 +39,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 	})
 	if err != nil {
 		return Outcome{Err: atStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil,
-			MathDiffers: c.world.mathDiffers}
+			OutOfDirtyPages: c.file.outOfWritten, MathDiffers: c.world.mathDiffers}
 	}
 	if r.mode == modeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)

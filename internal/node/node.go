@@ -67,6 +67,8 @@ type Config struct {
 	Now func() time.Time
 	// MayPause says that the process can be stopped, or its machine sleep, unasked. No simulation's can.
 	MayPause bool
+	// Memory is how many bytes the process may have, or 0 if that is not known.
+	Memory int64
 	// Cores is nil except in a simulation, which gives the node some, and makes SQL take time on them.
 	Cores *sequencer.Cores
 }
@@ -132,7 +134,7 @@ func Open(c Config) (*Node, error) {
 			Now: c.Now, Logger: c.Logger, Metrics: local.NewMetrics(c.Metrics), Call: n.call, Quota: startQuota(c.Host, disk.Size()),
 			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1), Hidden: c.RelayedOnly,
 		},
-		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores))}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
+		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
 	}
 	n.device.Storing = sync.OnceFunc(func() {
 		n.spawn(n.mendRelays)

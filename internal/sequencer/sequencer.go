@@ -55,6 +55,8 @@ type Options struct {
 	// Room bounds the strand's size. Disks bounds the pages that it has in use, and has no overdraft for an admin.
 	// Transients bounds the disk that one write takes until it is saved.
 	Room, Disks, Transients Room
+	// Memory is how many bytes the process may have, or 0 if that is not known.
+	Memory int64
 	// Oversized outlives the tenure.
 	Oversized *Oversized
 	// Strain, which does too, is set whenever the leader has had no time to spare. It may be nil.

@@ -122,7 +122,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int)
 	defer committed.Release()
 	result := j.tried
 	env.Position, result.position = committed.Position, committed.Position
-	changes, outcome := s.Pool.Preview(ctx, committed.Base(), env, j.tx.GetProgram(), j.budget())
+	changes, outcome := s.preview(ctx, committed.Base(), env, j)
 	if outcome.Err != nil && ctx.Err() != nil {
 		return false
 	}

@@ -54,7 +54,7 @@ func (s *Strand) Status() Status {
 	}
 	self, known := s.local.Device.Self, s.local.KnownState().Roster
 	stores := s.local.IsStorage(self) || known != nil && known.Devices[self].Storage
-	status.Abstains = stores && !status.Removed && (!seat.Voting || s.local.Replica.Full())
+	status.Abstains = stores && !status.Removed && (!seat.Voting || seat.Hung || s.local.Replica.Full())
 	return status
 }
 

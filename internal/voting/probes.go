@@ -111,8 +111,9 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 			standing.Voting = standing.GetVoting() || seat.GetId() == v.seat && seat.GetVoting() && !s.Device.Quota.Over(s.ID) && !v.refusing.Load()
 		}
 		standing.Full = s.Replica.Full()
-		// One that has refused nothing yet can still vouch for a read. A leader refuses the write itself, and says why.
-		if a.probe.GetWriting() && v.lacksDisk() && !status.Leading && len(status.Seats) > 1 {
+		// One that has refused nothing yet can still vouch for a read. A leader refuses the write itself, and says why,
+		// or gives way if its disk hangs.
+		if (status.Hung || a.probe.GetWriting() && v.lacksDisk()) && !status.Leading && len(status.Seats) > 1 {
 			standing.Voting = false
 		}
 		v.showDisks(standing, a.probe)

@@ -20,7 +20,9 @@ import (
 
 // Shared is what all the seats of one node share.
 type Shared struct {
-	Cores  *sequencer.Cores
+	Cores *sequencer.Cores
+	// Memory is as in [sequencer.Options].
+	Memory int64
 	intake sequencer.Intake
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness
@@ -146,6 +148,8 @@ type Status struct {
 	Leader ids.Device
 	// Voting says that this device is no learner, and Awake that the group has work.
 	Occupied, Voting, Awake bool
+	// Hung is as in [consensus.Status].
+	Hung bool
 }
 
 // Status is zero for an empty seat.
@@ -156,7 +160,7 @@ func (s *Seat) Status() Status {
 	}
 	group := v.group.Status()
 	voting := s.Replica.State().Seat(v.seat).GetVoting() && v.halted.Load() == nil && v.disk == s.Device.Witness.Disk()
-	return Status{Occupied: true, Leader: group.Leader, Voting: voting, Awake: group.Awake}
+	return Status{Occupied: true, Leader: group.Leader, Voting: voting, Awake: group.Awake, Hung: group.Hung}
 }
 
 // NoteSearch records whether a search for a majority of the voters has found one.

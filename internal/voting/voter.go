@@ -135,7 +135,7 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 func (v *voter) Lead(t consensus.Tenure) {
 	v.refusing.Store(false)
 	v.sequencer.Store(sequencer.New(sequencer.Options{
-		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Intake: &v.shared.intake,
+		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:     func() { v.group.Abandon(t) },
 		SeekResults: v.seekResults,

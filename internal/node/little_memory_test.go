@@ -1,0 +1,56 @@
+// This test writes over 64 MiB several times, which takes minutes under the race detector.
+
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+func (d *device) startWithMemory(bytes int64) {
+	d.stop()
+	d.adapt = func(config *node.Config) { config.Memory = bytes }
+	d.start()
+}
+
+func TestALeaderRefusesAWriteThatItsMemoryCannotHold(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, voters := c.devices[3], c.devices[:3]
+		for _, voter := range voters {
+			voter.startWithMemory(310 * megabyte)
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec("UPDATE t SET pad = NULL WHERE rowid = 1"); return err == nil })
+		fill := func(megabytes int) string {
+			return fmt.Sprintf("INSERT INTO t SELECT 0, printf('%%.1000000c', 'x') FROM generate_series(1, %d)", megabytes)
+		}
+		for _, megabytes := range []int{72, 600} { // of which the second is stopped on the way
+			_, err := member.exec(fill(megabytes))
+			if c.wantCode(err, failure.Overloaded); !strings.Contains(err.Error(), "memory") {
+				c.Fatal("it says", err)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		queued := member.queue(fill(72))
+		time.Sleep(2 * time.Second)
+		member.wantWaiting(1)
+		voters[0].startWithMemory(0)
+		voters[1].startWithMemory(0)
+		member.wantOutcome(queued, outbox.Committed)
+		c.converge(0, voters...)
+
+		voters[0].startWithMemory(310 * megabyte)
+		voters[1].startWithMemory(310 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec("UPDATE t SET pad = NULL WHERE rowid = 1"); return err == nil })
+		member.mustExec(increment, "DELETE FROM t WHERE pad IS NOT NULL") // which needs less
+		voters[2].wantCount(strand.Fresh, 1)
+	})
+}
