@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -161,6 +162,37 @@ func TestAFormerVotersTicketDoesNotUnmaskAnEmptiedDevice(t *testing.T) {
 		})
 		if time.Sleep(soon); trap.server.Load().Connections > 0 {
 			w.Errorf("the former voter's relay has %+v", trap.server.Load())
+		}
+	})
+}
+
+// The outline is from before the change, and arrives after the leader's word of it.
+func TestALateOutlineDoesNotBringBackAFormerListOfRelays(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		const late = 500 * time.Millisecond
+		admin, phone := c.devices[0], c.newDevice()
+		address := func(host string) string {
+			return relay.Address{HostPort: host + ":1", Key: ids.Device{host[0]}, Weight: 1}.String()
+		}
+		c.must(admin.op(roster.AddRelay(address("first"))))
+		s, err := phone.node.JoinWithoutCopy(c.Context(), admin.invite("write"), "")
+		c.must(err)
+		c.must(s.WaitReady(c.Context()))
+		time.Sleep(time.Minute)
+		var isOutline bool // the network asks each message's fate, and then whether it strays
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, data []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			isOutline = wire.Unmarshal(data, e) == nil && e.GetReply().GetBody() != nil
+			return oneWay, false
+		})
+		c.net.SetStray(func(ids.Device) (time.Duration, bool) { return late, isOutline })
+		renewed := make(chan error, 1)
+		go func() { renewed <- s.RenewOutline(c.Context()) }()
+		time.Sleep(late / 4)
+		c.must(admin.op(roster.AddRelay(address("second"))))
+		c.must(<-renewed)
+		if relays := s.Membership().GetRelays(); len(relays) != 2 {
+			c.Errorf("it lists %v", relays)
 		}
 	})
 }
