@@ -15,8 +15,16 @@ A model traced it from `TestHubsOvertakeACrowdOnASlowLeg`, which took over its s
 | The first change alone | 2,400 | 505 ms | At least 3 | At least 3 |
 | Both | 5,600 | 494 ms, in 2,400 of them | 1 | 1 |
 
-**Still open.** That one run took 1.06 s and left no trace. The 3,200 traced runs after it took at most 0.8 s. The test is unchanged.
+**A third cause.** That one run took 1.06 s. Traces of the slowest of 3,200 others showed up to 550 ms before the first acknowledgement. The pace went by the round trip from before the flood, so each burst left at one instant, and had one chance of finding room.
+From its second timeout a quorum's flow now spreads its resends over part of the timeout. The test is unchanged.
 
-**Cost.** After a fellow voter's pause, a voter may resend early and ask for prompt acknowledgements for four round trips, though nothing was lost.
+| | Runs | Mean | From 0.65 s | From 0.75 s | Packets sent and acknowledgements |
+|---|--:|--:|--:|--:|--:|
+| Before | 3,225 | 491 ms | 58 | 6 | 218 |
+| Spread | 6,200 | 441 ms | 19 | 0 | 168 |
 
-**Tests.** `TestAQuorumsBurstsOfResendsStartWithDifferentChunks` and `TestAQuorumPressesOnAfterALateAndPartialAcknowledgement`.
+What is left is the luck of the last chunks. Each further 50 ms is about four times rarer, which puts a whole second at under one run in a million.
+
+**Cost.** After a fellow voter's pause, a voter may resend early and ask for prompt acknowledgements for four round trips, though nothing was lost. Resends after a second timeout take some 12 ms longer to leave, or two fifths of a round trip.
+
+**Tests.** `TestAQuorumsBurstsOfResendsStartWithDifferentChunks`, `TestAQuorumPressesOnAfterALateAndPartialAcknowledgement` and `TestAQuorumSpreadsItsResendsBeforeItHasSeenALoss`.

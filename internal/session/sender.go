@@ -102,7 +102,12 @@ func (s *sender) maySend(now time.Time) bool {
 	if s.bytes >= s.window.limit() && s.spare == 0 {
 		return false
 	}
-	s.pacedUntil = s.window.paceUntil(now, s.trip.smoothed)
+	trip, lossy := s.trip.smoothed, s.window.isLossy()
+	// The round trip may be from before a queue filled. Resends that leave together would have one chance between them.
+	if s.quorum && s.timeouts > 1 && !lossy {
+		trip, lossy = s.trip.timeout(), true
+	}
+	s.pacedUntil = s.window.paceUntil(now, trip, lossy)
 	return s.pacedUntil.IsZero()
 }
 

@@ -482,3 +482,23 @@ func TestAQuorumPressesOnAfterALateAndPartialAcknowledgement(t *testing.T) {
 		t.Errorf("with %d acknowledged, it waits until %v for the rest", out.ackedTo, out.deadline().Sub(p.now))
 	}
 }
+
+// A full queue has room for a packet now and then, so resends that leave at one instant have one chance between them.
+func TestAQuorumSpreadsItsResendsBeforeItHasSeenALoss(t *testing.T) {
+	p := connect(1)
+	p.a.Quorum = true
+	p.send(p.a, link.Message{Lane: link.Urgent, Data: make([]byte, 12*maxFrames)})
+	p.loss = 1
+	for p.a.senders[Urgent].timeouts < 3 {
+		p.run(timing.Granularity)
+	}
+	for p.a.senders[Urgent].timeouts < 6 {
+		before := p.a.packets
+		if p.run(timing.Granularity); p.a.packets > before+3 { // the probe, and what two ticks earn
+			t.Fatalf("%d packets left together", p.a.packets-before)
+		}
+	}
+	if p.a.packets < 4*12 {
+		t.Errorf("only %d packets left", p.a.packets)
+	}
+}

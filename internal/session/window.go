@@ -220,7 +220,7 @@ func (w *window) limit() int {
 }
 
 // paceUntil returns the zero time if a packet may leave now, and otherwise when to ask again.
-func (w *window) paceUntil(now time.Time, trip time.Duration) time.Time {
+func (w *window) paceUntil(now time.Time, trip time.Duration, lossy bool) time.Time {
 	if trip == 0 {
 		return time.Time{}
 	}
@@ -231,7 +231,7 @@ func (w *window) paceUntil(now time.Time, trip time.Duration) time.Time {
 		rate *= 1.25
 	}
 	burst := float64(min(channelLimits[w.channel].burst, w.size))
-	if w.isLossy() {
+	if lossy {
 		burst = 1 // a full queue takes only the first packet of a burst
 	}
 	burst = max(burst, rate*(2*timing.Granularity).Seconds())
