@@ -196,3 +196,22 @@ func TestALateOutlineDoesNotBringBackAFormerListOfRelays(t *testing.T) {
 		}
 	})
 }
+
+// Both calls reach the phone together, and the second names the list that it still has.
+func TestAChangeOfRelaysThatIsUndoneAtOnceLeavesTheTrueList(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		kept, mistaken, admin := w.relays[0], w.relays[1], w.foundWith(1)[0]
+		phone := w.admitWithoutCopy(admin)
+		phone.commitsWithin(soon)
+		time.Sleep(time.Second)
+		w.block(w.hosts[phone], w.hosts[phone], true)
+		w.list(admin, mistaken, nil)
+		time.Sleep(time.Second / 2)
+		w.list(admin, nil, mistaken)
+		time.Sleep(time.Second / 2)
+		w.block(w.hosts[phone], w.hosts[phone], false)
+		if time.Sleep(time.Minute); !phone.lists(kept) {
+			w.Errorf("it lists %v", phone.strand().Membership().GetRelays())
+		}
+	})
+}

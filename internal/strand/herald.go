@@ -192,10 +192,11 @@ func (h *herald) noteReceipt(from ids.Device, s *wire.Summons) {
 
 // heardOfRelays takes a leader's word of the strand's relays. The leader says it again until it has a receipt.
 func (r *Router) heardOfRelays(from ids.Device, relays []string) {
-	switch m := r.Membership(); {
+	switch relisting, m := r.relisting.Load(), r.Membership(); {
 	case r.Removed() || len(relays) > maxListed:
 	case !council.Has(r.Courier.Voters(), from):
 		r.Courier.Introduce(from)
+	case relisting: // an earlier list is about to be saved, so a receipt for this one would be false
 	case slices.Equal(relays, m.GetRelays()) || slices.Equal(relays, m.GetNamedRelays()):
 		r.sendReceipt(from, relays)
 	default:
