@@ -54,18 +54,20 @@ func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now 
 		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}}
 		b.lasting.marks, b.lasting.larger = newStock(maxMarks), newStock(lastingBytes)
 	}
-	old := b.entryAt(place{publisher, f.Tag})
+	b.filed++
+	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
+	if f.Tag.lasts() && len(f.Sealed) > 0 && !b.makeRoomToLast(f.Tag, &fresh) {
+		return false
+	}
 	b.remove(f.Tag, func(e entry) bool { return e.publisher == publisher })
 	if len(f.Sealed) == 0 {
 		return true
 	}
-	b.filed++
-	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
 	switch {
-	case f.Tag.lasts() && b.makeRoomToLast(&fresh, old):
+	case f.Tag.lasts():
 		fresh.expires = now.Add(LastingLifetime).Unix()
 		b.lasting.add(place{publisher, f.Tag}, fresh)
-	case !f.Tag.lasts() && b.makeRoom(fresh):
+	case b.makeRoom(fresh):
 		b.room.Add(from, fresh.cost())
 	default:
 		return false

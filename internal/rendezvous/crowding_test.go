@@ -2,6 +2,7 @@ package rendezvous
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 
 	"github.com/strandline/strandline/internal/fairshare"
@@ -67,5 +68,26 @@ func TestNoPublisherDecidesWhichRecordIsFollowedFirst(t *testing.T) {
 	}
 	if len(first) != len(answer) {
 		t.Error("one record always came first")
+	}
+}
+
+// A ticket grows when its strand gains a relay or changes its voters. The old one may still show the way back.
+func TestARefusedTicketCostsItsPublisherNoOther(t *testing.T) {
+	const carrier fairshare.Source = 1
+	b, phone := new(Board), ids.Device{0, 0, 0, 1}
+	file := func(publisher ids.Device, n, size int) bool {
+		return b.File(publisher, carrier, Filing{Tag(fmt.Appendf(nil, "%s%10d", lastingPrefix, n)), make([]byte, size)}, epoch)
+	}
+	for n := range lastingPerPublisher {
+		file(phone, n, markSealed+1)
+	}
+	for n := lastingPerPublisher; file(ids.Device{byte(n), byte(n >> 8), byte(n >> 16)}, n, MaxSealed); n++ {
+	}
+	for n := -1; file(ids.Device{byte(n), 0, 0, 2}, n, markSealed+1); n-- {
+	}
+	for name, n := range map[string]int{"a larger renewal": 0, "a new ticket": lastingPerPublisher} {
+		if before := b.Bytes(); file(phone, n, MaxSealed) || b.Bytes() != before {
+			t.Errorf("%s changed the board by %d bytes", name, b.Bytes()-before)
+		}
 	}
 }

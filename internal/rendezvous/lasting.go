@@ -94,21 +94,27 @@ func (l *lasting) stockFor(e entry) (_ *stock, amount int) {
 	return l.larger, e.cost()
 }
 
-// makeRoomToLast reports whether a lasting record may be filed in the place of an old one, which may be the zero entry.
-// It displaces its publisher's oldest if need be.
-func (b *Board) makeRoomToLast(e *entry, old entry) bool {
+// makeRoomToLast reports whether a lasting record may be filed, and only then removes the one that it replaces:
+// that under the same tag, or else its publisher's oldest if need be.
+func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
 	if len(e.sealed) > MaxSealed {
 		return false
 	}
-	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher {
-		b.remove(own[0], func(oldest entry) bool { return oldest.publisher == e.publisher })
+	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher && !slices.Contains(own, tag) {
+		tag = own[0]
 	}
-	s, amount := b.lasting.stockFor(*e)
-	if held, had := b.lasting.stockFor(old); old.sealed != nil && held == s && amount <= had {
+	old := b.entryAt(place{e.publisher, tag})
+	s, growth := b.lasting.stockFor(*e)
+	if held, had := b.lasting.stockFor(old); old.sealed != nil && held == s {
+		growth -= had
+	}
+	if growth <= 0 {
 		e.source = old.source // or one address could hand its records to another, and file more
-		return true
+	} else if !s.admits(e.source, growth) {
+		return false
 	}
-	return s.admits(e.source, amount)
+	b.removeEntry(tag, old)
+	return true
 }
 
 // Changes returns what has happened to the lasting records since the last call, for [Board.Restore].
