@@ -98,6 +98,25 @@ func TestResumesAfterPowerCutWithAnotherDonor(t *testing.T) {
 	})
 }
 
+// A phone's system may end the process as soon as a background task has had its time.
+func TestShortSpellsAddUpToACopy(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		const spell = 1500 * time.Millisecond
+		phone, donor := w.add(), w.add().commit(3000, 0)
+		donor.uplink.rate = 1_000_000
+		for range 20 {
+			crashed, disk := make(chan vfs.FS, 1), phone.fs.(*vfs.MemFS)
+			time.AfterFunc(spell, func() { crashed <- disk.CrashClone(vfs.CrashCloneCfg{}) })
+			_, err := phone.fetch(spell+time.Millisecond, Options{Trusted: list(donor)})
+			if phone.fs = <-crashed; err == nil {
+				return
+			}
+			phone.cutPower()
+		}
+		t.Errorf("there is no copy after %d bytes", donor.bytes.Load())
+	})
+}
+
 func TestSurvivesLossAndADonorsDeath(t *testing.T) {
 	simulate(t, func(_ *testing.T, w *world) {
 		w.loss = 0.03

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	flushEvery = 2 * time.Second
+	// flushEvery is the most work that a phone loses if its system ends the process, as it may after each background task.
+	flushEvery = timing.Progress
 	// maxComparing bounds the comparisons in flight, which also read the receiver's own pages.
 	maxComparing = 8
 	// The storage member helps with pages that a peer has too, while peers send under slowPeer pages a second.

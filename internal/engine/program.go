@@ -359,3 +359,12 @@ func (d *decoder) args() (args []any, named map[string]any) {
 	}
 	return args, named
 }
+
+// CheckClock returns a conflict if a program has used a time that is too far from now.
+func CheckClock(program []byte, now time.Time) error {
+	var r programReader
+	if err := r.open(program); err != nil {
+		return err
+	}
+	return checkClock(&r.header, now)
+}

@@ -87,3 +87,27 @@ func TestALinkEndsAfterItsLifetimeWhateverTheOnlyVotersClockDoes(t *testing.T) {
 		})
 	}
 }
+
+// Until a device has heard from a leader, it has only its own clock.
+func TestATransactionThatWritesNothingIsNotConfirmedOnAWrongClock(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		for _, o := range []txn.Options{{Level: txn.Remote, ReadOnly: true}, {Level: txn.Optimistic}, {Level: txn.Chained}} {
+			for _, wrong := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+				phone.stop()
+				phone.clockError.Store(int64(wrong))
+				phone.start()
+				var seen time.Time
+				_, err := phone.strand().Transactions().Retry(c.Context(), o, func(tx *txn.Tx) (txn.Receipt, error) {
+					r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT unixepoch()"})
+					c.must(err)
+					seen = time.Unix(r.Rows[0][0].(int64), 0)
+					return tx.Finish(c.Context(), true)
+				})
+				if off := time.Until(seen); err != nil || off.Abs() > time.Minute {
+					c.Errorf("at level %d the time was %v off: %v", o.Level, off, err)
+				}
+			}
+		}
+	})
+}

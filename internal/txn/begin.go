@@ -24,7 +24,7 @@ func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 	switch {
 	case m.Retired():
 		err = errCopyDropped
-	case o.Level == Remote && o.ReadOnly:
+	case o.Level == Remote && o.ReadOnly && m.reader.knowsTime(): // otherwise a read index brings it
 		t.goRemote(o.fresh)
 	case o.Level == Remote:
 		err = t.beginFresh(ctx)

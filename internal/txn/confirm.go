@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
@@ -42,6 +43,10 @@ func (m *Manager) confirm(ctx context.Context, r *Reading, tx *wire.Transaction,
 		case <-answered:
 			if q.err != nil {
 				return Receipt{}, q.err
+			}
+			// The transaction may have begun before the device knew the leader's time.
+			if err := engine.CheckClock(tx.GetProgram(), m.reader.now()); err != nil {
+				return Receipt{Index: q.index}, err
 			}
 			if m.copying() || r.Snapshot.Abandoned() || m.farFrom(q.index) {
 				return m.submitter.submit(ctx, tx, false)

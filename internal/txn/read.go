@@ -135,10 +135,21 @@ func (r *Reader) env(snapshot replica.Snapshot, d ids.Device) (env engine.Env, e
 // freshen gives env a new seed and the present time.
 func (r *Reader) freshen(env *engine.Env) {
 	rand.Read(env.Seed[:])
-	var known bool
-	if env.Now, known = r.Courier.LeaderTime(); !known {
-		env.Now = r.Device.Now()
+	env.Now = r.now()
+}
+
+// knowsTime reports whether the device's clock bears out its estimate of the leader's, which stands still while the machine sleeps.
+func (r *Reader) knowsTime() bool {
+	now, known := r.Courier.LeaderTime()
+	return known && now.Sub(r.Device.Now()).Abs() < engine.MaxClockAhead
+}
+
+// now is the leader's time as far as that is known, and otherwise the device's own.
+func (r *Reader) now() time.Time {
+	if now, known := r.Courier.LeaderTime(); known {
+		return now
 	}
+	return r.Device.Now()
 }
 
 // ReadIndex returns a log index that covers every commit acknowledged before the call.
