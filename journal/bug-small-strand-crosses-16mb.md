@@ -11,3 +11,7 @@ A model found this, in the part `operator`.
 **Cost.** A strand of 16 to 19 MiB goes on committing down to 64 MB of free space, though it can't grow.
 
 **Test.** `TestASmallStrandThatHasRunOutOfRoomStaysSmallThroughItsOverdrafts`.
+
+## A copy of such a strand
+
+A model read that a copy was still refused above 16 MiB, so a voter that had lost its disk never got back a strand that it had room for. The same 19 MiB now holds there. `TestAVoterThatLostItsCopyOfAnOverdrawnSmallStrandHasRoomForItAgain` shows it.

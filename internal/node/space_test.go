@@ -93,3 +93,18 @@ func TestASmallStrandThatHasRunOutOfRoomStaysSmallThroughItsOverdrafts(t *testin
 		member.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
 	})
 }
+
+func TestAVoterThatLostItsCopyOfAnOverdrawnSmallStrandHasRoomForItAgain(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, emptied := c.devices[0], c.devices[2]
+		admin.mustExec(grow(15*megabyte), grow(1200<<10))
+		emptied.leaveFree(120 * megabyte)
+		admin.mustExec(increment)
+		emptied.awaitCount(1)
+		emptied.empty()
+		emptied.start()
+		admin.mustExec(increment)
+		c.awaitVoters(3, emptied)
+		emptied.awaitCount(2)
+	})
+}

@@ -140,7 +140,7 @@ func (h *health) Holds(bytes int64) bool { return bytes <= max(h.beyond(lastRese
 
 // SpareForCopy returns how many bytes of pages may be copied from another device.
 func (h *health) SpareForCopy() int64 {
-	return max(h.beyond(largeReserve), min(h.beyond(smallReserve), SmallStrand), 0)
+	return max(h.beyond(largeReserve), min(h.beyond(smallReserve), SmallStrand+smallOverdraft), 0)
 }
 
 // Size returns the size of the file system in bytes, or 0 if it won't say.
