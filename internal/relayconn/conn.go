@@ -233,7 +233,9 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 			c.fail(now, "it has stopped")
 			return
 		default:
-			c.usedAt = now
+			if c.usedAt = now; f.Type == hop.TypeAbsent {
+				c.doubtName(now)
+			}
 			handle(c, f)
 		}
 	}

@@ -246,9 +246,12 @@ func (c *Conn) failAddress(now time.Time, problem string) {
 	if c.pings == 0 {
 		return // this is about an earlier packet
 	}
-	if c.nextAddress() && c.pings < pingsToFail {
+	if c.leaveRefuser() && c.pings < pingsToFail {
 		c.ping(now)
 		return
+	}
+	if c.stream != nil {
+		c.refusedStreams++
 	}
 	c.fail(now, problem)
 }

@@ -18,8 +18,9 @@ import (
 // maxHints bounds the addresses that are kept for one relay's key beside those where the device should be reachable.
 const maxHints = 16
 
-// nameLasts is how long a name's IP addresses are trusted. A relay that has moved may still answer at the old ones.
-const nameLasts = 5 * time.Minute
+// A relay that has moved may still answer at its name's old IP addresses, where nobody who has just looked it up can call.
+// So those are trusted for nameLasts, but only for nameLastsBriefly by storage, or once the relay has missed a peer.
+const nameLasts, nameLastsBriefly = 5 * time.Minute, 20 * time.Second
 
 // reach is where a relay's packets go: to which of its addresses, to which IP address of that, and by UDP or TCP.
 type reach struct {
@@ -31,6 +32,8 @@ type reach struct {
 	stale, resolving bool
 	resolvedAt       time.Time
 	lookupError      error
+	// turn counts the times that every address has refused the device. Each time, another of a name's IP addresses is first.
+	turn int
 	// passWorks says that the relay has taken a hello with the pass of the address in use.
 	passWorks bool
 
@@ -43,6 +46,8 @@ type reach struct {
 	silentSince time.Time
 	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
 	dials int
+	// refusedStreams counts those that have brought only refusals.
+	refusedStreams int
 }
 
 func (c *Conn) hasEndpoint() bool { return c.stream != nil || len(c.ips) > 0 }
@@ -93,11 +98,28 @@ func (c *Conn) useAddress(i int) {
 	c.set.relist = true
 }
 
-func (c *Conn) nextAddress() (changed bool) {
+func (c *Conn) nextAddress() {
 	if len(c.addresses) > 1 {
 		c.useAddress((c.address + 1) % len(c.addresses))
 	}
-	return len(c.addresses) > 1
+}
+
+// leaveRefuser goes on to the next address, or after the last to its name's next IP address, since the refusal may have
+// come from some other relay. It reports whether there is either.
+func (c *Conn) leaveRefuser() bool {
+	if len(c.addresses) == 1 && len(c.ips) <= 1 {
+		return false
+	}
+	if c.useAddress((c.address + 1) % len(c.addresses)); c.address == 0 {
+		c.turn++
+	}
+	c.answeredTo = c.counter
+	return true
+}
+
+// doubtName has the name looked up again before the next packet, unless it just has been.
+func (c *Conn) doubtName(now time.Time) {
+	c.stale = c.stale || now.Sub(c.resolvedAt) >= nameLastsBriefly
 }
 
 func (c *Conn) nextEndpoint() {
@@ -126,6 +148,9 @@ func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
 
 // resolve reports whether there is an IP address to send to. A name is looked up in the background.
 func (c *Conn) resolve(now time.Time) bool {
+	if c.set.storage {
+		c.doubtName(now)
+	}
 	if len(c.ips) > 0 && !c.stale && now.Sub(c.resolvedAt) < nameLasts || c.resolving {
 		return c.hasEndpoint()
 	}
@@ -136,8 +161,9 @@ func (c *Conn) resolve(now time.Time) bool {
 		return true
 	}
 	c.resolving = true
+	turn, sent := c.turn, max(c.pings-1, 0)
 	c.set.Go(func(ctx context.Context) func(time.Time) {
-		ips, err := lookUp(ctx, hostPort)
+		ips, err := c.set.lookUp(ctx, hostPort, turn)
 		return func(now time.Time) {
 			c.resolving, c.lookupError = false, err
 			if err != nil || hostPort != c.Address().HostPort {
@@ -146,7 +172,7 @@ func (c *Conn) resolve(now time.Time) bool {
 			waited := len(c.ips) == 0
 			c.seal()
 			if c.useIPs(now, ips); waited && c.active {
-				c.pings = 0
+				c.pings = min(c.pings, sent) // the rest never left
 				c.ping(now)
 				c.release(now)
 			}
@@ -167,12 +193,13 @@ func (c *Conn) useIPs(now time.Time, ips []netip.AddrPort) {
 }
 
 // lookUp returns a host's addresses with the families in turn, so that one that is broken costs one ping (RFC 8305).
-func lookUp(ctx context.Context, hostPort string) (all []netip.AddrPort, err error) {
+// It begins with the one of a given number.
+func (s *Set) lookUp(ctx context.Context, hostPort string, first int) (all []netip.AddrPort, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Dial)
 	defer cancel()
 	host, portText, _ := net.SplitHostPort(hostPort) // the address has been parsed
 	port, _ := strconv.ParseUint(portText, 10, 16)
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	ips, err := s.lookUpIPs(ctx, "ip", host)
 	for len(ips) > 0 {
 		i := 0
 		if len(all) > 0 {
@@ -180,7 +207,8 @@ func lookUp(ctx context.Context, hostPort string) (all []netip.AddrPort, err err
 		}
 		all, ips = append(all, netip.AddrPortFrom(ips[i].Unmap(), uint16(port))), slices.Delete(ips, i, i+1)
 	}
-	return all, err
+	first %= max(len(all), 1)
+	return slices.Concat(all[first:], all[:first]), err
 }
 
 // silence explains why nothing has come from the relay.
@@ -209,9 +237,15 @@ func (c *Conn) considerStream(now time.Time) {
 	c.dialing = true
 	c.dials++
 	hostPort, began, patience := c.Address().HostPort, time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
+	refused, dials := c.refusedStreams, c.dials
 	s.Go(func(ctx context.Context) func(time.Time) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
+		if refused > 0 { // a dial by name would stop at the first that answers, which may be the one that refused
+			if ips, _ := s.lookUp(ctx, hostPort, refused+dials-1); len(ips) > 0 {
+				hostPort = ips[0].String()
+			}
+		}
 		stream, err := datagram.Dial(ctx, hostPort)
 		return func(now time.Time) {
 			if c.dialing = false; err != nil {

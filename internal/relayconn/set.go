@@ -8,6 +8,8 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -63,7 +65,10 @@ type Set struct {
 	doubled         []*Conn
 	compare, relist bool
 
+	lookUpIPs func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
 	needs     []Need
+	storage   bool
 	keepalive time.Duration
 	// phase is the part of the usual wait after which the next keepalive comes. The first is at random, so that devices
 	// that started together don't find a relay dead together.
@@ -82,7 +87,7 @@ type Set struct {
 func NewSet(o Options) *Set {
 	return &Set{
 		Options: o, began: time.Now(), conns: map[ids.Device]*Conn{}, byID: map[hop.ConnID]*Conn{},
-		keepalive: timing.Keepalive, phase: rand.Float64(),
+		keepalive: timing.Keepalive, phase: rand.Float64(), lookUpIPs: net.DefaultResolver.LookupNetIP,
 	}
 }
 
@@ -120,7 +125,7 @@ func (s *Set) Conns(relays []relay.Address) (conns []*Conn) {
 
 // SetNeeds says where the device should be reachable.
 func (s *Set) SetNeeds(needs []Need, storage, hub bool) {
-	s.Retries.storage, s.LateRetries.storage = storage, storage
+	s.storage, s.Retries.storage, s.LateRetries.storage = storage, storage, storage
 	s.needs, s.rehome, s.keepalive = needs, true, timing.Keepalive
 	if hub {
 		s.keepalive = timing.HubKeepalive
