@@ -15,6 +15,8 @@ Reading the code showed another fault. A record was withdrawn at the old address
 
 The seeded test then found four faults in the fix: a hint at the second copy was never searched, records that were being filed as a device changed copies went to the old one, a device stayed at a copy that had retired, and a retired relay went on naming a connection that had been replaced, which raised a false alarm of a clone.
 
-**Cost.** A dead address that is still listed, or given by `--relay`, is tried once a minute. Two copies behind one name can split a strand for five minutes after its DNS has changed.
+**Cost.** A dead address that is still listed, or given by `--relay`, is tried once a minute. Two copies behind one name could still [split a strand for five minutes](bug-name-move-splits.md).
+
+**Many copies.** A commit once took 19 s after a further move, while three copies ran. That has not repeated: none took over 3 s in 310 seeded histories of five to seven moves, nor over 1 s in 96 moves on real processes, with up to nine copies running and devices restarting.
 
 **Test.** `TestAStrandStaysWholeWhileTwoCopiesOfItsRelayRun` and `TestADeviceLeavesARetiredCopyOfARelayForOneThatServes` in `node`, `TestAConnectionFollowsItsRelaysName` and `TestARetiredRelayLeadsToItsSuccessorsPresentConnection` in `relayconn`, and `TestARecordIsNotWithdrawnFromARelayThatHasOnlyChangedItsAddress` in `rendezvous`.

@@ -74,3 +74,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 7c2bac3: `TestAScrubPassesOverAnIndexThatItCannotRebuild` is replaced by two | The old one demanded the fault. The new ones fail with the old limit on size, if sound indexes are rebuilt, and if a write may use a stale one |
 | 4e40483: the test of a compound `INSERT` demands its fix | The same case, inverted, and more |
 | `TestAWriteIsDescribedByTheLatestSchema` replaced a test that was to hold a replica back | It passed without its fix. It now fails |
+| 6bec517: `TestASlowServerGivesUpTheLead` demands its fix | The same set-up and limit, inverted. It fails without the fix. The limit of no election in `sim --pulses` is unchanged; only the sentence about it was narrowed, rightly |

@@ -14,11 +14,10 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - If `ANALYZE` last saw a table with a row or two, SQLite plans a scan for each 100 rows that a `restore` deletes from it.
 - An index build or a migration holds up all payments, for up to two minutes.
 - On Windows a killed `export` leaves its partial file.
-- While three or more copies of one relay run, a member may take up to 19 s to commit after a further move. It didn't repeat on the virtual clock: in 310 seeded histories of five to seven moves, with restarts and unequal distances, no commit took over 3 s.
 
 ## Tests
 
-- `TestHubsOvertakeACrowdOnASlowLeg` took 1.06 s against its 1 s in one run of 5,600, since [two causes were mended](bug-quorum-resends-same-chunk.md). `FuzzFrames` (20,000 runs) and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` (84, on a loaded machine) did not repeat their one failure each.
+- `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and over 150 runs on a loaded machine.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 - The recoveries of `strandlab faults` always name the lost voters, so they never wait for one.
 
