@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -57,9 +58,12 @@ type chain struct {
 	writes        bool
 }
 
-// noteDoubt marks all of a chain's steps as undecided if the first is, since they share its outcome.
+// noteDoubt marks all of a chain's steps as undecided if any is, since they share its outcome.
 func (c chain) noteDoubt(outcomes []hrana.Outcome, undecided []bool) {
-	for i := c.steps[0]; i <= c.commit && isPassing(outcomes[c.steps[0]].Err); i++ {
+	if !slices.ContainsFunc(c.steps, func(i int) bool { return isPassing(outcomes[i].Err) }) {
+		return
+	}
+	for i := c.steps[0]; i <= max(c.commit, c.steps[len(c.steps)-1]); i++ {
 		undecided[i] = true
 	}
 }

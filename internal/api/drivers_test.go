@@ -137,6 +137,14 @@ func TestTheNativeClientCanBeginAfterItsRollbackWasLost(t *testing.T) {
 	c.d.wantBalances(t, 90, 100)
 }
 
+// The client takes a ROLLBACK and a BEGIN to cancel out, and closes its stream.
+func TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit}), getAutocommit, closeStream).want(t, 200, "would have no effect")
+	c.d.wantBalances(t, 100, 100)
+}
+
 func TestARollbackAfterALostCommitDoesNotSayThatNothingCommitted(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: nativeClient}

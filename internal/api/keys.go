@@ -238,12 +238,25 @@ func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int
 		return last
 	}
 	s.skipped = cmp.Or(s.skipped, s.at.first)
-	question := strandline.Key(s.keyFor(s.at, 0, s.numbered+1, &wire.KeyPart{Skipped: true}))
-	_, err := s.strand.Update(ctx, func(*strandline.Tx) error { return failure.Rejected }, question, strandline.Remote()) // which waits for no replica
-	if !errors.Is(err, failure.Rejected) {                                                                                // as it also is if the key was withdrawn
+	if err := s.declineSkipped(ctx); !errors.Is(err, failure.Rejected) { // as it also is if the key was withdrawn
 		outcomes[first].Err = hrana.ErrorFrom(explainEnd(ctx, err))
 	}
 	return last
+}
+
+// skipping stands in for writes that were skipped. Keys remember it by its text.
+var skipping = []strandline.Statement{bare("SELECT require(0, 'skipped')")}
+
+// declineSkipped is rejected unless the places in progress have another outcome. If they end a request that has committed
+// something, no later transaction will span them, so the rejection is made their own.
+func (s *stream) declineSkipped(ctx context.Context) (err error) {
+	if s.committed > 0 && s.at.last >= s.places {
+		_, err = s.strand.Batch(ctx, skipping, s.oneShotKey(skipping)...)
+		return err
+	}
+	question := strandline.Key(s.keyFor(s.at, 0, s.numbered+1, &wire.KeyPart{Skipped: true}))
+	_, err = s.strand.Update(ctx, func(*strandline.Tx) error { return failure.Rejected }, question, strandline.Remote()) // which waits for no replica
+	return err
 }
 
 // isPassing reports whether a step failed in a way that leaves its own outcome open, and so that of the steps which depend on it.

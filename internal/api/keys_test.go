@@ -29,17 +29,19 @@ func TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll(t *testing.T) {
 	d := startPayments(t)
 	long := strings.Repeat("k", wire.MaxKey)
 	gate := "SELECT require(" + isPaid("gate") + ", 'shut')"
-	request := batchOf(stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, gate), stepIf(hrana.After(2), payment("b")))
+	// A transaction that rolls back leaves its places unused.
+	request := batchOf(stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, gate),
+		stepIf(hrana.Cond{}, "BEGIN"), stepIf(hrana.After(2), payment("b")), stepIf(hrana.After(2), "COMMIT"), stepIf(hrana.Cond{}, "ROLLBACK"))
 	for range 2 {
 		steps := d.pipeline(t, long, request)[0].Steps
-		check(errors.Join(errorOf(steps[0].Err), errorOf(steps[1].Err), errorOf(steps[3].Err)))
+		check(errors.Join(errorOf(steps[0].Err), errorOf(steps[1].Err), errorOf(steps[4].Err), errorOf(steps[6].Err)))
 	}
 	last := must(d.DB("bank", client.Fresh).Exec(t.Context(), "SELECT 1")).Position
 	equal(t, must(d.Strand("bank").Withdraw(t.Context(), long)), last)
 	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
 	steps := d.pipeline(t, long, request)[0].Steps
 	check(errorOf(steps[1].Err))
-	wantCode(t, errorOf(steps[3].Err), failure.Rejected)
+	wantCode(t, errorOf(steps[5].Err), failure.Rejected)
 	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{2, 0})
 }
 
@@ -53,6 +55,33 @@ func TestARepeatDoesNotRunWhatItsFirstAttemptSkipped(t *testing.T) {
 	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
 	check(errorOf(d.pipeline(t, "k", skipping)[0].Steps[2].Err))
 	equal(t, []int64{d.payments(t, "a"), d.payments(t, "bonus")}, []int64{1, 0})
+}
+
+func TestARepeatDoesNotRunWhatItsFirstAttemptSkippedLast(t *testing.T) {
+	d := startPayments(t)
+	request := batchOf(stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.After(0), "SELECT require("+isPaid("gate")+", 'shut')"),
+		stepIf(hrana.After(1), payment("b")), stepIf(hrana.Cond{}, "SELECT 1"), stepIf(hrana.After(1), payment("b")))
+	for range 2 {
+		steps := d.pipeline(t, "k", request)[0].Steps
+		check(errors.Join(errorOf(steps[0].Err), errorOf(steps[2].Err), errorOf(steps[4].Err)))
+	}
+	last := must(d.DB("bank", client.Fresh).Exec(t.Context(), "SELECT 1")).Position
+	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
+	steps := d.pipeline(t, "k", request)[0].Steps
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{1, 0})
+	wantCode(t, errorOf(steps[2].Err), failure.Invalid)
+	equal(t, must(d.Strand("bank").Withdraw(t.Context(), "k")), last)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestARepeatDoesNotRunWhatATransactionSkippedAndRolledBack(t *testing.T) {
+	d := startPayments(t)
+	request := batchOf(stepIf(hrana.Cond{}, "BEGIN"), stepIf(hrana.Cond{}, "SELECT require("+isPaid("gate")+", 'shut')"),
+		stepIf(hrana.After(1), payment("b")), stepIf(hrana.After(2), "COMMIT"), stepIf(hrana.Cond{}, "ROLLBACK"), stepIf(hrana.Cond{}, payment("gate")))
+	d.pipeline(t, "k", request)
+	if d.pipeline(t, "k", request); d.payments(t, "b") != 1 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
 }
 
 func TestAScriptThatFailsKeepsItsStartOnce(t *testing.T) {

@@ -19,11 +19,12 @@ var errInVain = failure.New(failure.SQL, "this BEGIN or PRAGMA would have no eff
 
 // handleAll answers a pipeline. Some clients open a stream for each statement and close it in the same request. If that
 // statement only prepared for others, those would quietly run without it, so it is answered with an error.
+// So is any BEGIN that a forgetful client closes, since its application takes the transaction to go on.
 func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, responses []hrana.Response) {
 	prepared := -1 // the request that did
 	for i := range requests {
 		session, tx := s.session, s.tx
-		if requests[i].Op == hrana.Close && prepared >= 0 && !s.ran && (tx != nil || session != engine.Session{}) {
+		if requests[i].Op == hrana.Close && prepared >= 0 && (!s.ran && (tx != nil || session != engine.Session{}) || s.forgetful && tx != nil) {
 			s.refuseInVain(&requests[prepared], &responses[prepared])
 		}
 		if responses[i] = s.handle(ctx, &requests[i]); len(s.session.Prelude()) > len(session.Prelude()) || s.tx != nil && s.tx != tx {
