@@ -75,3 +75,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 4e40483: the test of a compound `INSERT` demands its fix | The same case, inverted, and more |
 | `TestAWriteIsDescribedByTheLatestSchema` replaced a test that was to hold a replica back | It passed without its fix. It now fails |
 | 6bec517: `TestASlowServerGivesUpTheLead` demands its fix | The same set-up and limit, inverted. It fails without the fix. The limit of no election in `sim --pulses` is unchanged; only the sentence about it was narrowed, rightly |
+| `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so it no longer shows what a withdrawal does. The new form fails if the withdrawal's seal is ignored. This verdict is that of the change's author |
