@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,5 +57,25 @@ func TestALinkExpiresWhileTheVotersSleep(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.newDevice().isRefused(l, failure.InviteExpired)
 		c.join("write")
+	})
+}
+
+func TestARejoinInDoubtDoesNotPointToTheOutbox(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		voter.remove(phone)
+		phone.awaitRemoval()
+		l := voter.invite("write")
+		c.overhear(func(e *wire.Envelope) bool { return e.GetVerdicts() != nil }, func() {
+			ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
+			defer cancel()
+			_, err := phone.node.Join(ctx, l, "again")
+			if f := failure.From(err); !errors.Is(err, failure.UnknownOutcome) || f.ID != "" || strings.Contains(f.Message, "outbox") {
+				c.Errorf("the rejoin gave %#v", f)
+			}
+		})
+		_, err := phone.node.Join(c.Context(), l, "again")
+		c.must(err)
+		phone.mustExec(increment)
 	})
 }

@@ -179,13 +179,18 @@ func receiptOf(position, index uint64, results []byte, err error) (Receipt, erro
 
 func (s *Submitter) doubt(ctx context.Context, id outbox.ID, tx *wire.Transaction, cause error, settle bool) error {
 	e := failure.New(failure.UnknownOutcome, "the transaction committed, but its results are no longer kept (id %s)", id)
+	if !settle {
+		s.direct.release(id)
+		if cause != nil {
+			e = failure.New(failure.UnknownOutcome, "no verdict came: %v. It does no harm to try again", cause)
+		}
+		return e
+	}
 	if cause != nil {
 		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
 	}
 	e.ID = id.String()
-	if !settle {
-		s.direct.release(id)
-	} else if err := s.Outbox.Settle(ctx, id, tx); err != nil {
+	if err := s.Outbox.Settle(ctx, id, tx); err != nil {
 		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
 		e.ID = id.Unrecorded()
 		advice := "Wait there for " + e.ID
