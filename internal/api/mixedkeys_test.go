@@ -90,3 +90,14 @@ func TestAWriteAfterAFailedScriptHasTheSecondReleasesNumber(t *testing.T) {
 	d.commitWithoutParts(t, "later", 1, "c")
 	equal(t, d.payments(t, "b"), 1)
 }
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestARepeatByAnEarlierReleaseCommitsOnceThoughItsNumberHasShifted(t *testing.T) {
+	d := startPayments(t)
+	d.commitWithoutParts(t, "k", 3, "a")
+	d.sendWithoutParts(wire.NumberedKey("k", 2), payment("a")) // the repeat has skipped a step
+	d.commitWithoutParts(t, "later", 1, "b")
+	if d.payments(t, "a") != 2 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
