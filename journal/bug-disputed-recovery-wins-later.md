@@ -16,3 +16,4 @@ Having voters remember their disputes would have lasted only until they were rep
 
 **Still open.** A leader of an earlier release stores nothing of when it granted `admin`, and drops these indexes when it changes the settings. The roster is then the same as if the founder had always been an admin, so no voter can tell.
 Nor can the founder be asked: one that was restored from a backup is on the old history too, while its true recovery goes on. `TestARightThatAnEarlierReleaseGaveBackDoesNotCountForARecovery` shows it.
+It takes a recovery that [still runs](bug-dead-recovery-wins.md), on storage that didn't go back with its founder.

@@ -5,6 +5,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
+- After two recoveries, voters that joined since call only those that the second lost. The first's are told only by devices that followed it.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
@@ -19,7 +20,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and over 150 runs on a loaded machine.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
-- The recoveries of `strandlab faults` always name the lost voters, so they never wait for one.
 
 ## Wrong refusals and messages
 

@@ -50,6 +50,8 @@ type hearing struct {
 	ruling ruling
 	voters *wire.Council
 	relays []string
+	// running says that they were told that the recovered strand runs.
+	running bool
 	// replies are those of the last round.
 	replies map[ids.Device]*wire.Reply
 }
@@ -98,7 +100,7 @@ func (a *Arbiter) askIfRemovedBefore(ctx context.Context) {
 		if d == nil {
 			return
 		}
-		switch h := a.hear(ctx, d); h.ruling {
+		switch h := a.plead(ctx, d, from); h.ruling {
 		case removed:
 			_ = a.Move(ctx, Move{From: from, To: a.whereNow(h), Relays: h.relays, Removed: true}) // or the next hearing finds the same
 		case undecided:
@@ -127,7 +129,7 @@ func (a *Arbiter) TellFormerVoters() {
 	a.Go(&a.telling, func(ctx context.Context) {
 		for d := untold(); d != nil && a.Awake(ctx) == nil; d = untold() {
 			age := a.Now().Sub(time.UnixMicro(int64(d.GetRecovery().GetOrigin())))
-			if a.hear(ctx, d).ruling != undecided {
+			if h := a.plead(ctx, d, a.Voters.Voters()); h.ruling == confirmed || h.ruling == followed || h.ruling != undecided && h.running {
 				a.told.Store(council.History(d.GetRecovery()))
 			} else if !task.Sleep(ctx, appealPause(age)) {
 				return
@@ -235,17 +237,31 @@ func (a *Arbiter) whereNow(h hearing) *wire.Council {
 	return h.voters
 }
 
+// plead hears an appeal, and again if it may help to say that the recovered strand's voters are running.
+// Those are not called on sooner, since the former voters are most likely gone.
+func (a *Arbiter) plead(ctx context.Context, d *wire.OpenAppeal, recovered *wire.Council) hearing {
+	h := a.hear(ctx, d, false)
+	answered := most(h.voters, func(v ids.Device) bool { return h.replies[v] != nil })
+	if !answered || h.ruling == confirmed || h.ruling == followed || len(a.callRoll(ctx, recovered)) < council.Majority(recovered) {
+		return h
+	}
+	if again := a.hear(ctx, d, true); again.ruling != undecided {
+		return again
+	}
+	return h
+}
+
 // hear asks an appeal's voters, or their successors. The recovered roster may list neither them nor their relays.
-func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal) hearing {
+func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal, running bool) hearing {
 	errand := ids.NewStrand()
 	defer a.Network.DropCircle(errand)
-	h := hearing{voters: d.GetFormer(), relays: d.GetRelays()}
+	h := hearing{voters: d.GetFormer(), relays: d.GetRelays(), running: running}
 	var found []ids.Device
 	for round := range maxRounds {
 		asked := h.voters
 		devices := append(council.Devices(asked), found...)
 		a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(h.relays, a.Membership().Hints()), Peers: devices})
-		h.replies = a.askAll(ctx, devices, asked, d)
+		h.replies = a.askAll(ctx, devices, asked, d, running)
 		for _, reply := range h.replies {
 			h.voters = council.Advance(a.Strand, h.voters, reply.GetCouncils(), nil)
 		}
@@ -263,7 +279,7 @@ func (a *Arbiter) hear(ctx context.Context, d *wire.OpenAppeal) hearing {
 }
 
 // askAll returns once the replies make a ruling, or no more are to be expected.
-func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire.Council, d *wire.OpenAppeal) map[ids.Device]*wire.Reply {
+func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire.Council, d *wire.OpenAppeal, running bool) map[ids.Device]*wire.Reply {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, hearingTime)
@@ -273,7 +289,7 @@ func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire
 		reply *wire.Reply
 	}
 	answers := make(chan answer, len(devices))
-	appeal := &wire.Appeal{History: council.History(voters), Number: voters.GetNumber(), Founder: d.GetFounder(), Recovery: d.GetRecovery()}
+	appeal := &wire.Appeal{History: council.History(voters), Number: voters.GetNumber(), Founder: d.GetFounder(), Recovery: d.GetRecovery(), Running: running}
 	for _, to := range devices {
 		asking.Go(func() {
 			reply, _ := a.Call(ctx, to, &wire.Call{Request: &wire.Call_Appeal{Appeal: appeal}}) // a refusal says nothing

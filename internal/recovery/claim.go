@@ -79,7 +79,7 @@ func (a *Arbiter) check(ctx context.Context, m Move) bool {
 	if a.Membership().GetJoinedAt() == 0 && l.Admin == council.Authority(recovery) {
 		return a.Move(ctx, m) == nil
 	}
-	switch a.hear(ctx, a.appealAgainst(m.From, recovery)).ruling {
+	switch a.plead(ctx, a.appealAgainst(m.From, recovery), m.To).ruling {
 	case confirmed:
 		// Of two true recoveries, the later stands.
 		m.Confirmed = true
@@ -97,7 +97,7 @@ func (a *Arbiter) rivalDisputes(ctx context.Context, rival *wire.Council) bool {
 	if len(own) == 0 {
 		return false
 	}
-	ruling := a.hear(ctx, a.appealAgainst(rival, own[0])).ruling
+	ruling := a.plead(ctx, a.appealAgainst(rival, own[0]), a.Voters.Voters()).ruling
 	return ruling == disputed || ruling == removed
 }
 

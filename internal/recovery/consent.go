@@ -54,7 +54,7 @@ func (a *Arbiter) goOnTo(ctx context.Context, named *wire.Council, vouch council
 	}
 	asking, cancel := context.WithTimeout(ctx, hearingTime)
 	defer cancel()
-	if ruling := a.hear(asking, appeal).ruling; ruling == disputed || ruling == removed {
+	if ruling := a.plead(asking, appeal, m.To).ruling; ruling == disputed || ruling == removed {
 		return errDisputed
 	}
 	if ctx.Err() != nil {

@@ -3,11 +3,9 @@ package recovery
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -35,7 +33,7 @@ func (a *Arbiter) ousted(d *wire.OpenAppeal) []ids.Device {
 
 // hearInFull hears the recovered strand as well before it upholds an appeal, since the replica may lack a thief's removal.
 func (a *Arbiter) hearInFull(ctx context.Context, d *wire.OpenAppeal) hearing {
-	h := a.hear(ctx, d)
+	h := a.plead(ctx, d, a.Voters.Voters())
 	if h.ruling != disputed && h.ruling != removed {
 		return h
 	}
@@ -51,27 +49,13 @@ func (a *Arbiter) hearInFull(ctx context.Context, d *wire.OpenAppeal) hearing {
 // learnOusted asks the voters of this device's history whom it has ousted, and notes that in the open appeals.
 // One voter's word will do, since it can only make the device ask its user.
 func (a *Arbiter) learnOusted(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
-	defer cancel()
 	voters := a.Voters.Voters()
 	if len(a.Membership().GetOpenAppeals()) == 0 || council.Has(voters, a.Self) {
 		return nil
 	}
-	call := func(v ids.Device) *wire.Reply {
-		reply, _ := a.Call(ctx, v, &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(voters)}) // silence ousts nobody
-		return reply
-	}
-	replies := make([]*wire.Reply, len(voters.GetDevices()))
-	var asking sync.WaitGroup
-	for i, v := range council.Devices(voters) {
-		asking.Go(func() { replies[i] = call(v) })
-	}
-	asking.Wait()
 	var ousted []ids.Device
-	for _, reply := range replies {
-		if reply.GetHistory() == council.History(voters) {
-			ousted = append(ousted, ids.DevicesFrom(reply.GetOusted())...)
-		}
+	for _, reply := range a.callRoll(ctx, voters) {
+		ousted = append(ousted, ids.DevicesFrom(reply.GetOusted())...) // silence ousts nobody
 	}
 	return a.Remember(func(m *wire.Membership) {
 		for _, d := range m.GetOpenAppeals() {
@@ -110,7 +94,7 @@ func (a *Arbiter) stay() error {
 // since most links from there are merely old.
 func (a *Arbiter) goBack(ctx context.Context, d *wire.OpenAppeal) (bool, error) {
 	from := a.Voters.Voters()
-	h := a.hear(ctx, d)
+	h := a.hear(ctx, d, false)
 	if h.ruling != contested {
 		return false, nil
 	}

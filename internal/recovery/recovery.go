@@ -39,8 +39,10 @@ type Options struct {
 	// Hidden says that members must not learn the device's address, as one could by naming a relay of its own.
 	Hidden bool
 
-	State      func() *replica.State
-	Membership func() *wire.Membership
+	State func() *replica.State
+	// AtLastCommit is [replica.Replica.AtLastCommit].
+	AtLastCommit func() *replica.State
+	Membership   func() *wire.Membership
 	// Remember changes the membership, durably.
 	Remember func(change func(*wire.Membership)) error
 	Send     func(to ids.Device, e *wire.Envelope)

@@ -22,6 +22,8 @@ const maxConfirmed = 8
 //
 // A voter that confirms a recovery is about to follow it, which ends that quorum. So it remembers its answer for those
 // that ask later. One that followed on its user's word has no such answer to give.
+//
+// A recovery may have died with its founder's disk. So unless the asker has seen it running, a voter gives up no commit for it.
 func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal) *wire.Reply {
 	state, voters, recovery := a.State(), a.Voters.Voters(), appeal.GetRecovery()
 	own := council.History(voters)
@@ -31,37 +33,54 @@ func (a *Arbiter) Rule(ctx context.Context, from ids.Device, appeal *wire.Appeal
 	}
 	authority, _ := ids.DeviceFrom(appeal.GetFounder()) // the zero id may recover nothing
 	asked := &wire.Appeal{History: appeal.GetHistory(), Recovery: recovery}
-	hasConfirmed := func(m *wire.Membership) bool {
-		return slices.ContainsFunc(m.GetConfirmed(), func(c *wire.Appeal) bool { return proto.Equal(c, asked) })
-	}
-	hasLeft := own != appeal.GetHistory()
+	hasLeft, isNew := own != appeal.GetHistory(), !hasConfirmed(a.Membership(), asked)
 	// Of a history that it has left, a voter can only dispute a rival of the recovery that it followed.
-	mayJudge := !hasLeft || recovery != nil && !hasConfirmed(a.Membership())
+	mayJudge := !hasLeft || recovery != nil && isNew
 	mayJudge = mayJudge && (recovery == nil || !a.isOnOrPast(council.History(recovery)))
 	// A voter that has joined the recovered strand is a stranger here.
 	mayJudge = mayJudge && (state.Admits(from) || state.Removed(from) || !hasLeft && a.isByAnAdmin(recovery, state))
 	if mayJudge && state.History() == own && (hasLeft || council.Has(voters, a.Self)) && a.CatchUp(ctx) == nil {
+		disputed := !hadRight(a.State().Roster, authority, recovery) || !hasLeft && isNew && a.isForsaken(ctx, appeal)
 		if state = a.State(); state.History() != own {
 			return reply
 		}
-		// A founder that leads the history that it left has been rolled back to before its own recovery, which nobody can continue.
-		leader := a.Voters.Leader()
-		rolledBack := !hasLeft && !leader.IsZero() && (leader == authority || leader == council.Founder(recovery))
-		reply.Disputed, reply.Removed = !hadRight(state.Roster, authority, recovery) || rolledBack, state.Removed(from)
-		if reply.GetDisputed() {
+		if reply.Disputed, reply.Removed = disputed, state.Removed(from); disputed {
 			return reply
 		}
-		if !hasLeft && a.isByAnAdmin(recovery, state) {
+		if !hasLeft && a.isByAnAdmin(recovery, state) && (appeal.GetRunning() || council.Continues(recovery, own, a.AtLastCommit().Point())) {
 			_ = a.Remember(func(m *wire.Membership) { // what isn't saved isn't confirmed
-				if !hasConfirmed(m) {
+				if !hasConfirmed(m, asked) {
 					m.Confirmed = append(m.Confirmed[max(len(m.GetConfirmed())+1-maxConfirmed, 0):], asked)
 				}
 			})
 			a.pursue()
 		}
 	}
-	reply.Confirmed = hasConfirmed(a.Membership()) && (hasLeft || hadRight(a.State().Roster, council.Authority(recovery), recovery))
+	reply.Confirmed = hasConfirmed(a.Membership(), asked) && (hasLeft || hadRight(a.State().Roster, council.Authority(recovery), recovery))
 	return reply
+}
+
+func hasConfirmed(m *wire.Membership, asked *wire.Appeal) bool {
+	return slices.ContainsFunc(m.GetConfirmed(), func(c *wire.Appeal) bool { return proto.Equal(c, asked) })
+}
+
+// isForsaken reports whether a recovery's founder has been rolled back to the history that it left, and nobody is known to carry on.
+// Where the voters can't do without the founder, they could never confirm it anyway.
+func (a *Arbiter) isForsaken(ctx context.Context, appeal *wire.Appeal) bool {
+	voters, leader, founder := a.Voters.Voters(), a.Voters.Leader(), council.Founder(appeal.GetRecovery())
+	authority, _ := ids.DeviceFrom(appeal.GetFounder())
+	switch {
+	case appeal.GetRunning() && most(voters, func(v ids.Device) bool { return v != founder }):
+		return false
+	case !leader.IsZero() && (leader == authority || leader == founder):
+		return true
+	case founder.IsZero():
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer/2) // the asker is waiting, and will ask again
+	defer cancel()
+	_, err := a.progressOn(ctx, founder, council.History(voters))
+	return err == nil
 }
 
 func (a *Arbiter) isByAnAdmin(recovery *wire.Council, s *replica.State) bool {

@@ -44,6 +44,8 @@ type progress struct {
 	index  uint64
 	// move is set if the device is on a later history than this one.
 	move *Move
+	// unproven says that only the device's word shows that history to be an admin's.
+	unproven bool
 	// silent says that the device may have something to offer, but has not said so.
 	silent bool
 }
@@ -102,7 +104,14 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 			}
 		})
 	}
-	if asking.Wait(); ctx.Err() != nil {
+	asking.Wait()
+	// A later history may be held only by devices that this one has never heard of. They are believed in nothing but an admin's signature.
+	if c := s.claim.Load(); c != nil && !slices.Contains(devices, c.bearer) && !s.Replica.State().Removed(c.bearer) {
+		if answer := s.askProgress(ctx, c.bearer); answer.move != nil && !answer.unproven {
+			answers = append(answers, answer)
+		}
+	}
+	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
@@ -155,13 +164,20 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	if reply.GetHistory() == call.GetHistory() {
 		return progress{device: d, index: reply.GetIndex()}
 	}
-	r := s.Replica.State().Roster
-	move, ok := s.moveAlong(reply.GetCouncils(), r.MayRecover)
-	isFalse := func(recovery *wire.Council) bool { return !hadRight(r, council.Authority(recovery), recovery) }
-	if !ok || slices.ContainsFunc(move.recoveries(), isFalse) || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
+	state := s.Replica.State()
+	lacksRight := func(recovery *wire.Council) bool {
+		return !hadRight(state.Roster, council.Authority(recovery), recovery)
+	}
+	// A replica from before a recovery may have missed its founder's appointment.
+	move, ok := s.moveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })
+	if !ok || !council.Continues(move.recoveries()[0], state.History(), state.Point()) {
+		move, ok = s.moveAlong(reply.GetCouncils(), state.Roster.MayRecover)
+		ok = ok && !slices.ContainsFunc(move.recoveries(), lacksRight)
+	}
+	if !ok || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
 		return progress{device: d}
 	}
-	return progress{device: d, index: reply.GetIndex(), move: &move}
+	return progress{device: d, index: reply.GetIndex(), move: &move, unproven: slices.ContainsFunc(move.recoveries(), lacksRight)}
 }
 
 // unheard lists the voters that have offered nothing.
@@ -172,7 +188,8 @@ func unheard(voters []ids.Device, answers []progress) []ids.Device {
 }
 
 // adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
-// It names the member whose replica it copied, if that is another member and the device doesn't store the strand.
+// It names the member whose replica it copied, if that is another member and the device doesn't store the strand,
+// or whose word it took for an earlier recovery.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
 	for {
 		voters := s.voters()
@@ -184,6 +201,9 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 		if len(answers) > 0 && answers[0].move != nil {
 			if err := s.goOnFrom(ctx, *answers[0].move); err != nil {
 				return nil, "", err
+			}
+			if answers[0].unproven {
+				unvouched = state.Roster.Members[state.Roster.Devices[answers[0].device].Member].Name
 			}
 			continue
 		}

@@ -38,7 +38,7 @@ func (h *histories) newArbiter() *recovery.Arbiter {
 	d := h.Device
 	return recovery.NewArbiter(recovery.Options{
 		Strand: h.ID, Self: d.Self, Network: d.Network, Voters: h.Courier, Now: d.Now, Hidden: d.Hidden,
-		State: h.KnownState, Membership: h.Membership, Remember: h.Remember, Move: h.move, Go: h.Once, Awake: d.Awake,
+		State: h.KnownState, AtLastCommit: h.Replica.AtLastCommit, Membership: h.Membership, Remember: h.Remember, Move: h.move, Go: h.Once, Awake: d.Awake,
 		CatchUp: func(ctx context.Context) error {
 			_, err := h.reader.CatchUp(ctx)
 			return err

@@ -2925,7 +2925,9 @@ type Appeal struct {
 	// The device that made the recovery.
 	Founder []byte `protobuf:"bytes,3,opt,name=founder,proto3" json:"founder,omitempty"`
 	// The recovery's first council. Without it, a voter confirms nothing.
-	Recovery      *Council `protobuf:"bytes,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Council `protobuf:"bytes,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Most voters of the recovered strand have just answered the asker.
+	Running       bool `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2986,6 +2988,13 @@ func (x *Appeal) GetRecovery() *Council {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *Appeal) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
 }
 
 // Outline asks a voter for the present roster, for a device that keeps no copy. The body of the reply is roster.Outline's.
@@ -3842,12 +3851,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x8a\x01\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\xa4\x01\n" +
 	"\x06Appeal\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\afounder\x18\x03 \x01(\fR\afounder\x124\n" +
-	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\x1f\n" +
+	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12\x18\n" +
+	"\arunning\x18\x05 \x01(\bR\arunning\"\x1f\n" +
 	"\aOutline\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xcb\x01\n" +
 	"\x04Step\x12\x18\n" +
