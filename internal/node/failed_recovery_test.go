@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,8 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // failToRecover restarts the device, and has it recover while its pages can't be written.
@@ -95,4 +100,37 @@ func (d *device) pageFileBytes() (total int64) {
 		total += info.Size()
 	}
 	return total
+}
+
+func TestARecoveryEndsThoughItsDonorFallsSilent(t *testing.T) {
+	for _, holders := range []int{1, 2} {
+		t.Run(fmt.Sprint(holders, " hold it"), func(t *testing.T) {
+			run(t, 1, holders, func(c *cluster) {
+				voter, members, admin := c.devices[0], c.devices[1:1+holders], c.join("admin")
+				admin.awaitFresh(0)
+				admin.stop()
+				voter.mustExec(increment)
+				c.converge(1, members...)
+				voter.crash()
+				var donor atomic.Pointer[ids.Device]
+				c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					if e := new(wire.Envelope); wire.Unmarshal(message, e) == nil && e.GetCall().GetPages() != nil {
+						donor.CompareAndSwap(nil, &to)
+					}
+					return oneWay, donor.Load() != nil && *donor.Load() == to
+				})
+				admin.start()
+				ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+				defer cancel()
+				_, err := admin.strand().Recover(ctx, voter.id)
+				if holders == 1 { // going on without it would lose the commit
+					c.wantCode(err, failure.NoQuorum)
+					c.net.SetFate(healthy)
+					_, err = admin.strand().Recover(ctx, voter.id)
+				}
+				c.must(err)
+				admin.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
 }

@@ -108,7 +108,7 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 	// A later history may be held only by devices that this one has never heard of. They are believed in nothing but an admin's signature.
 	if c := s.claim.Load(); c != nil && !slices.Contains(devices, c.bearer) && !s.Replica.State().Removed(c.bearer) {
 		if answer := s.askProgress(ctx, c.bearer); answer.move != nil && !answer.unproven {
-			answers = append(answers, answer)
+			answers = slices.Concat(answers, []progress{answer})
 		}
 	}
 	if ctx.Err() != nil {
@@ -211,18 +211,31 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 		if len(answers) == 0 || sound && answers[0].index <= state.Index {
 			return answers, unvouched, nil
 		}
-		best := answers[0]
+		best, err := s.copyBest(ctx, answers)
+		if err != nil {
+			return nil, "", err
+		}
 		if d := state.Roster.Devices[best.device]; !d.Storage && !slices.Contains(voters, best.device) && d.Member != state.Roster.Devices[s.Self].Member {
 			unvouched = state.Roster.Members[d.Member].Name
-		}
-		if err := s.Copy(ctx, best.device, best.index); err != nil {
-			return nil, "", err
 		}
 		// The copy may name voters and devices that this one had not heard of, and they may hold more.
 		if slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			return answers, unvouched, nil
 		}
 	}
+}
+
+// copyBest copies the first replica of a survey, or failing that one that is as far. Taking less would lose commits.
+func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progress, err error) {
+	for _, donor = range answers {
+		if donor.index < answers[0].index {
+			break
+		}
+		if err = s.Copy(ctx, donor.device, donor.index); !errors.Is(err, failure.NoQuorum) {
+			break
+		}
+	}
+	return donor, err
 }
 
 // goOnFrom moves to a later history whose majority is gone too. One that works is for the admin to follow, or not:

@@ -1,14 +1,18 @@
 package strand
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // Recovery says where a recovered strand went on from.
@@ -87,5 +91,27 @@ func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64)
 		return err
 	}
 	defer h.circle.update()
-	return h.copier.From(ctx, from, index)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(h.awaitStall(ctx, from)) }()
+	if err := h.copier.From(ctx, from, index); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// awaitStall says why the copy has long gained nothing, once that is so. A copy would keep trying its only donor for ever.
+func (h *histories) awaitStall(ctx context.Context, donor ids.Device) error {
+	name := h.Replica.State().Roster.Describe(donor)
+	for done, since := uint64(0), time.Now(); task.Sleep(ctx, time.Second); {
+		switch p := h.copier.Progress(); {
+		case p == nil:
+		case p.Done != done:
+			done, since = p.Done, time.Now()
+		case p.Waiting && time.Since(since) >= timing.Pursuit:
+			return cmp.Or[error](p.NoRoom, failure.New(failure.NoQuorum, "the strand was not recovered, since the most advanced copy, on device %s, "+
+				"can't be fetched: %s. Try again, which goes on without that device if it is off", name, p.Problem))
+		}
+	}
+	return nil
 }
