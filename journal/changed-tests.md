@@ -10,8 +10,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | a08520a: an optimistic look may be labelled fresh | A fault run failed | [The bug](bug-optimistic-labelled-fresh.md) that the run had found. The old check was right | The check is back, and the product is fixed |
 | b212f06: an audit starts again if the ledger grew | A payment in doubt may commit while replicas are read, so the old one was wrong | Every violation of the first reading. A missing acknowledged payment, a wrong balance and a replica in another order were planted, and all passed | Each reading must be an earlier state of the final ledger, with every acknowledged payment: `TestALatePaymentExcusesOnlyWhatItExplains` |
 | f783deb: the relay's cap is lifted for `overload`'s audit | The backlog takes many minutes under the cap | A relay that stays stuck, since lifting the cap restarts it | Payments must get through before the restart. That replicas converge under the cap is still unchecked |
-| a08520a: `queueLarge` commits its table first | A restored disk may lose the write that made it, so the old one was wrong | If that commit failed, as in any outage, nothing was queued | It always queues, and makes the table before reading |
-| a08520a: a guest with no copy counts as having dropped one | The new check on where a transaction ran needs to know | Any lost reply or internal error that says "closed", for the guest's whole life | It has an effect of its own, which only the two new checks heed |
+| a08520a: `queueLarge` commits its table first | A restored disk may lose the write that made it, so the old one was wrong | If that commit failed, as in any outage, nothing was queued | It always queues, and makes the table before reading. Since 87493aa a payment that committed without its value fails too |
+| a08520a: a guest with no copy counts as having dropped one | The new check on where a transaction ran needs to know | Any lost reply or internal error that says "closed", for the guest's whole life | It has an effect of its own, which since 87493aa only the check on where a transaction ran heeds. It no longer excuses `no_quorum` |
 | 0a6709a: the canary goes in small writes | A large write lies sealed in the log, so the search could miss it. The old one was wrong | A leak that only large writes have | It goes both ways |
 | 7f6dc49: `TestOneWriteDoesNotTakeAHostFarPastItsQuota` writes 6 MB, not 12 | Time under the race detector | The larger write, in plain runs too | 12 MB, except under the race detector |
 | 5f30a09: `TestBulkYieldsOnUnknownLinks` leaves headers out of the link | Two cases missed four fifths | A fall to 74% in the other three, which carry 86% or more | Those have the old bound. **The two, at 75% and 79%, keep the lower one**: see below |
@@ -45,6 +45,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 8880ce3: the checkpoint's short disk is on one voter of three | An only voter now rightly refuses that write. Each commit still needs the short disk, and it fails if a checkpoint that can't fit is begun |
 | 91a0740: `device.id` joins the unreadable files. 847339b: the hanging read runs on the real clock | One more case, and the same fault shown with less waiting |
 | 38ac5a9: `TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun` expects a read, not an error | The error was a needless refusal. With the guard taken out, the new form fails |
+| 87493aa: a guest with no copy gets no excuse, `queueLarge` reads by its payment, and a recovery names no lost voter | Stricter. The table of parcels holds one row, so a later parcel can't hide a wrong value that the old query would have seen |
+| 83220d1: `commitWithoutParts` sends by a helper | No assertion changed. Its repeats now have new ids, and still commit once by their key |
 | 56c399a: the lab's clients await ids that end in `-unrecorded` | No device can list what its disk never took. Other ids must still be listed, and these must get a true verdict |
 | a08520a: refusals are judged by the node's other answers; a look on a voter must have been asked for; `driverPeek` is held to a fresh read; `ex-admin` must read the outbox, and its rejections bind; CI runs the long faults | All stricter |
 | a08520a: the simulation hides a voter from the reader | It changes every seed's history. Two older planted bugs are caught by 19 and 32 seeds of 100, against 12 and 34 |
