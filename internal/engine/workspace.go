@@ -20,8 +20,8 @@ func newWorkspace(dir string) (partial string, remove func(), err error) {
 				continue
 			}
 			if unlock, locked := lockFolder(left); locked {
+				unlock()               // first, since Windows deletes nothing that is open
 				_ = os.RemoveAll(left) // it only takes up space
-				unlock()
 			}
 		}
 	}
@@ -31,7 +31,7 @@ func newWorkspace(dir string) (partial string, remove func(), err error) {
 	}
 	unlock, _ := lockFolder(own) // where there are no locks, nobody deletes it either
 	return filepath.Join(own, name), func() {
-		_ = os.RemoveAll(own)
 		unlock()
+		_ = os.RemoveAll(own)
 	}, nil
 }

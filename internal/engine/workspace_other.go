@@ -1,5 +1,0 @@
-//go:build !unix
-
-package engine
-
-func lockFolder(string) (unlock func(), locked bool) { return func() {}, false }
