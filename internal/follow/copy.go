@@ -179,7 +179,7 @@ func (c *Copier) reserveCopy(bytes, used int64) error {
 		}
 		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(used)/1e6, float64(room)/1e6)
 	}
-	return c.Device.Quota.Reserve(c.ID, bytes)
+	return c.Device.Quota.Reserve(c.ID, bytes, council.Has(c.Courier.Voters(), c.Device.Self))
 }
 
 // Stuck reports whether the replica is held up by a full disk, a long copy or a metered network,

@@ -55,13 +55,13 @@ func (q *Quota) Admit(id ids.Strand, creator ids.Device, bytes int64) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if _, known := q.shares[id]; known {
-		return q.reserve(id, bytes)
+		return q.reserve(id, bytes, 0)
 	}
 	if err := q.hasPlace(creator); err != nil {
 		return err
 	}
 	q.set(id, share{creator: creator})
-	err := q.reserve(id, bytes)
+	err := q.reserve(id, bytes, 0)
 	if err != nil {
 		q.release(id)
 	}

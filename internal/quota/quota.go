@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -179,24 +180,28 @@ func (q *Quota) release(id ids.Strand) {
 	}
 }
 
-// Reserve makes room for a counted strand to reach a size, or says why there is none.
-func (q *Quota) Reserve(id ids.Strand, bytes int64) error {
+// Reserve makes room for a counted strand to reach a size by a copy, or says why there is none. If the host votes,
+// that allows for what a leader lets a full strand add, or one that had missed those commits could never return.
+func (q *Quota) Reserve(id ids.Strand, bytes int64, votes bool) error {
 	if q == nil {
 		return nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.reserve(id, bytes)
+	if !votes {
+		return q.reserve(id, bytes, 0)
+	}
+	return q.reserve(id, bytes, q.grace()+AdminOverdraft*pages.Size)
 }
 
-func (q *Quota) reserve(id ids.Strand, bytes int64) error {
+func (q *Quota) reserve(id ids.Strand, bytes, overdraft int64) error {
 	held, known := q.shares[id]
 	switch {
 	case !known || bytes <= held.bytes:
 		return nil
-	case bytes > q.hostRoom(id, 0):
+	case bytes-overdraft > q.hostRoom(id, 0):
 		return ErrFull
-	case bytes > q.creatorRoom(id):
+	case bytes-overdraft > q.creatorRoom(id):
 		return ErrShare
 	}
 	held.bytes, held.ceiling, held.refused = bytes, 0, 0
