@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/node"
 )
 
 // Severity grades a [Finding].
@@ -39,7 +40,13 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 	if n.node().Suspended() {
 		return []Finding{{Severity: Problem, Summary: "The node is suspended, so it reaches nobody.", Advice: "Resume it."}}
 	}
-	findings := slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx, !s.strand().Idle()) })...)
+	findings := convert(n.node().Unopened(), func(u node.Unopened) Finding {
+		return Finding{
+			Strand: u.Name, Severity: Problem, Summary: sentence("the strand can't be opened: " + u.Cause.Error()),
+			Advice: "Check the disk, and that the node's user owns all of the data folder. The node tries again whenever the strand is needed.",
+		}
+	})
+	findings = append(findings, slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx, !s.strand().Idle()) })...)...)
 	if len(findings) == 0 {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})

@@ -100,6 +100,11 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 		err     error
 	}
 	evicted, failures := []Eviction{}, []error(nil)
+	for _, u := range inner.Unopened() {
+		if !creator.IsZero() && u.Creator == creator {
+			failures = append(failures, u.Err())
+		}
+	}
 	for _, o := range eachStrand(n, func(s *Strand) outcome {
 		part := s.strand().Strand
 		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {

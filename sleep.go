@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -37,12 +38,13 @@ func (n *Node) adjustSleep(change func()) {
 func (n *Node) SyncOnce(ctx context.Context) error {
 	n.adjustSleep(func() { n.syncing++ })
 	defer n.adjustSleep(func() { n.syncing-- })
-	return errors.Join(eachStrand(n, func(s *Strand) error {
+	unopened := convert(n.node().Unopened(), node.Unopened.Err)
+	return errors.Join(append(unopened, eachStrand(n, func(s *Strand) error {
 		if err := s.sync(ctx); err != nil && !errors.Is(err, ErrRemoved) {
 			return fmt.Errorf("sync %s: %w", s.Name(), err)
 		}
 		return nil
-	})...)
+	})...)...)
 }
 
 // sync settles the outbox and then catches up. It gives up early on a strand that can't be reached.

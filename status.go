@@ -125,12 +125,18 @@ type NodeStatus struct {
 	HostAddress string       `json:"host_address,omitempty"`
 	Relays      []RelayState `json:"relays"`
 	Strands     []Status     `json:"strands"`
+	// Warnings name the strands that can't be opened, and so are not listed.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Status reports on the node and all its strands, without using the network.
 func (n *Node) Status(ctx context.Context) (NodeStatus, error) {
+	var warnings []string
+	for _, u := range n.node().Unopened() {
+		warnings = append(warnings, u.Err().Error())
+	}
 	return NodeStatus{
-		Device: n.Device(), HostAddress: n.HostAddress(),
+		Device: n.Device(), HostAddress: n.HostAddress(), Warnings: warnings,
 		Relays: append([]RelayState{}, n.node().Network().Relays(ids.Strand{})...), Strands: convert(n.Strands(), (*Strand).status),
 	}, ctx.Err()
 }

@@ -59,6 +59,9 @@ func (a *app) showNode(status strandline.NodeStatus, url string) error {
 	if err := a.showStrands(status.Strands); err != nil {
 		return err
 	}
+	for _, warning := range status.Warnings {
+		a.note("Warning: %s", warning)
+	}
 	for _, s := range status.Strands {
 		for _, warning := range s.Warnings {
 			a.note("Warning about %s: %s", s.Strand, warning)

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -117,11 +116,10 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (told bo
 	if err := n.checkErasable(s); err != nil { // before the farewell and the bar, which would stand
 		return false, err
 	}
-	began := time.Now()
 	if errors.Is(n.device.Disk.Writable(), failure.DiskFull) {
 		// Nothing can be recorded until the pages have gone, and after that it is too late to refuse.
 		if ctx = context.WithoutCancel(ctx); !force {
-			if err := s.Reliance(ctx, began); err != nil {
+			if err := s.Reliance(ctx); err != nil {
 				return false, refuseEviction(s, err)
 			}
 		}
@@ -132,7 +130,7 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (told bo
 	}
 	told = s.Removed() || farewell(ctx, s)
 	if !told && !force {
-		err = s.Reliance(ctx, began)
+		err = s.Reliance(ctx)
 	}
 	if !told && ctx.Err() != nil {
 		return false, context.Cause(ctx) // the strand may have a majority, and count on this host for it

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -124,4 +125,30 @@ func (n *Node) reconsider() {
 			}
 		}
 	})
+}
+
+// Unopened is a strand that [Node.Strands] leaves out because of a fault.
+type Unopened struct {
+	Name string
+	// Creator is as in [Node.Creator].
+	Creator ids.Device
+	Cause   error
+}
+
+// Err says which strand it is, and has the code of the cause.
+func (u Unopened) Err() error {
+	return fmt.Errorf("the strand %q can't be opened: %w", u.Name, u.Cause)
+}
+
+// Unopened tries to open every strand, and returns those that it can't. Call it before [Node.Strands], or one that opens in between is in neither.
+func (n *Node) Unopened() (unopened []Unopened) {
+	for _, slot := range n.allSlots() {
+		if _, err := n.open(slot); err != nil && err != strand.ErrClosed && err != errClosing { //nolint:errorlint // failures with one code would match
+			n.mu.RLock()
+			name := slot.membership.GetName()
+			n.mu.RUnlock()
+			unopened = append(unopened, Unopened{name, n.recordedCreator(slot.id), err})
+		}
+	}
+	return unopened
 }

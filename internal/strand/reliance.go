@@ -17,8 +17,8 @@ var (
 )
 
 // Reliance says what the strand would lose with this device's copy, if anything. A strand that would have no majority
-// even with this device loses nothing more. It goes by the voters' answers since a time, and asks those that have given none.
-func (s *Strand) Reliance(ctx context.Context, since time.Time) error {
+// even with this device loses nothing more. It asks the voters afresh, since one may only just have found that its disk has failed.
+func (s *Strand) Reliance(ctx context.Context) error {
 	self, courier := s.local.Device.Self, s.local.Courier
 	if s.Removed() {
 		return nil
@@ -33,6 +33,7 @@ func (s *Strand) Reliance(ctx context.Context, since time.Time) error {
 	if len(courier.Voters().GetDevices()) == 1 {
 		return errOnlyStorage
 	}
+	since := time.Now()
 	s.Absent(ctx, since)
 	voters := courier.Voters()
 	othersBut := func(missing []ids.Device) int {

@@ -1,0 +1,54 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/failure"
+)
+
+func TestAHostThatWasAwayAsItsStrandFilledReturns(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, hosts := c.devices[0], c.hostedOnly(6<<20)
+		hosts[0].stop()
+		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
+		time.Sleep(time.Minute)
+		admin.fill(200_000) // with an admin's overdraft
+		admin.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+		time.Sleep(3 * time.Minute) // so that the log no longer reaches back
+		hosts[0].start()
+		admin.mustExec(increment)
+		c.converge(2, hosts[0])
+		hosts[1].stop()
+		c.eventually("a commit that needs it", func() bool { _, err := admin.exec(increment); return err == nil })
+	})
+}
+
+func TestAnEvictionDoesNotCountOnAVoterWhoseDiskHangs(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, hosts := c.devices[0], c.hostedOnly(0)
+		hung := hosts[0].hangable()
+		defer hung.Store(false)
+		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
+		time.Sleep(time.Minute)
+		hung.Store(true) // in an idle strand, so that it finds out only during the eviction
+		if _, err := hosts[1].node.Evict(c.Context(), hosts[1].strand(), false); !errors.Is(err, failure.Forbidden) {
+			c.Fatal("evicting gave", err)
+		}
+		admin.mustExec(increment)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestAnEvictionWithoutForceKeepsTheLastCopyOfACommit(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, hosts := c.devices[0], c.hostedOnly(0)
+		hosts[2].stop()
+		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
+		hosts[0].crash() // for good, though nothing tells that from the other's absence
+		if told, err := hosts[1].node.Evict(c.Context(), hosts[1].strand(), false); told || err != nil {
+			c.Errorf("it gave %v, %v: %s", told, err, faultIsGone)
+		}
+	})
+}
