@@ -5,7 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestAHostThatWasAwayAsItsStrandFilledReturns(t *testing.T) {
@@ -14,7 +20,8 @@ func TestAHostThatWasAwayAsItsStrandFilledReturns(t *testing.T) {
 		hosts[0].stop()
 		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
 		time.Sleep(time.Minute)
-		admin.fill(200_000) // with an admin's overdraft
+		admin.mustExec("INSERT INTO t VALUES (0, randomblob(4000000))") // more than the log keeps
+		admin.fill(200_000)                                             // with an admin's overdraft
 		admin.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
 		time.Sleep(3 * time.Minute) // so that the log no longer reaches back
 		hosts[0].start()
@@ -37,6 +44,23 @@ func TestAnEvictionDoesNotCountOnAVoterWhoseDiskHangs(t *testing.T) {
 			c.Fatal("evicting gave", err)
 		}
 		admin.mustExec(increment)
+	})
+}
+
+func TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, host := c.devices[0], c.newHost(node.HostQuota{})
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			return oneWay, from == host.id && wire.Unmarshal(message, e) == nil && e.GetPeer() != nil // so that it stays a learner
+		})
+		c.must(admin.enlist(host, 0))
+		c.eventually("the founder gives up storage", func() bool { return admin.op(roster.Grant(admin.id.String(), caps.MustParse("admin"))) == nil })
+		admin.mustExec(increment)
+		c.converge(1, host)
+		if _, err := host.node.Evict(c.Context(), host.strand(), false); !errors.Is(err, failure.Forbidden) {
+			c.Fatal("evicting gave", err)
+		}
 	})
 }
 
