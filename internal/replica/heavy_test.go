@@ -122,3 +122,19 @@ func TestAHeavyEntryThatTheDiskRefusesIsAppliedInMemory(t *testing.T) {
 		h.wantApplied(t, r, false)
 	}
 }
+
+// shortDisk says that it has too little room for a heavy entry's pages.
+type shortDisk struct{ vfs.FS }
+
+func (shortDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 70 << 20}, nil
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestAHeavyEntryTakesLittleMemoryOnAShortDisk(t *testing.T) {
+	h, _ := heavyHistory(t)
+	r := quiet(h.open(t, shortDisk{vfs.NewMem()}, "/data"))
+	if follow(r, h.entries); r.pages.Dirty() < maxLightPages*pages.Size {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}

@@ -16,7 +16,7 @@ with Lab() as lab, ThreadPoolExecutor() as pool:
     longest = 0
     while not work.done():
         began = time.monotonic()
-        bob.http("POST", "/v1/strands/club/batch", {"statements": [{"sql": "INSERT INTO pay VALUES (1)"}]})
+        bob.must("sql", "club", "INSERT INTO pay VALUES (1)", timeout=300)
         longest = max(longest, time.monotonic() - began)
         time.sleep(.05)
     work.result()
