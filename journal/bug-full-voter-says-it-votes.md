@@ -8,6 +8,6 @@ A model found this by reading, and it was then reproduced.
 
 **Fix.** To a probe that is writing, a follower whose disk is full says that it doesn't vote. It still vouches for reads, since it lacks nothing.
 
-**Cost.** If all the voters fill at once, a write may get `no_quorum` where the leader would have said `disk_full`. `status` names the full devices.
+**Cost.** If all the voters filled at once, a write got `no_quorum` where the leader would have said `disk_full`, until [a later fix](bug-all-voters-full.md).
 
 **Test.** `TestVotersThatRestartOnFullDisksAreNoMajorityForAWrite`.

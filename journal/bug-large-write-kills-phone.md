@@ -10,6 +10,6 @@ A model found this, in a run with capped memory.
 
 What all members stage at once is now bounded too, at 128 MiB. A further write of over 1 MiB is refused as `overloaded`, and a queued one is sent again.
 
-**Cost.** Such a device fetches the write's bytes a second time, and on a metered network that copy pauses like any other. The start of each fed delta is decompressed twice. Voters still need the memory.
+**Cost.** Such a device fetches the write's bytes a second time, and on a metered network that copy pauses like any other. The start of each fed delta is decompressed twice. Voters have [a fix of their own](bug-large-write-kills-voter.md).
 
 **Test.** `TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold` in `node`, and `TestWhatIsStagedTogetherIsBounded` in `sequencer`.

@@ -78,3 +78,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestAWriteIsDescribedByTheLatestSchema` replaced a test that was to hold a replica back | It passed without its fix. It now fails |
 | 6bec517: `TestASlowServerGivesUpTheLead` demands its fix | The same set-up and limit, inverted. It fails without the fix. The limit of no election in `sim --pulses` is unchanged; only the sentence about it was narrowed, rightly |
 | `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so it no longer shows what a withdrawal does. The new form fails if the withdrawal's seal is ignored. This verdict is that of the change's author |
+| 0f2f906: an eviction that would end a majority takes force, where it was refused once | Stricter: three repeats must be refused and leave the strand working, and force must delete. Three other tests only gained the argument |
+| 0f2f906: the lab's `evict` forces an eviction that is `forbidden` | The old one forced it by repeating. Neither checks that a refusal was needed, which `TestAHostEvictsAStrandWithOrWithoutItsMajority` does |
+| efbdf4e: `guestOfItsOwn` waits until the host is the only voter | The old wait could end too early, but that was also the only way into the case that the commit fixes, so nothing failed without the fix. `TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted` does |
+| cb97927: `TestStrandsThatGrowAtOnceShareAHostsRoom` demands its fix | Inverted, and one write must commit. It fails if nothing is granted |
+| 8880ce3: the checkpoint that can't fit is on one voter of three | An only voter now refuses that write. Each later commit needs the short disk, and the test fails with the checkpoint's guard taken out. The commit also deleted `heavy_test.go` by mistake, which is restored |

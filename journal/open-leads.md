@@ -13,8 +13,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md). On the virtual clock, 40 phones recover within 4 s behind a narrow link or a slow leader, so it needs real processor time. Look first at [the catch-up that ends a doze](bug-doze-ends-in-a-burst.md), 10 to 20 s later.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - If `ANALYZE` last saw a table with a row or two, SQLite plans a scan for each 100 rows that a `restore` deletes from it.
-- An index build or a migration holds up all payments, for up to two minutes.
-- On Windows a killed `export` leaves its partial file.
 
 ## Tests
 
