@@ -71,6 +71,8 @@ type story struct {
 	// committed is its position. Without one, it must hold on one of the states from earliest to latest.
 	committed, earliest, latest uint64
 	provisional                 bool
+	// ahead says that it was given row ids in advance, which its snapshot would not give.
+	ahead bool
 }
 
 // play runs a random transaction's statements. It returns errDeclined if that is to be rolled back.
@@ -211,7 +213,7 @@ func (r *serialRun) transact(db *strandline.Strand, way, name string, random *ra
 		}
 		if at := tx.Stamp().Position; onlyCommitted && at != 0 && tx.Err() == nil {
 			// However it ended, what it saw is also that of its stamp.
-			stamped = &story{way: way, told: s.told, earliest: max(s.earliest, at), latest: at}
+			stamped = &story{way: way, told: s.told, earliest: max(s.earliest, at), latest: at, ahead: tx.Ahead()}
 		}
 	}
 	s.takeTheRest()
@@ -295,10 +297,13 @@ func (db *serialSQLite) try(s *story, end string) (wrong string) {
 	defer func() { must(0, db.Exec(end)) }()
 	db.SetLastInsertRowID(0)
 	for _, step := range s.told {
-		if s.way == "fresh" && s.committed == 0 && s.latest == db.position { // nobody confirmed it
+		if s.ahead {
 			db.skipTo(step)
 		}
 		truth := db.run(step.sql)
+		if s.ahead {
+			db.moveTag(step, &truth)
+		}
 		if strings.HasPrefix(step.sql, gaps) {
 			truth.rows = "[[0]]"
 		}
@@ -319,6 +324,17 @@ func (db *serialSQLite) skipTo(step *told) {
 		_, _ = fmt.Sscan(step.id, &id) // it may not have been told
 	}
 	must(0, db.Exec(fmt.Sprintf("UPDATE sqlite_sequence SET seq = max(seq, %d - 1) WHERE name = 'sales'", id)))
+}
+
+// moveTag does likewise for a tag that has just been inserted, whose table has no sequence.
+func (db *serialSQLite) moveTag(step, truth *told) {
+	var shown, given int64
+	_, _ = fmt.Sscan(step.id, &shown) // it may not have been told
+	_, _ = fmt.Sscan(truth.id, &given)
+	if strings.Contains(step.sql, "INTO tags") && given != 0 && shown > given {
+		must(0, db.Exec(fmt.Sprintf("UPDATE tags SET id = %d WHERE id = %d", shown, given)))
+		truth.id = fmt.Sprint(shown, true)
+	}
 }
 
 // check returns how often each way, and each of the cases that matter, came up.
