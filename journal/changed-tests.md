@@ -83,3 +83,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | efbdf4e: `guestOfItsOwn` waits until the host is the only voter | The old wait could end too early, but that was also the only way into the case that the commit fixes, so nothing failed without the fix. `TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted` does |
 | cb97927: `TestStrandsThatGrowAtOnceShareAHostsRoom` demands its fix | Inverted, and one write must commit. It fails if nothing is granted |
 | 8880ce3: the checkpoint that can't fit is on one voter of three | An only voter now refuses that write. Each later commit needs the short disk, and the test fails with the checkpoint's guard taken out. The commit also deleted `heavy_test.go` by mistake, which is restored |
+| `TestEveryWayMatchesSerialSQLite` lets an uncommitted transaction show a later id of a tag | [Ids in advance](bug-decline-on-id-in-advance.md) are given for any such table, but its reference knew only of sales, so 4 seeds of 600 failed. It used to excuse every fresh transaction at its stamp, and now only one that was given such an id. Of 600 more seeds, 4 met the case and all passed. This verdict is that of the change's author |
