@@ -64,6 +64,7 @@ func TestAFailedCallOfTheGoDriverLeavesItsTransactionOpen(t *testing.T) {
 		{sending("BEGIN"), asGoDriver(debit, spoil, credit)},
 		{sending("BEGIN"), asGoDriver(spoil, "COMMIT")},
 		{asGoDriver("BEGIN", debit, spoil)},
+		{asGoDriver("BEGIN", balance, "COMMIT", "BEGIN", debit, spoil)},
 	} {
 		for _, call := range append(calls, sending(credit), sending("ROLLBACK")) {
 			c.send(call)

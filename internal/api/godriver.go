@@ -21,9 +21,21 @@ func (s *stream) dropAddedRollback(requests []hrana.Request) {
 	if last.Stmt.SQL != "ROLLBACK" || last.If.Kind != hrana.Not || !last.If.Of[0].IsAfter(len(steps)-2) {
 		return
 	}
-	if !s.autocommit() || !slices.ContainsFunc(steps[:len(steps)-1], s.endsTransaction) {
+	if !s.autocommit() || !s.endsLastTransaction(steps[:len(steps)-1]) {
 		last.Stmt.SQL = ""
 	}
+}
+
+// endsLastTransaction reports whether steps hold a COMMIT or ROLLBACK that no BEGIN follows.
+func (s *stream) endsLastTransaction(steps []hrana.Step) bool {
+	for _, step := range slices.Backward(steps) {
+		if s.endsTransaction(step) {
+			return true
+		} else if engine.Classify(step.Stmt.SQL).IsBegin() {
+			break
+		}
+	}
+	return false
 }
 
 func (s *stream) endsTransaction(step hrana.Step) bool {
