@@ -184,7 +184,7 @@ func (g *Group) vetoes(m *raftpb.Message) bool {
 	case leader == none && g.awaitsSuspect():
 		return true
 	case leader == none:
-		return g.standing && g.role.RaftState == raft.StatePreCandidate && m.GetTerm() == g.term+1 &&
+		return g.standing && g.role.RaftState == raft.StatePreCandidate && m.GetTerm() == g.term+1 && g.mayYetWin() &&
 			g.claim == Position{m.GetLogTerm(), m.GetIndex()} && !g.precedes(m.GetFrom())
 	case leader == g.Seat:
 		g.heartbeat(m.GetFrom())
@@ -198,6 +198,13 @@ func (g *Group) vetoes(m *raftpb.Message) bool {
 		g.suspectLeader()
 	}
 	return false
+}
+
+// mayYetWin reports whether this member's candidacy is still worth holding another back for. One that keeps failing may
+// need more votes than the other, as when it has not heard that a voter has left, or may reach fewer voters.
+func (g *Group) mayYetWin() bool {
+	const hopeful = 3
+	return g.attempts <= hopeful || time.Since(g.waitFrom) < g.electionTime()
 }
 
 // answeredCandidate follows this member's answer to a request for its vote.

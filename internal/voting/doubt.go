@@ -225,6 +225,17 @@ func (r roll) joining(voters *wire.Council) (devices []ids.Device) {
 	return devices
 }
 
+// reaches reports whether some log holds the change that made these the voters. What came before it is on a majority of
+// the former voters, which may have no sound disk in common with these.
+func (r roll) reaches(voters *wire.Council) bool {
+	for _, p := range r {
+		if council.Compare(p.GetCouncil(), voters) == 0 || len(p.GetJoining()) > 0 && council.Follows(p.GetCouncil(), voters) {
+			return true
+		}
+	}
+	return false
+}
+
 // vouchesFor reports whether a device may take its seat again.
 func (r roll) vouchesFor(self ids.Device, voters *wire.Council, mayResumeCopy bool) bool {
 	own := r[self].change()
@@ -242,7 +253,7 @@ func (r roll) vouchesFor(self ids.Device, voters *wire.Council, mayResumeCopy bo
 	}
 	majority := council.Majority(voters)
 	switch {
-	case lost >= majority:
+	case lost >= majority || !r.reaches(voters):
 		return false
 	case own <= store.Touched:
 		return true
