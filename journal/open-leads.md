@@ -10,13 +10,12 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
-- An overload can outlast its cause by 15 s or more. See [overload-recovery.md](overload-recovery.md). On the virtual clock, 40 phones recover within 4 s behind a narrow link or a slow leader, so it needs real processor time. Look first at [the catch-up that ends a doze](bug-doze-ends-in-a-burst.md), 10 to 20 s later.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - If `ANALYZE` last saw a table with a row or two, SQLite plans a scan for each 100 rows that a `restore` deletes from it.
 
 ## Tests
 
-- `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and over 150 runs on a loaded machine.
+- `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 
 ## Wrong refusals and messages

@@ -129,3 +129,14 @@ Seeds from 151 are at a473afb, alone on an 8-core machine. No run had an electio
   We would look first at its wait for a core, which is charged by the wall clock, and at its Raft messages, which share one session with the busy strand's.
 - **The link's one miss** has no trace, and its cause is not known.
 - **The device's** is [arithmetic](api-admission.md#a-gate-before-package-http).
+
+## Does an overload outlast its cause?
+
+We looked for work that an overload leaves behind and that brings it back, above all [the catch-up that ends a doze](bug-doze-ends-in-a-burst.md). None was found, so there is no test to show one.
+
+- **On the virtual clock,** 20 seeds of `strandlab sim --pulses` overloaded the relays' cores and links and the servers' packets and work. From 5 s afterwards 99% were goodput, while every device caught up at once.
+- **On real processes with a narrow link,** refusals ended within a second, and none came in the next 30 s.
+- **With a starved leader,** they ended within 2 s after each of eight pulses. Spells of refusals came later in three runs of four, and in some earlier runs they hardly stopped.
+  But they came too in a build whose dozes never end, and in four of eight control runs with no overload at all. `recovered_s` was 29 to 40 in the four controls that ran beside those pulses, since any late stall sets it.
+
+The machine was shared, with a load of 30 to 90 on 32 cores. So an echo on a real core is not ruled out: that needs the same pairs of runs on a quiet one.
