@@ -54,3 +54,22 @@ func TestALeaderRefusesAWriteThatItsMemoryCannotHold(t *testing.T) {
 		voters[2].wantCount(strand.Fresh, 1)
 	})
 }
+
+func TestTheLeadGoesToTheOneVoterWithMemoryForAWrite(t *testing.T) {
+	run(t, 5, 1, func(c *cluster) {
+		for _, voter := range c.devices[:4] {
+			voter.startWithMemory(310 * megabyte)
+		}
+		member, large := c.devices[5], c.devices[4]
+		large.stop()
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		large.start()
+		c.converge(1, large)
+		time.Sleep(time.Minute)
+		began := time.Now()
+		member.wantOutcome(member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"), outbox.Committed)
+		if took := time.Since(began); took > 15*time.Second {
+			c.Error("it took", took)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -22,19 +23,26 @@ const (
 	leastMemory = filledCopies * 64 << 20 / pages.Size
 )
 
-var errShortOfMemory = failure.New(failure.Overloaded, "the leader lacks the memory for a write that changes so many pages: "+
+// ErrShortOfMemory refuses a write that a voter with more could lead.
+var ErrShortOfMemory = failure.New(failure.Overloaded, "the leader lacks the memory for a write that changes so many pages: "+
 	"split it into several, or give the storage devices more memory")
+
+// MemoryPages returns how many pages a leader with so many bytes can hold for a write, or 0 if that is no limit.
+func MemoryPages(bytes int64) uint32 {
+	room := max((bytes-baseMemory)/pages.Size, leastMemory)
+	if bytes == 0 || room >= filledCopies*MaxDirtyPages {
+		return 0
+	}
+	return uint32(room)
+}
 
 // preview runs a program's trial, within this machine's memory.
 func (s *Sequencer) preview(ctx context.Context, base engine.Base, env engine.Env, j *job) (pages.Changes, engine.Outcome) {
-	memory, budget := math.MaxInt32, j.budget()
-	if s.Memory > 0 {
-		memory = int(min(max((s.Memory-baseMemory)/pages.Size, leastMemory), math.MaxInt32))
-	}
+	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
 	budget.MaxDirtyPages = min(budget.MaxDirtyPages, memory/trialCopies)
 	changes, outcome := s.Pool.Preview(ctx, base, env, j.tx.GetProgram(), budget)
 	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || len(changes.Pages)+(filledCopies-1)*filledPages(changes) > memory {
-		return pages.Changes{}, engine.Outcome{Err: errShortOfMemory}
+		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
 	}
 	return changes, outcome
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -39,6 +40,7 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 
 func (v *voter) nameRoom(m *wire.Peer) *wire.Peer {
 	m.RoomPages, m.DiskPages, m.TransientPages = v.Room(), v.DiskRoom(), v.TransientRoom()
+	m.MemoryPages = sequencer.MemoryPages(v.shared.Memory)
 	return m
 }
 
@@ -76,6 +78,7 @@ func (v *voter) sendWant(w quota.Want, ask bool) []ids.Device {
 }
 
 func (v *voter) noteRoom(of ids.Device, m *wire.Peer, answers bool) {
+	v.memories.Note(of, quota.OrUnlimited(m.GetMemoryPages()), answers)
 	v.transients.Note(of, quota.OrUnlimited(m.GetTransientPages()), answers)
 	v.disks.Note(of, quota.OrUnlimited(m.GetDiskPages()), answers) // first, so that whoever awaits the room has both
 	v.rooms.Note(of, quota.OrUnlimited(m.GetRoomPages()), answers)

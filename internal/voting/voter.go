@@ -35,7 +35,8 @@ type voter struct {
 	appends   appends
 	strain    atomic.Pointer[sequencer.Strain]
 	// rooms bound the strand's size, disks the pages that it has in use, and transients those that one write may change.
-	rooms, disks, transients quota.Rooms
+	// memories say who could lead a larger write.
+	rooms, disks, transients, memories quota.Rooms
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
@@ -152,9 +153,16 @@ func (v *voter) Lead(t consensus.Tenure) {
 
 // short lets another voter try a transaction that this one can't run.
 func (v *voter) short(cause error) {
+	// The voters name their memory, so the lead need only go to one with more. That can't go round in a circle.
+	named := cause == sequencer.ErrShortOfMemory //nolint:errorlint // any failure with its code would match
+	if named {
+		own := sequencer.MemoryPages(v.shared.Memory)
+		v.Go(func() { v.group.ResignTo(func(d ids.Device) bool { return v.memories.Of(d) > own }) })
+	}
 	v.shortages.Do(func() {
-		v.Log.Warn("a transaction was refused for want of room or memory", "cause", cause)
-		v.Go(func() { v.group.Resign() })
+		if v.Log.Warn("a transaction was refused for want of room or memory", "cause", cause); !named {
+			v.Go(func() { v.group.Resign() })
+		}
 	})
 }
 

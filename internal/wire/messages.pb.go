@@ -2204,6 +2204,8 @@ type Peer struct {
 	WantUsed  uint32 `protobuf:"varint,76,opt,name=want_used,json=wantUsed,proto3" json:"want_used,omitempty"`
 	// How many pages the sender's disk can hold for a while, until it has saved a write and trimmed its log. 0 if that is no limit.
 	TransientPages uint32 `protobuf:"varint,83,opt,name=transient_pages,json=transientPages,proto3" json:"transient_pages,omitempty"`
+	// How many pages the sender's memory would hold for a write that it led. 0 if that is no limit.
+	MemoryPages uint32 `protobuf:"varint,84,opt,name=memory_pages,json=memoryPages,proto3" json:"memory_pages,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
@@ -2343,6 +2345,13 @@ func (x *Peer) GetWantUsed() uint32 {
 func (x *Peer) GetTransientPages() uint32 {
 	if x != nil {
 		return x.TransientPages
+	}
+	return 0
+}
+
+func (x *Peer) GetMemoryPages() uint32 {
+	if x != nil {
+		return x.MemoryPages
 	}
 	return 0
 }
@@ -3786,7 +3795,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xd7\x04\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xfa\x04\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3807,7 +3816,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
 	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
-	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12\x1b\n" +
+	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12!\n" +
+	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x01R\x06curbed\x88\x01\x01\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\x0f\n" +
 	"\r_answers_roomB\t\n" +
