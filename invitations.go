@@ -138,7 +138,8 @@ func invitationOf(v roster.Invitation) Invitation {
 	return i
 }
 
-// Invitations lists the invitations and recovery keys that can still be redeemed. It is fresh unless given [Stale].
+// Invitations lists the invitations and recovery keys that are unused and unexpired. One works only while its issuer has
+// the right to make it, which may come back. The list is fresh unless given [Stale].
 func (s *Strand) Invitations(ctx context.Context, opts ...Option) ([]Invitation, error) {
 	r, err := s.roster(ctx, opts)
 	if err != nil {

@@ -54,7 +54,7 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 	}
 	members := make([]Member, 0, len(r.Members))
 	for _, m := range r.Members {
-		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Removed: m.Removed, Devices: devices[m.ID]})
+		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...)})
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
 	return members, nil

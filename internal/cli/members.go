@@ -94,7 +94,7 @@ func grants(i strandline.Invitation) string {
 
 func (a *app) invitationsCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "invitations NAME", Short: "List the invitations and recovery keys that can still be used",
+		Use: "invitations NAME", Short: "List the invitations and recovery keys that are unused and unexpired",
 		Args: arguments(1, 1), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			invitations, stale, err := freshIfAble(ctx, a, s.Invitations)

@@ -20,11 +20,11 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-const (
-	hostScheme     = "host:"
-	enlistAttempts = 3
-	enlistTimeout  = 6 * time.Second
-)
+const hostScheme = "host:"
+
+// enlistTimeouts are those of each attempt. The first is short, since a host that has just restarted may never get it.
+// The second outlasts a host's wait for the voters from before a recovery, which each attempt starts afresh.
+var enlistTimeouts = [...]time.Duration{6 * time.Second, 14 * time.Second, 6 * time.Second}
 
 // HostQuota bounds what a host takes on. If zero, Strands is 10,000 and Bytes half the disk, so that no guest can fill that.
 type HostQuota = quota.Limits
@@ -91,8 +91,8 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	n.device.Network.SetCircle(detour, link.Circle{Relays: n.config.Relays, Peers: []ids.Device{host.Device}})
 	defer n.device.Network.DropCircle(detour)
 	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
-	for range enlistAttempts {
-		attempt, cancel := context.WithTimeoutCause(ctx, enlistTimeout, silent)
+	for _, timeout := range enlistTimeouts {
+		attempt, cancel := context.WithTimeoutCause(ctx, timeout, silent)
 		_, err = n.call(attempt, host.Device, link.Urgent, errand, &wire.Call{
 			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes}},
 		}, nil)

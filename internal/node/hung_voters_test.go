@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 func TestFollowersWhoseDisksHangDoNotPassForVoters(t *testing.T) {
@@ -48,5 +49,21 @@ func TestFollowersWhoseDisksHangDoNotPassForVoters(t *testing.T) {
 		mend()
 		c.eventually("a commit", func() bool { _, err := member.exec("UPDATE t SET pad = randomblob(8)"); return err == nil })
 		c.converge(3, followers...)
+	})
+}
+
+func TestAPhoneWhoseDiskHangsSaysSo(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		hung := phone.hangable()
+		defer hung.Store(false)
+		phone.wantCount(strand.Fresh, 0)
+		hung.Store(true)
+		founder.mustExec(increment)
+		_, _ = phone.count(strand.Fresh) // for which it tries to save the commit
+		time.Sleep(10 * time.Second)
+		if warnings := phone.strand().Status().Warnings; !strings.Contains(strings.Join(warnings, " "), "disk hangs") {
+			c.Error("it warns", warnings)
+		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -61,6 +62,32 @@ func TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted(t *testing.T) {
 		if _, err := host.node.Evict(c.Context(), host.strand(), false); !errors.Is(err, failure.Forbidden) {
 			c.Fatal("evicting gave", err)
 		}
+	})
+}
+
+func TestAHostIsAddedAgainThoughItFirstWaitsForTheLostVoters(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, hosts := c.devices[0], c.hostedOnly(0)
+		admin.mustExec(increment)
+		c.converge(1, hosts...)
+		admin.wantCount(strand.Fresh, 1)
+		for _, host := range hosts {
+			host.crash()
+		}
+		admin.mustRecover(hosts...)
+		hosts[0].start()
+		calls := 0
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			if from != admin.id || wire.Unmarshal(message, e) != nil || e.GetCall().GetEnlist() == nil {
+				return oneWay, false
+			}
+			calls++
+			return oneWay, calls != 2 // the first is lost with the host's old session, and a third would start the wait afresh
+		})
+		c.must(admin.enlist(hosts[0], 0))
+		c.converge(1, hosts[0])
+		hosts[0].wantCount(strand.Fresh, 1)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/quota"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // SalvageNotice is how long the status tells of damage that may have cost queued writes.
@@ -48,7 +49,8 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
 	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0 && !m.GetRemoved(), "this device has joined with a recovery key, but the lost one may still be an admin. It is removed once the strand can commit that")
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
-	warn(s.seat.Status().Hung && !s.local.Replica.DiskFull(), "this device's disk hangs or fails, so commits can't count on it. It resumes by itself once the disk takes writes")
+	hung := s.seat.Status().Hung || s.local.Device.Disk.Stalled() > timing.Patience
+	warn(hung && !s.local.Replica.DiskFull(), "this device's disk hangs or fails, so it stores no new commits. It resumes by itself once the disk takes writes")
 	warn(s.local.Replica.DiskFull(), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
 	warn(s.local.Device.Quota.Over(s.local.ID), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
 		"Raise --host-bytes, or have the strand use another host")
