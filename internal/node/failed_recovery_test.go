@@ -134,3 +134,21 @@ func TestARecoveryEndsThoughItsDonorFallsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoRecoveriesAtOnceOnOneDeviceMakeOneHistory(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		voter, admin := c.devices[0], c.join("admin")
+		admin.awaitFresh(0)
+		voter.crash()
+		errs := make(chan error)
+		for range 2 {
+			go func() {
+				_, err := admin.strand().Recover(c.Context())
+				errs <- err
+			}()
+		}
+		if first, second := <-errs, <-errs; (first == nil) == (second == nil) || !errors.Is(errors.Join(first, second), failure.Invalid) {
+			c.Error("they gave", first, "and", second)
+		}
+	})
+}

@@ -35,6 +35,8 @@ type slot struct {
 	err      error
 	failedAt time.Time
 	closed   bool
+
+	retrying atomic.Bool
 }
 
 func newSlot(id ids.Strand, m *wire.Membership) *slot {
@@ -67,6 +69,7 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	if err != nil {
 		s.err, s.failedAt = err, time.Now()
 		n.device.Logger.Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
+		n.keepOpening(s)
 		return nil, err
 	}
 	n.device.Disk.Own()
@@ -75,6 +78,21 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	open.Reconsider() // news of the disk may have come while it was opening
 	open.Start()
 	return open, nil
+}
+
+// keepOpening tries again in the background, since no call or message may come for a strand that has writes to send.
+func (n *Node) keepOpening(s *slot) {
+	if s.retrying.Swap(true) {
+		return
+	}
+	n.spawn(func() {
+		defer s.retrying.Store(false)
+		for tries := 1; task.Sleep(n.ctx, task.Backoff(tries, reopenAfter, timing.OutageRetry)) && n.slotOf(s.id) == s; tries++ {
+			if _, err := n.open(s); err == nil {
+				return
+			}
+		}
+	})
 }
 
 // lockToOpen takes s.opening, unless the disk is holding up the strand's closing. Whatever lists the strands would wait too.

@@ -35,6 +35,7 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 		return Recovery{}, err
 	}
 	defer done()
+	history := h.History()
 	if err := h.checkRecoverable(ctx, key); err != nil {
 		return Recovery{}, err
 	}
@@ -43,6 +44,9 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 		return Recovery{}, err
 	}
 	defer release()
+	if h.History() != history {
+		return Recovery{}, failure.New(failure.Invalid, "this device has made or followed a recovery meanwhile; see whether the strand still needs one")
+	}
 	h.roles.drop()
 	result, err := recovery.Survivor{
 		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
