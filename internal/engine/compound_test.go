@@ -13,6 +13,7 @@ func TestARestrictedMembersCompoundInsertKeepsItsIntegers(t *testing.T) {
 		`(v, id) WITH c AS (SELECT 1 UNION SELECT 2) SELECT DISTINCT max(b, 2) * 2, NULL FROM a UNION ALL VALUES (1, NULL), (CAST(3 AS REAL), NULL)`,
 		`SELECT NULL, CAST(3 AS REAL) UNION VALUES (NULL, 2.0), (NULL, '3') UNION SELECT NULL, x FROM a`,
 		`SELECT NULL, CAST('5' AS INT) UNION ALL SELECT NULL, '3' UNION ALL SELECT NULL, column1 FROM (VALUES (1), (CAST(3 AS REAL)))`,
+		`SELECT * FROM (VALUES (NULL, 9007199254740993), (NULL, 3.0))`, `VALUES (1, 1), (2, CAST(3 AS REAL))`,
 		`SELECT NULL, v FROM (SELECT 1 AS v WHERE 0 UNION ALL SELECT column1 FROM (VALUES (1), (CAST(3 AS REAL))))`,
 	} {
 		var rows []string
@@ -33,6 +34,8 @@ func TestACompoundThatRunsAsItIsGivesNoRowID(t *testing.T) {
 		`(v, id, w) SELECT *, NULL FROM a, a AS c` + list, `SELECT 1, 1, NULL` + list + ` UNION SELECT 1, 1, b FROM a`,
 		`WITH c AS (SELECT 1, 1, 99) SELECT * FROM c` + list, `SELECT * FROM (SELECT 1, 1, 99) GROUP BY 1, 2, NULL` + list,
 		`(id, id) SELECT NULL, 99 UNION ALL VALUES (NULL, NULL), (NULL, NULL)`, `SELECT 1, 1, 1 UNION ALL SELECT column1, 1, NULL FROM (VALUES (1), (CAST(3 AS REAL)))`,
+		`SELECT * FROM (VALUES (9007199254740993, 1, NULL), (CAST(3 AS REAL), 1, NULL))`,
+		`SELECT * FROM (VALUES (1, 1, NULL), (2, 1, NULL) UNION ALL SELECT CAST(3 AS REAL), 1, NULL)`,
 	} {
 		wantFailure(t, s.try(member("eve", "insert:t"), `INSERT INTO t `+insert), failure.Forbidden, "row id")
 	}

@@ -75,6 +75,10 @@ func (c *conn) compileNoting(p *prepared) error {
 		return forbidden("giving row ids from a compound query with a later VALUES of several rows needs the write capability: " +
 			"give NULL, or put that list first")
 	}
+	if nestsTypedList(source) {
+		return forbidden("giving row ids from a query whose inner VALUES of several rows holds a CAST or a subquery, or starts a compound, needs the write capability: " +
+			"give NULL, or use a plain list")
+	}
 	noting := &prepared{shape: p.shape, sql: p.sql}
 	noting.text = p.text[:s.source] + " " + notingSource(source, columns, p.target.rowIDColumn) + " " + p.text[end:]
 	if _, err := c.compile(noting, &c.members); err != nil {
@@ -147,6 +151,30 @@ func combinesLaterList(query string) bool {
 		compound = compound || joinsParts(t)
 		if list := l; compound && t.is("values") && list.nextOuter().is(")") && list.accept(",") {
 			return true
+		}
+	}
+	return false
+}
+
+// nestsTypedList reports whether an inner VALUES of several rows may get an affinity, from a value or a later part.
+// Whether SQLite imposes that on the other rows depends on all that is around it too.
+func nestsTypedList(query string) bool {
+	l, depth := lexer{text: query}, 0
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		switch {
+		case t.is("("):
+			depth++
+		case t.is(")"):
+			depth--
+		case depth > 0 && t.is("values"):
+			list, rows := l, 0
+			for more := true; more; more = list.accept(",") {
+				list.nextOuter()
+				rows++
+			}
+			if values := query[l.end:list.end]; rows > 1 && (hasWord(values, "cast") || hasWord(values, "select") || joinsParts(list.next())) {
+				return true
+			}
 		}
 	}
 	return false
