@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/ids"
@@ -17,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 const hop = 10 * time.Millisecond
@@ -169,5 +172,31 @@ func TestAHostThatEvictedAStrandUnheardCanBeAddedAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		e.succeeds(hosts[1].Close()) // so that a commit needs the first
 		e.succeeds(errOf(e.admin.Exec(e.Context(), "CREATE TABLE t(n)")))
+	})
+}
+
+// The leader has the host's leaving in its log, and reads don't show it until the other voters acknowledge that.
+func TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, _ func(func(context.Context) error) error) {
+		hosts := []*strandline.Node{e.open(new(node.HostQuota)), e.open(new(node.HostQuota))}
+		for _, host := range hosts {
+			e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
+		}
+		e.awaitVoters(3)
+		time.Sleep(time.Minute)
+		mended := time.Now().Add(40 * hop)
+		e.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			envelope, m := new(wire.Envelope), new(raftpb.Message)
+			must(0, errors.Join(wire.Unmarshal(message, envelope), proto.Unmarshal(envelope.GetPeer().GetRaft(), m)))
+			return hop, m.GetType() == raftpb.MsgAppResp && time.Now().Before(mended)
+		})
+		ctx, cancel := context.WithTimeout(e.Context(), 10*hop)
+		defer cancel()
+		if _, err := hosts[0].Evict(ctx, "s"); err == nil {
+			e.Fatal("the eviction was not interrupted")
+		}
+		e.succeeds(e.admin.AddHost(e.Context(), hosts[0].HostAddress()))
+		time.Sleep(time.Minute)
+		e.awaitVoters(3)
 	})
 }

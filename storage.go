@@ -99,13 +99,12 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 
 // resumeHost does what is left of adding a host that the roster already lists.
 func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Device) error {
-	switch {
-	case !host.Host:
+	if !host.Host {
 		return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
-	case !host.Storage: // a recovery has taken it away
-		if _, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage))); err != nil {
-			return err
-		}
+	}
+	// A recovery or an eviction may have taken its storage away. So may a change that no read shows yet, which this one follows.
+	if _, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage))); err != nil {
+		return err
 	}
 	// The host may not know that it was admitted, or may have evicted the strand. Any link tells a member where its strand is.
 	_, key, err := ed25519.GenerateKey(nil)
