@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/timing"
 )
 
 // sqlOptions says how to run a transaction.
@@ -95,13 +96,27 @@ func (a *app) script(ctx context.Context, args []string) (string, error) {
 	return args[0], checkText([]byte(args[0]))
 }
 
+// strandTime returns the time by which the voters judge an expiry. Queueing must work offline, so if they don't soon
+// answer it is this machine's. What the node remembers of theirs won't do, since that stands still while the machine sleeps.
+func strandTime(ctx context.Context, s *client.Strand) time.Time {
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	result, err := s.Run(ctx, client.Transaction{SQL: "SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER)"})
+	if err == nil && len(result.Rows) == 1 && len(result.Rows[0]) == 1 {
+		if ms, ok := result.Rows[0][0].(int64); ok {
+			return time.UnixMilli(ms)
+		}
+	}
+	return time.Now()
+}
+
 // transact runs or queues a script as one transaction, and prints the outcome.
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
 	t := client.Transaction{SQL: script, Key: keyOr(o.key)}
 	hint := repeatHint(name, t.Key, o.queue)
 	if o.queue {
 		if o.expires != 0 {
-			t.Expires = time.Now().Add(time.Duration(o.expires))
+			t.Expires = strandTime(ctx, s).Add(time.Duration(o.expires))
 		}
 		var id string
 		queue := func(ctx context.Context, s *client.Strand) (err error) {
