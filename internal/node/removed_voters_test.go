@@ -100,6 +100,32 @@ func TestVotersThatJoinedAfterARecoveryTellTheOldOnesOfIt(t *testing.T) {
 	})
 }
 
+func TestVotersThatJoinedAfterTwoRecoveriesTellThoseThatTheFirstLost(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		lost := c.devices[:3]
+		first, _ := c.recoverAndRemove(lost)
+		second := c.newDevice()
+		_, err := second.node.Join(c.Context(), first.invite("admin"), "second")
+		c.must(err)
+		second.awaitFresh(0)
+		first.crash()
+		second.mustRecover(first)
+		for range 3 {
+			c.must(second.enlist(c.newHost(node.HostQuota{}), 0))
+		}
+		time.Sleep(time.Minute)
+		second.stop()
+		time.Sleep(10 * time.Minute)
+		for _, d := range lost {
+			d.start()
+		}
+		time.Sleep(2 * timing.OutageRetry)
+		if _, err := lost[0].exec(increment); err == nil {
+			c.Error("the first recovery's lost voters acknowledged a write")
+		}
+	})
+}
+
 func TestADisputedRecoveryStaysDeadWhenItsFounderIsAnAdminAgain(t *testing.T) {
 	for _, how := range []string{"demoted", "removed"} {
 		t.Run(how, func(t *testing.T) {

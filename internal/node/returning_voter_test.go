@@ -7,6 +7,36 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 )
 
+func TestARecoveryWaitsForAMemberThatIsBrieflyOutOfReach(t *testing.T) {
+	for name, away := range map[string]func(*cluster, *device) (back func()){
+		"silent": func(c *cluster, d *device) func() {
+			c.isolate(d)
+			return func() { c.net.SetFate(healthy) }
+		},
+		"at no relay": func(_ *cluster, d *device) func() {
+			d.stop()
+			return func() { d.start() }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				voter, member, admin := c.devices[0], c.devices[1], c.join("admin")
+				admin.awaitFresh(0)
+				admin.stop()
+				member.mustExec(increment)
+				member.wantCount(strand.Fresh, 1)
+				voter.crash()
+				back, returned := away(c, member), make(chan struct{})
+				admin.start()
+				time.AfterFunc(19*time.Second, func() { back(); close(returned) })
+				admin.mustRecover(voter)
+				<-returned
+				admin.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
+}
+
 func TestARecoveryWaitsForAVoterThatIsAboutToReturnToItsRelays(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		admin, survivor := c.join("admin"), c.devices[2]

@@ -79,11 +79,6 @@ func (a *Arbiter) closedAppeal() *wire.OpenAppeal {
 	if !a.Membership().GetRemoved() || a.State().Removed(a.Self) {
 		return nil
 	}
-	return a.unopenedAppeal()
-}
-
-// unopenedAppeal returns one against the recovery that the device is on, or nil if there is none or it has an appeal open.
-func (a *Arbiter) unopenedAppeal() *wire.OpenAppeal {
 	chain := a.State().Config.GetCouncils()
 	own := council.SinceRecovery(chain)
 	if len(a.Membership().GetOpenAppeals()) > 0 || len(own) == 0 || len(own) == len(chain) || council.History(own[0]) != council.History(a.Voters.Voters()) {
@@ -113,29 +108,47 @@ func (a *Arbiter) askIfRemovedBefore(ctx context.Context) {
 	}
 }
 
-// TellFormerVoters has a voter that has joined since a recovery put that to the voters that were lost, until they answer.
+// TellFormerVoters has a voter that has joined since some recoveries put each to the voters that it lost, until they answer.
 // They may return while all who made or followed it sleep. It heeds no ruling, since it has nowhere to go back to.
 // It doesn't block, and may be called at any change.
 func (a *Arbiter) TellFormerVoters() {
-	untold := func() *wire.OpenAppeal {
-		if voters := a.Voters.Voters(); council.History(voters) == a.told.Load() || !council.Has(voters, a.Self) || a.Membership().GetRemoved() {
-			return nil
-		}
-		return a.unopenedAppeal()
-	}
-	if untold() == nil {
+	if len(a.untold()) == 0 {
 		return
 	}
 	a.Go(&a.telling, func(ctx context.Context) {
-		for d := untold(); d != nil && a.Awake(ctx) == nil; d = untold() {
-			age := a.Now().Sub(time.UnixMicro(int64(d.GetRecovery().GetOrigin())))
-			if h := a.plead(ctx, d, a.Voters.Voters()); h.ruling == confirmed || h.ruling == followed || h.ruling != undecided && h.running {
-				a.told.Store(council.History(d.GetRecovery()))
-			} else if !task.Sleep(ctx, appealPause(age)) {
+		for untold := a.untold(); len(untold) > 0 && a.Awake(ctx) == nil; untold = a.untold() {
+			var asking sync.WaitGroup
+			for _, d := range untold {
+				asking.Go(func() {
+					if h := a.plead(ctx, d, a.Voters.Voters()); h.ruling == confirmed || h.ruling == followed || h.ruling != undecided && h.running {
+						a.told.Store(council.History(d.GetRecovery()), true)
+					}
+				})
+			}
+			asking.Wait()
+			age := a.Now().Sub(time.UnixMicro(int64(untold[0].GetRecovery().GetOrigin())))
+			if !task.Sleep(ctx, appealPause(age)) {
 				return
 			}
 		}
 	})
+}
+
+// untold returns an appeal for each recovery behind a voter's history that it has yet to put to the lost voters, the latest first.
+func (a *Arbiter) untold() (appeals []*wire.OpenAppeal) {
+	m, voters, chain := a.Membership(), a.Voters.Voters(), a.State().Config.GetCouncils()
+	if !council.Has(voters, a.Self) || m.GetRemoved() || a.State().History() != council.History(voters) {
+		return nil
+	}
+	for i := len(chain) - 1; i > 0 && len(appeals) < maxOpenAppeals; i-- {
+		if !council.IsRecovery(chain[i]) || appealAbout(m, council.History(chain[i-1])) >= 0 {
+			continue
+		}
+		if _, told := a.told.Load(council.History(chain[i])); !told {
+			appeals = append(appeals, a.appealAgainst(chain[i-1], chain[i]))
+		}
+	}
+	return appeals
 }
 
 // appeal keeps asking the voters that were said to be lost, for as long as an appeal is open. It doesn't block.

@@ -34,7 +34,7 @@ type Survivor struct {
 	// RecoveryKey is nil unless the recovery is to rest on that.
 	RecoveryKey ed25519.PrivateKey
 	Replica     *replica.Replica
-	// Lost are the voters that the admin says are gone for good.
+	// Lost are the devices that the admin says are gone for good.
 	Lost []ids.Device
 	// CheckNeed fails if the strand has a working majority.
 	CheckNeed func(ctx context.Context) error
@@ -47,6 +47,8 @@ type Survivor struct {
 	// Leave puts the device on another's history, and Enter on the one that it has just started, given the state before.
 	Leave func(Move) error
 	Enter func(m Move, before *replica.State) error
+
+	began time.Time
 }
 
 // ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
@@ -77,6 +79,7 @@ func (s Survivor) warrant() *wire.Signature {
 // Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
+	s.began = time.Now()
 	answers, unvouched, err := s.adoptCommitted(ctx)
 	if err != nil {
 		return Result{}, err

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,8 +63,8 @@ type Arbiter struct {
 	Options
 	checking, appealing, pursuing, reopening, summoning, telling atomic.Bool
 	moved, shown                                                 task.Signal
-	// told is the history whose former voters have answered this one's, or 0.
-	told atomic.Uint64
+	// told has a key for each history whose former voters have answered this one's.
+	told sync.Map
 	// contested says that an open appeal had that ruling at its last hearing.
 	contested atomic.Bool
 	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.

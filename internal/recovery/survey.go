@@ -34,6 +34,8 @@ const (
 	// absenceTime is how long the relays must have said that a voter is gone. One that has been cut off from them
 	// rests between its tries, so it may be running, and about to return.
 	absenceTime = timing.Keepalive*5/4 + 2*timing.Answer
+	// memberTime is how long a device that doesn't vote gets to answer: one such rest, and a call.
+	memberTime = absenceTime - timing.Answer
 	// entriesTime and entriesBytes bound one request for stored entries. A single entry may be far larger.
 	entriesTime, entriesBytes = 10 * time.Minute, 16 << 20
 )
@@ -96,11 +98,14 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 	var asking sync.WaitGroup
 	for i, d := range devices {
 		asking.Go(func() {
-			if slices.Contains(voters, d) && !slices.Contains(s.Lost, d) {
-				answers[i] = s.awaitProgress(ctx, d)
-			} else {
+			switch {
+			case slices.Contains(s.Lost, d):
 				answers[i] = s.askProgress(ctx, d)
 				answers[i].silent = false
+			case slices.Contains(voters, d):
+				answers[i] = s.awaitProgress(ctx, d)
+			default:
+				answers[i] = s.awaitMember(ctx, d)
 			}
 		})
 	}
@@ -137,6 +142,21 @@ func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
 		}
 		if !answer.silent || !absent && time.Since(began) >= surveyTime || !task.Sleep(ctx, timing.FirstRetry) {
 			return answer
+		}
+	}
+}
+
+// awaitMember asks a device that doesn't vote until it answers, or the recovery may go on without it. What its relays say
+// doesn't count, since it may be resting, or be at one that has yet to be asked. A later survey doesn't wait out the rest again.
+func (s Survivor) awaitMember(ctx context.Context, d ids.Device) progress {
+	ctx, cancel := context.WithTimeout(ctx, max(memberTime-time.Since(s.began), 2*timing.Answer))
+	defer cancel()
+	for tries := 1; ; tries++ {
+		if answer := s.askProgress(ctx, d); !answer.silent {
+			return answer
+		}
+		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, timing.MaxResendGap)) {
+			return progress{device: d}
 		}
 	}
 }
