@@ -163,6 +163,43 @@ func TestARecoveryGoesOnFromOneByAnAdminWhoseAppointmentItSleptThrough(t *testin
 	})
 }
 
+func TestARecoveryDoesNotGoOnFromOneByAnAdminThatAMemberKnowsToBeRemoved(t *testing.T) {
+	for name, sleptThrough := range map[string]bool{"appointed in its sleep": true, "appointed before": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				voter, sleeper, former, follower, member := c.devices[0], c.join("admin"), c.join("write"), c.join("write"), c.join("write")
+				if !sleptThrough {
+					voter.grant(former, "admin")
+				}
+				sleeper.awaitFresh(0)
+				sleeper.stop()
+				voter.grant(former, "admin")
+				former.awaitFresh(0)
+				follower.awaitFresh(0)
+				former.stop()
+				follower.stop()
+				voter.remove(former)
+				member.mustExec(increment)
+				member.wantCount(strand.Fresh, 1)
+				voter.crash()
+				member.stop()
+				former.start()
+				follower.start()
+				former.mustRecover(voter)
+				follower.follow(former)
+				follower.mustExec("UPDATE t SET n = 100")
+				follower.wantCount(strand.Fresh, 100)
+				former.crash()
+
+				member.start()
+				sleeper.start()
+				sleeper.mustRecover(voter, former)
+				sleeper.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
+}
+
 func TestARecoveryIsRefusedBesideOneThatRunsOnHostsThatTheAdminNeverKnew(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		voter, founder, sleeper := c.devices[0], c.join("admin"), c.join("admin")

@@ -211,6 +211,7 @@ func unheard(voters []ids.Device, answers []progress) []ids.Device {
 // It names the member whose replica it copied, if that is another member and the device doesn't store the strand,
 // or whose word it took for an earlier recovery.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
+	var consulted []ids.Device // the holders whose best replica was copied before a move
 	for {
 		voters := s.voters()
 		asked := s.holders(voters)
@@ -218,20 +219,30 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 			return nil, "", err
 		}
 		state := s.Replica.State()
-		if len(answers) > 0 && answers[0].move != nil {
-			if err := s.goOnFrom(ctx, *answers[0].move); err != nil {
+		sound := state.Usable() && state.History() == council.History(s.Voters.Voters())
+		isAhead := func(a progress) bool { return !sound || a.index > state.Index }
+		donors, moving := answers, len(answers) > 0 && answers[0].move != nil
+		if moving {
+			if err := s.checkDead(ctx, *answers[0].move); err != nil {
 				return nil, "", err
 			}
-			if answers[0].unproven {
-				unvouched = state.Roster.Members[state.Roster.Devices[answers[0].device].Member].Name
+			// A replica that stayed behind may show that the founder had lost its right, so the move is judged again by that.
+			donors = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !isAhead(a) || slices.Contains(s.Lost, a.device) })
+			if len(donors) == 0 || slices.Equal(asked, consulted) {
+				if err := s.Leave(*answers[0].move); err != nil {
+					return nil, "", err
+				}
+				if consulted = nil; answers[0].unproven {
+					unvouched = state.Roster.Members[state.Roster.Devices[answers[0].device].Member].Name
+				}
+				continue
 			}
-			continue
+			consulted = asked
 		}
-		sound := state.Usable() && state.History() == council.History(s.Voters.Voters())
-		if len(answers) == 0 || sound && answers[0].index <= state.Index {
+		if len(donors) == 0 || !isAhead(donors[0]) {
 			return answers, unvouched, nil
 		}
-		best, err := s.copyBest(ctx, answers)
+		best, err := s.copyBest(ctx, donors)
 		if err != nil {
 			return nil, "", err
 		}
@@ -239,7 +250,7 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 			unvouched = state.Roster.Members[d.Member].Name
 		}
 		// The copy may name voters and devices that this one had not heard of, and they may hold more.
-		if slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
+		if !moving && slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			return answers, unvouched, nil
 		}
 	}
@@ -258,16 +269,16 @@ func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progr
 	return donor, err
 }
 
-// goOnFrom moves to a later history whose majority is gone too. One that works is for the admin to follow, or not:
+// checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:
 // its founder may have been removed, and would be sent this device's queued writes.
-func (s Survivor) goOnFrom(ctx context.Context, m Move) error {
+func (s Survivor) checkDead(ctx context.Context, m Move) error {
 	answers, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
 	if err != nil {
 		return err
 	}
 	running := slices.DeleteFunc(answers, func(a progress) bool { return a.move == nil || !council.Has(m.To, a.device) })
 	if len(running) < council.Majority(m.To) {
-		return s.Leave(m)
+		return nil
 	}
 	names, flags := s.name(running)
 	return failure.New(failure.Invalid, "the strand has been recovered already, and is stored by %s. If that was an admin's doing, open a link "+
