@@ -5,8 +5,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
-- `recover` gives a member that doesn't vote one try of 3 s, and names none that it missed. With 7 of 8 relays silent it went on without a running member's commit in one run of 15.
-- After two recoveries, voters that joined since call only those that the second lost. The first's are told only by devices that followed it.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
@@ -17,6 +15,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Tests
 
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
+- `TestSeeds/15` failed once, and passed 200 runs after: a remote read said `no_quorum` ("no storage member answered the read") while its node reached a majority all along.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 
 ## Wrong refusals and messages
