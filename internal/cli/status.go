@@ -232,7 +232,7 @@ func (a *app) recoverCommand() *cobra.Command {
 		}),
 	}
 	yesFlag(cmd, &agreed)
-	cmd.Flags().StringArrayVar(&lost, "lost", nil, "don't wait for `WHO`, a storage device that is gone for good; may be repeated")
+	cmd.Flags().StringArrayVar(&lost, "lost", nil, "don't wait for `WHO`, a device that is gone for good; may be repeated")
 	cmd.Flags().StringVar(&key, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
 	return cmd
 }

@@ -60,6 +60,14 @@ func (p progress) voters() *wire.Council {
 	return council.Renumbered(p.move.To, 0)
 }
 
+// onWordOf names the device's member if only its word shows the later history to be an admin's.
+func (p progress) onWordOf(r *roster.Roster) string {
+	if !p.unproven {
+		return ""
+	}
+	return r.Members[r.Devices[p.device].Member].Name
+}
+
 // progressOf answers a survey by a device on the given history.
 func progressOf(state *replica.State, asker uint64) *wire.Reply {
 	reply := &wire.Reply{Index: state.Index, History: state.History()}
@@ -219,27 +227,23 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 			return nil, "", err
 		}
 		state := s.Replica.State()
-		sound := state.Usable() && state.History() == council.History(s.Voters.Voters())
-		isAhead := func(a progress) bool { return !sound || a.index > state.Index }
 		donors, moving := answers, len(answers) > 0 && answers[0].move != nil
 		if moving {
 			if err := s.checkDead(ctx, *answers[0].move); err != nil {
 				return nil, "", err
 			}
 			// A replica that stayed behind may show that the founder had lost its right, so the move is judged again by that.
-			donors = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !isAhead(a) || slices.Contains(s.Lost, a.device) })
+			donors = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !s.lacks(a) || slices.Contains(s.Lost, a.device) })
 			if len(donors) == 0 || slices.Equal(asked, consulted) {
 				if err := s.Leave(*answers[0].move); err != nil {
 					return nil, "", err
 				}
-				if consulted = nil; answers[0].unproven {
-					unvouched = state.Roster.Members[state.Roster.Devices[answers[0].device].Member].Name
-				}
+				consulted, unvouched = nil, cmp.Or(answers[0].onWordOf(state.Roster), unvouched)
 				continue
 			}
 			consulted = asked
 		}
-		if len(donors) == 0 || !isAhead(donors[0]) {
+		if len(donors) == 0 || !s.lacks(donors[0]) {
 			return answers, unvouched, nil
 		}
 		best, err := s.copyBest(ctx, donors)
@@ -254,6 +258,12 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 			return answers, unvouched, nil
 		}
 	}
+}
+
+// lacks reports whether a device on this history has applied more than the replica can show.
+func (s Survivor) lacks(a progress) bool {
+	state := s.Replica.State()
+	return !state.Usable() || state.History() != council.History(s.Voters.Voters()) || a.index > state.Index
 }
 
 // copyBest copies the first replica of a survey, or failing that one that is as far. Taking less would lose commits.
