@@ -153,8 +153,11 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
 	failed := failure.From(err).Statement
-	if failed == 0 && engine.BreaksForeignKey(err) { // a deferred one, as the script's last statement or COMMIT ended
+	if failed == 0 && engine.BreaksForeignKey(err) { // a deferred one, as the script's last write or COMMIT ended
 		failed = min(len(flat)+1, len(texts))
+		for failed > 1 && engine.Classify(texts[failed-1]) == engine.Other && !engine.Writes(texts[failed-1]) {
+			failed--
+		}
 	}
 	if refused && failed > 0 && !needsState {
 		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)

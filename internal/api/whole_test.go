@@ -51,6 +51,7 @@ func TestAFailedScriptKeepsWhatCameBeforeItsFailure(t *testing.T) {
 		"in a transaction":  {order + "BEGIN;" + credit + "; SAVEPOINT s;" + overdraft + "; COMMIT", kept, true},
 		"in a savepoint":    {order + "SAVEPOINT s;" + credit + ";" + overdraft + "; RELEASE s", kept, true},
 		"on a deferred key": {order + orphan, kept, false},
+		"before a query":    {order + orphan + "; SELECT 1; SELECT 2", kept, false},
 		"at its COMMIT":     {order + "BEGIN;" + credit + ";" + orphan + "; COMMIT", kept, true},
 		"in its only one":   {"BEGIN;" + order + overdraft + "; COMMIT", "[]", true},
 	} {
@@ -67,6 +68,19 @@ func TestAFailedScriptKeepsWhatCameBeforeItsFailure(t *testing.T) {
 				equal(t, must(db.Exec(t.Context(), "SELECT sum(balance) FROM accounts")).Rows(), [][]any{{int64(200)}})
 			}
 		})
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	db := startBank(t).DB("bank", client.Fresh)
+	script := "CREATE TABLE child(id REFERENCES accounts DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES (99);" + credit
+	reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{sequence(script), {Op: hrana.Close}}}, "")
+	check(err)
+	wantCode(t, reply.Responses[0].Err.Failure(), failure.Rejected)
+	if len(must(db.Exec(t.Context(), "SELECT 1 FROM sqlite_schema WHERE name = 'child'")).Rows()) > 0 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }
 
