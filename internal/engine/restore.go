@@ -218,11 +218,13 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	}
 	create := func(o object) { r.add(o.sql) }
 	each(r.wanted, "table", create)
+	showStatistics := r.hideStatistics(kept)
 	for _, o := range r.wanted {
 		if o.kind == "table" && r.err == nil {
 			r.err = r.putRows(o, kept[o.name])
 		}
 	}
+	showStatistics()
 	// This is how a dump defines a virtual table whose parts are there already.
 	each(r.wanted, "virtual", func(o object) {
 		r.add(fmt.Sprintf("INSERT INTO sqlite_schema VALUES('table', %s, %[1]s, 0, %s)", sqlite3.Quote(o.name), sqlite3.Quote(o.sql)))
@@ -254,6 +256,25 @@ func (r *restore) add(sql string, args ...any) {
 	}
 	if r.err == nil {
 		r.steps.add(sql, r.args)
+	}
+}
+
+// hideStatistics has the planner take every table for a large one. If ANALYZE last saw a row or two, each DELETE would scan it.
+func (r *restore) hideStatistics(kept map[string]bool) (show func()) {
+	if len(kept) == 0 || r.err != nil {
+		return func() {}
+	}
+	var analyzed [][]any
+	if analyzed, r.err = r.file.query(`SELECT 1 FROM held.sqlite_schema WHERE name = 'sqlite_stat1'`); len(analyzed) == 0 {
+		return func() {}
+	}
+	const prefix = "sqlite_hidden_" // which no table has
+	r.add("UPDATE main.sqlite_stat1 SET tbl = ? || tbl", prefix)
+	r.add("INSERT INTO main.sqlite_stat1 SELECT name, NULL, '1048576' FROM main.sqlite_schema WHERE type = 'table'")
+	r.add("ANALYZE sqlite_schema") // which only loads them
+	return func() {
+		r.add("DELETE FROM main.sqlite_stat1 WHERE substr(tbl, 1, ?) != ?", len(prefix), prefix)
+		r.add("UPDATE main.sqlite_stat1 SET tbl = substr(tbl, ?)", len(prefix)+1)
 	}
 }
 
