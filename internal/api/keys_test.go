@@ -45,6 +45,19 @@ func TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll(t *testing.T) {
 	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{2, 0})
 }
 
+func TestAWithdrawalEndsAWriteThatARepeatWouldRunAlone(t *testing.T) {
+	d := startPayments(t)
+	// While the gate is shut, the last write is skipped in a transaction that rolls back, which leaves its place unused.
+	shut := hrana.Cond{Kind: hrana.StepFailed, Step: 1}
+	request := batchOf(stepIf(hrana.Cond{}, payment("a")), stepIf(hrana.Cond{}, "SELECT require("+isPaid("gate")+", 'shut')"),
+		stepIf(shut, "BEGIN"), stepIf(hrana.After(1), payment("b")), stepIf(shut, "ROLLBACK"))
+	d.pipeline(t, "k", request)
+	must(d.Strand("bank").Withdraw(t.Context(), "k"))
+	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
+	wantCode(t, errorOf(d.pipeline(t, "k", request)[0].Steps[3].Err), failure.Rejected)
+	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{1, 0})
+}
+
 func TestARepeatDoesNotRunWhatItsFirstAttemptSkipped(t *testing.T) {
 	d := startPayments(t)
 	skipping := batchOf(stepIf(hrana.Cond{}, "SELECT require("+isPaid("gate")+", 'shut')"), stepIf(hrana.After(0), payment("bonus")), stepIf(hrana.Cond{}, payment("a")))
