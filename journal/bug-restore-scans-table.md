@@ -8,6 +8,8 @@ A model found it, testing the operator's tools. No release had it.
 
 **Fix.** The collations go on the right. A key of one column has its on the left too, or a leader with SQLite 3.54 could look it up in another index, and delete more rows. In 216 mixes of keys, collations and indexes, both versions delete just the row meant. That restore now takes 17 s.
 
-**Cost.** None.
+**Stale statistics** did the same to a table that `ANALYZE` last saw with a row or two. A restore by differences now sets them aside while it changes rows, and puts them back in the same transaction.
 
-**Test.** `TestARestoreFindsChangedRowsByTheirKeys`.
+**Cost.** Five more statements in such a restore, if the strand has statistics.
+
+**Test.** `TestARestoreFindsChangedRowsByTheirKeys` and `TestARestoreFindsChangedRowsThoughTheStatisticsAreStale`.

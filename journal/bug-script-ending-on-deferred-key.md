@@ -6,10 +6,14 @@ A model found it by reading, and a test repeated it.
 
 **Cause.** That failure comes at the commit, and so named no statement.
 
-**Fix.** It counts as the failure of that statement or `COMMIT`.
+**Fix.** It counts as the failure of that statement or `COMMIT`. Queries that follow the last write are passed over, since they can't have broken the key.
 
 **Cost.** None.
 
 **Test.** `TestAFailedScriptKeepsWhatCameBeforeItsFailure`.
+
+**Open.** A script with no transaction of its own still keeps nothing if it writes again after breaking the key: `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`.
+Its keys are checked only at its end, so nothing names the statement. A trial run that checks after each would, but a keyed repeat could then find another statement and commit a start that the first attempt did not.
+Checking after each in the script's own run would change its program, and so its key, and refuse migrations that mend their keys later. Neither was built.
 
 **No bug.** The script doesn't keep the part of a statement that ends by `OR FAIL`. A statement outside a transaction is all or nothing here, and its error says that it did not commit.

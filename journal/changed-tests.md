@@ -21,6 +21,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | a7ae77f: the simulation accepts `invite_expired` for a link made during a long jump of a clock | An only voter with no relay can't tell that link from one that ran out, so the old check was wrong there. The manual gained the exception in the same commit | The same refusal when the slow clock was that of a device that doesn't vote | Only a storage device's clock excuses it. It still does so where a strand that began with one voter has more |
 | 8880ce3 deleted `heavy_test.go` | By accident | Three tests of large writes and full disks | They are back, and pass unchanged |
 | 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
+| 3a53bc8: `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so the old form gets `invalid` and no longer shows what a withdrawal does | It no longer showed that a withdrawal ends a write outside a transaction | `TestAWithdrawalEndsAWriteThatARepeatWouldRunAlone` does. Both fail if the withdrawal's seal is ignored |
 
 ## Less strict, and left so
 
@@ -77,7 +78,11 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 4e40483: the test of a compound `INSERT` demands its fix | The same case, inverted, and more |
 | `TestAWriteIsDescribedByTheLatestSchema` replaced a test that was to hold a replica back | It passed without its fix. It now fails |
 | 6bec517: `TestASlowServerGivesUpTheLead` demands its fix | The same set-up and limit, inverted. It fails without the fix. The limit of no election in `sim --pulses` is unchanged; only the sentence about it was narrowed, rightly |
-| `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so it no longer shows what a withdrawal does. The new form fails if the withdrawal's seal is ignored. This verdict is that of the change's author |
+| 86a454a: `TestPagesThatOtherStrandsHaveYetToSaveCountAgainstTheDisk` gains a case with late checkpoints | Stricter, with the same sizes and limits. The strands are now all made first. With unsaved pages left out of the count, only the new case fails |
+| 26b6018: `TestVotersThatRestartOnFullDisksAreNoMajorityForAWrite` wants `disk_full`, not `no_quorum` | The old one demanded a misleading code, since all three voters answer. The write must still be refused and leave no entry. It fails if the code is `no_quorum` again |
+| 3219961: `TestDecodingAWriteTakesLessMemoryThanItsPages` demands its fix | Inverted, with the same size and bound. It measures `Stream`, since `Decode` still holds every page, and also checks the pages and their sum. It fails if old pages are kept. `TestAHeavyEntryGoesStraightToTheDisk` shows that a replica streams, and the case of a short disk is still a known issue |
+| 731ecc1: `TestAnExportDeletesWhatAKilledOneLeftAndSparesOneThatRuns` is built for Windows too | Only its build tag went. It fails if the lock is ignored, and if nothing is deleted. It was not run on Windows for this verdict |
+| Four names of tests are gone since fa10517 | Each has a successor, judged here under 1987a76, 7c2bac3, 6bec517 and 0f2f906. No file of tests has been lost since 4874e27 |
 | 0f2f906: an eviction that would end a majority takes force, where it was refused once | Stricter: three repeats must be refused and leave the strand working, and force must delete. Three other tests only gained the argument |
 | 0f2f906: the lab's `evict` forces an eviction that is `forbidden` | The old one forced it by repeating. Neither checks that a refusal was needed, which `TestAHostEvictsAStrandWithOrWithoutItsMajority` does |
 | efbdf4e: `guestOfItsOwn` waits until the host is the only voter | The old wait could end too early, but that was also the only way into the case that the commit fixes, so nothing failed without the fix. `TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted` does |

@@ -10,7 +10,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could stop a strand or a device
 
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
-- If `ANALYZE` last saw a table with a row or two, SQLite plans a scan for each 100 rows that a `restore` deletes from it.
 
 ## Tests
 
