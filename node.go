@@ -294,11 +294,15 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 }
 
 // Forget deletes the local replica and outbox of a strand that this device has left or was removed from.
+// It also gives up a join that has not finished. If that had been accepted, the member stays until an admin removes it.
 func (n *Node) Forget(name string) error {
 	inner := n.node()
 	s, err := inner.Strand(name)
 	if err != nil {
 		return err
+	}
+	if !s.Removed() && !s.Admission().Joined() {
+		return changeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnjoined(s) })
 	}
 	if !s.Removed() {
 		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", s.Name())

@@ -64,6 +64,18 @@ func (n *Node) Forget(s *strand.Strand) error {
 	return n.erase(s, erasure{next: forgotten})
 }
 
+// ForgetUnjoined is Forget for a strand whose join has not finished. It refuses if that finishes first.
+func (n *Node) ForgetUnjoined(s *strand.Strand) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	return n.erase(s, erasure{next: forgotten, refusal: func() error {
+		if s.Admission().Joined() {
+			return failure.New(failure.Invalid, "this device has just joined %q: leave the strand first", s.Name())
+		}
+		return nil
+	}})
+}
+
 // readyToErase fails if a strand can't be erased. On a full disk it deletes the pages at once, to make room for the records.
 func (n *Node) readyToErase(s *strand.Strand) error {
 	if err := n.checkErasable(s); err != nil {
