@@ -16,7 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// Options configure a Courier. Only Paths, JoinedAt and Removed are called under its lock.
+// Options configure a Courier. Only Paths, JoinedAt, Removed and Now are called under its lock.
 type Options struct {
 	Strand ids.Strand
 	// Send never blocks, and may deliver to the local device before it returns.
@@ -38,6 +38,8 @@ type Options struct {
 	Crowded func() bool
 	// Advice, unless it is nil or empty, says what the user can do about a missing majority.
 	Advice func() string
+	// Now is the device's wall clock, by which a sleep of the machine shows. It defaults to [time.Now].
+	Now func() time.Time
 }
 
 // Courier serves one device in one strand. It is safe for concurrent use, and has no timer while nobody waits on it.
@@ -50,10 +52,15 @@ type Courier struct {
 	machine *machine
 	timer   *time.Timer
 	armed   time.Time // when the timer fires, or zero
+	// wallAt is what the device's wall clock showed at the latest reading of the leader's.
+	wallAt time.Time
 }
 
 // New returns a courier that knows no leader yet.
 func New(o Options) *Courier {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
 	m := newMachine(time.Now(), ids.Nonce(), o.Council)
 	m.paths, m.joinedAt, m.removed, m.jitter = o.Paths, o.JoinedAt, o.Removed, rand.N[time.Duration]
 	return &Courier{options: o, chaining: task.NewLongLock(), machine: m}
@@ -65,8 +72,12 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		m, now := c.machine, time.Now()
+		before := m.clocks.wall
 		event(m, now)
 		c.arm(now, m.advance(now))
+		if wall := m.clocks.wall; wall != before && wall.ms != 0 {
+			c.wallAt = c.options.Now().Round(0).Add(-time.Since(wall.at))
+		}
 		out := m.output
 		m.output = output{}
 		return out
@@ -362,9 +373,14 @@ func (c *Courier) Appointment() time.Time {
 	return look(c, func(m *machine) time.Time { return m.appointment })
 }
 
-// LeaderTime estimates the leader's clock, if it has been heard lately.
+// shortestSleep is how far the wall clock must gain on the monotonic one, which stands still while the machine sleeps.
+const shortestSleep = 2 * time.Second
+
+// LeaderTime estimates the leader's clock, if it has been heard lately, and the machine has not slept since.
 func (c *Courier) LeaderTime() (time.Time, bool) {
-	wall := look(c, func(m *machine) reading { return m.clocks.wall })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall := c.machine.clocks.wall
 	elapsed := time.Since(wall.at)
-	return time.UnixMilli(wall.ms).Add(elapsed), wall.ms != 0 && elapsed < time.Hour
+	return time.UnixMilli(wall.ms).Add(elapsed), wall.ms != 0 && elapsed < time.Hour && c.options.Now().Sub(c.wallAt) < elapsed+shortestSleep
 }

@@ -138,7 +138,7 @@ func (r *Reader) freshen(env *engine.Env) {
 	env.Now = r.now()
 }
 
-// knowsTime reports whether the device's clock bears out its estimate of the leader's, which stands still while the machine sleeps.
+// knowsTime reports whether the device's clock bears out its estimate of the leader's.
 func (r *Reader) knowsTime() bool {
 	now, known := r.Courier.LeaderTime()
 	return known && now.Sub(r.Device.Now()).Abs() < engine.MaxClockAhead
