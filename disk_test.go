@@ -349,3 +349,22 @@ func TestAStrandOpensOnAFullDiskThoughItsRecordIsBehindItsReplica(t *testing.T) 
 		return len(must(node.Unwrap(d.node).Strand("market")).Membership().GetRelays()) == 2
 	})
 }
+
+func TestAPhoneWhoseDiskHangsIsAProblemToTheDoctor(t *testing.T) {
+	d := newTroubled(t, "write")
+	d.disk.hang()
+	must(d.root.Exec(d.ctx, "CREATE TABLE later AS SELECT randomblob(100000)"))
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	_, _ = d.Queue(ctx, statements("DELETE FROM later")) // only so that a write surely waits for the disk
+	var findings []strandline.Finding
+	for !slices.ContainsFunc(findings, func(f strandline.Finding) bool { return strings.Contains(f.Summary, "disk hangs") }) {
+		if time.Sleep(time.Second); d.ctx.Err() != nil {
+			t.Fatal("the doctor never names the disk:", findings)
+		}
+		findings = d.node.Doctor(d.ctx)
+	}
+	if findings = d.node.Doctor(d.ctx); findings[0].Severity != strandline.Problem || !strings.Contains(findings[0].Summary, "disk") {
+		t.Error("the doctor finds", findings)
+	}
+}

@@ -93,8 +93,12 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	}
 	status := s.status()
 	findings := []Finding{diagnose(status, err, wake)}
-	// Whoever restarts the voters in turn waits for this one to pass, and then stops the next.
 	known := s.strand().Status()
+	if known.DiskRefuses && errors.Is(err, ErrCatchingUp) { // waiting won't mend that
+		findings[0].Severity, findings[0].Summary = Problem, "A majority answers, but this device is behind, since its disk takes no writes."
+		findings[0].Advice = "Check the disk, and that it has space."
+	}
+	// Whoever restarts the voters in turn waits for this one to pass, and then stops the next.
 	if known.Abstains || errors.Is(err, ErrCatchingUp) && slices.Contains(status.Storage, status.Device) {
 		findings = append(findings, Finding{
 			Strand: status.Strand, Severity: Problem, Summary: "This device stores the strand, but commits can't count on it now.",

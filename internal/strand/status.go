@@ -26,9 +26,11 @@ type Status struct {
 	Storage []ids.Device
 	// Abstains says that this device is meant to store the strand, but that no commit can count on it now.
 	Abstains bool
-	Queued   int
-	CatchUp  *catchup.Progress
-	Warnings []string
+	// DiskRefuses says that the disk hangs, fails or is full, so that the replica can't keep up.
+	DiskRefuses bool
+	Queued      int
+	CatchUp     *catchup.Progress
+	Warnings    []string
 }
 
 // Status reports what the device knows now. It sends nothing: call [Strand.Reach] first for news of the leader.
@@ -55,6 +57,7 @@ func (s *Strand) Status() Status {
 	self, known := s.local.Device.Self, s.local.KnownState().Roster
 	stores := s.local.IsStorage(self) || known != nil && known.Devices[self].Storage
 	status.Abstains = stores && !status.Removed && (!seat.Voting || seat.Hung || s.local.Replica.Full())
+	status.DiskRefuses = s.diskHangs() || s.local.Replica.DiskFull()
 	return status
 }
 

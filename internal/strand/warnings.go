@@ -49,8 +49,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
 	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0 && !m.GetRemoved(), "this device has joined with a recovery key, but the lost one may still be an admin. It is removed once the strand can commit that")
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
-	hung := s.seat.Status().Hung || s.local.Device.Disk.Stalled() > timing.Patience
-	warn(hung && !s.local.Replica.DiskFull(), "this device's disk hangs or fails, so it stores no new commits. It resumes by itself once the disk takes writes")
+	warn(s.diskHangs() && !s.local.Replica.DiskFull(), "this device's disk hangs or fails, so it stores no new commits. It resumes by itself once the disk takes writes")
 	warn(s.local.Replica.DiskFull(), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
 	warn(s.local.Device.Quota.Over(s.local.ID), "the strand has outgrown this host's quota, so the host takes no more of its commits. "+
 		"Raise --host-bytes, or have the strand use another host")
@@ -58,6 +57,10 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		warn(true, "%s", warning)
 	}
 	return warnings
+}
+
+func (s *Strand) diskHangs() bool {
+	return s.seat.Status().Hung || s.local.Device.Disk.Stalled() > timing.Patience
 }
 
 // roomWarnings tells of a copy that doesn't fit here, and of voters that have lately said that they have little or no room left.
