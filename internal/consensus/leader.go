@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +31,8 @@ type leadership struct {
 	// heir is the voter that was last asked to take over, at handedOver.
 	heir       uint64
 	handedOver time.Time
+	// offered says when Offer last chose each voter, if that was lately.
+	offered map[ids.Device]time.Time
 	// heirless is since when a leader whose disk doesn't answer has found nobody to ask.
 	heirless time.Time
 	// rival is a voter that has been much better connected than this leader since rivalSince.
@@ -345,4 +348,19 @@ func (g *Group) Resign() (begun bool) {
 func (g *Group) ResignTo(fit func(ids.Device) bool) (begun bool) {
 	g.do(func() { begun = g.isLeader() && g.handOverTo(fit) })
 	return begun
+}
+
+// Offer is ResignTo for a cause that a member can repeat at will. Writes wait for an offer that isn't taken up,
+// so no voter gets two within a pause.
+func (g *Group) Offer(fit func(ids.Device) bool, pause time.Duration) {
+	g.do(func() {
+		maps.DeleteFunc(g.offered, func(_ ids.Device, at time.Time) bool { return time.Since(at) >= pause })
+		if !g.isLeader() || !g.handOverTo(func(d ids.Device) bool { return g.offered[d].IsZero() && fit(d) }) {
+			return
+		}
+		if g.offered == nil {
+			g.offered = map[ids.Device]time.Time{}
+		}
+		g.offered[g.devices[g.heir]] = g.handedOver
+	})
 }

@@ -73,3 +73,35 @@ func TestTheLeadGoesToTheOneVoterWithMemoryForAWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusedWriteDoesNotKeepOfferingTheLeadToAVoterThatCannotTakeIt(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, large := c.devices[3], c.devices[2]
+		hung := large.hangable()
+		defer hung.Store(false)
+		large.stop()
+		for _, voter := range c.devices[:2] {
+			voter.startWithMemory(310 * megabyte)
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		large.start()
+		time.Sleep(5 * time.Second)
+		member.mustExec(increment)
+		hung.Store(true)
+		member.mustExec(increment)
+		var waits []time.Duration
+		for range 5 {
+			_, err := member.exec("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+			c.wantCode(err, failure.Overloaded)
+			time.Sleep(10 * time.Millisecond)
+			began := time.Now()
+			if member.mustExec(increment); time.Since(began) > 200*time.Millisecond {
+				waits = append(waits, time.Since(began))
+			}
+			time.Sleep(time.Second)
+		}
+		if len(waits) > 1 {
+			c.Error("the payments that followed waited for", waits)
+		}
+	})
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -157,7 +158,8 @@ func (v *voter) short(cause error) {
 	named := cause == sequencer.ErrShortOfMemory //nolint:errorlint // any failure with its code would match
 	if named {
 		own := sequencer.MemoryPages(v.shared.Memory)
-		v.Go(func() { v.group.ResignTo(func(d ids.Device) bool { return v.memories.Of(d) > own }) })
+		fit := func(d ids.Device) bool { return v.memories.Of(d) > own && !v.Cramped(d) }
+		v.Go(func() { v.group.Offer(fit, timing.Complaint) })
 	}
 	v.shortages.Do(func() {
 		if v.Log.Warn("a transaction was refused for want of room or memory", "cause", cause); !named {
