@@ -19,4 +19,5 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
+- A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - The `libsql` package sends no named arguments.

@@ -180,7 +180,8 @@ func (n *Node) wrap(s *strandline.Strand, err error) (*Strand, error) {
 	return &Strand{node: n, strand: s}, nil
 }
 
-// Forget deletes the local replica of a strand that this device has left or was removed from.
+// Forget deletes the local replica of a strand that this device has left or was removed from, or gives up a join
+// that has not finished.
 func (n *Node) Forget(name string) error {
 	return n.bounded(func() error { return n.node.Forget(name) })
 }
