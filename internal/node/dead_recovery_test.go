@@ -220,3 +220,30 @@ func TestARecoveryIsRefusedBesideOneThatRunsOnHostsThatTheAdminNeverKnew(t *test
 		}
 	})
 }
+
+func TestARecoveryIsRefusedBesideOneThatRunsOnUnknownHostsByAnUnknownAdmin(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		voter, founder, sleeper := c.devices[0], c.join("write"), c.join("admin")
+		sleeper.awaitFresh(0)
+		sleeper.stop()
+		voter.grant(founder, "admin")
+		founder.awaitFresh(0)
+		voter.crash()
+		founder.mustRecover(voter)
+		var hosts []*device
+		for range 3 {
+			hosts = append(hosts, c.newHost(node.HostQuota{}))
+			c.must(founder.enlist(hosts[len(hosts)-1], 0))
+		}
+		time.Sleep(time.Minute)
+		founder.mustExec(increment)
+		founder.stop()
+
+		sleeper.start()
+		if _, err := sleeper.strand().Recover(c.Context(), voter.id); !errors.Is(err, failure.Invalid) || !strings.Contains(err.Error(), "recovered already") {
+			c.Fatal("recovering gave", err)
+		}
+		sleeper.mustRecover(append(hosts, voter)...)
+		sleeper.wantCount(strand.Fresh, 0)
+	})
+}

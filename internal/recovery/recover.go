@@ -84,6 +84,12 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	// A stranger's word is too little to go on from, but its founder may be a true admin, and a later recovery would undo its work.
+	if shown := s.askStranger(ctx, s.holders(s.voters())); shown.move != nil {
+		if err := s.checkDead(ctx, *shown.move); err != nil {
+			return Result{}, err
+		}
+	}
 	// If the history that the replica was to make way for is gone too, the replica is the best that is left.
 	if s.Replica.State().Diverged {
 		if err := s.Abandon(ctx); err != nil {

@@ -118,11 +118,9 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 		})
 	}
 	asking.Wait()
-	// A later history may be held only by devices that this one has never heard of. They are believed in nothing but an admin's signature.
-	if c := s.claim.Load(); c != nil && !slices.Contains(devices, c.bearer) && !s.Replica.State().Removed(c.bearer) {
-		if answer := s.askProgress(ctx, c.bearer); answer.move != nil && !answer.unproven {
-			answers = slices.Concat(answers, []progress{answer})
-		}
+	// A stranger's data is believed on nothing but an admin's signature.
+	if answer := s.askStranger(ctx, devices); answer.move != nil && !answer.unproven {
+		answers = slices.Concat(answers, []progress{answer})
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -136,6 +134,15 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
 	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
+}
+
+// askStranger asks the device that last showed a recovery, unless it is among the known. A later history may be held only by such devices.
+func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress {
+	c := s.claim.Load()
+	if c == nil || slices.Contains(known, c.bearer) || s.Replica.State().Removed(c.bearer) {
+		return progress{}
+	}
+	return s.askProgress(ctx, c.bearer)
 }
 
 // awaitProgress asks a voter until it answers, its relays have said for long enough that it is gone, or the time is up.
