@@ -74,6 +74,31 @@ func TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery(t *testing.T) {
 	}
 }
 
+func TestAStrandThatHasGoneOnIsNotAbandonedForAFounderThatCannotVote(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		founder, follower, voter := c.join("admin"), c.devices[3], c.devices[1]
+		c.recoverWithFollower(founder, follower)
+		follower.stop()
+		backup := founder.image()
+		c.must(backup.Remove("/data/seal"))
+		founder.awaitFresh(1)
+		founder.mustExec(increment)
+		founder.crash()
+		c.startVotersBut(founder)
+		voter.awaitFresh(0)
+		voter.mustExec("UPDATE t SET n = 1000")
+
+		founder.fs = backup
+		founder.start()
+		follower.start()
+		time.Sleep(5 * timing.OutageRetry)
+		if _, err := founder.count(strand.Fresh); err == nil {
+			c.Fatal("the restored founder votes")
+		}
+		voter.wantCount(strand.Fresh, 1000)
+	})
+}
+
 func TestOldVotersFollowASleepingFounderAtOnceOnlyIfThatLosesNothing(t *testing.T) {
 	for _, commits := range []bool{false, true} {
 		t.Run(fmt.Sprint("they commit: ", commits), func(t *testing.T) {

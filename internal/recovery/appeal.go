@@ -255,7 +255,7 @@ func (a *Arbiter) whereNow(h hearing) *wire.Council {
 func (a *Arbiter) plead(ctx context.Context, d *wire.OpenAppeal, recovered *wire.Council) hearing {
 	h := a.hear(ctx, d, false)
 	answered := most(h.voters, func(v ids.Device) bool { return h.replies[v] != nil })
-	if !answered || h.ruling == confirmed || h.ruling == followed || len(a.callRoll(ctx, recovered)) < council.Majority(recovered) {
+	if !answered || h.ruling == confirmed || h.ruling == followed || !a.isRunning(ctx, recovered) {
 		return h
 	}
 	if again := a.hear(ctx, d, true); again.ruling != undecided {

@@ -43,3 +43,8 @@ func (a *Arbiter) callRoll(ctx context.Context, voters *wire.Council) []*wire.Re
 	asking.Wait()
 	return slices.DeleteFunc(replies, func(r *wire.Reply) bool { return r == nil })
 }
+
+// isRunning reports whether most of a council answers, and can vote. A restored copy of an only voter answers, but never will.
+func (a *Arbiter) isRunning(ctx context.Context, voters *wire.Council) bool {
+	return len(slices.DeleteFunc(a.callRoll(ctx, voters), (*wire.Reply).GetInDoubt)) >= council.Majority(voters)
+}

@@ -355,15 +355,17 @@ func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Dur
 	return s.Call(ctx, d, call)
 }
 
-// Answer serves a member's survey.
-func Answer(strand ids.Strand, r *replica.Replica, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+// Answer serves a member's survey. inDoubt says that this device has a seat in which it may not vote.
+func Answer(strand ids.Strand, r *replica.Replica, inDoubt bool, from ids.Device, call *wire.Call) (*wire.Reply, error) {
 	switch {
 	case call.GetLogEnd() != nil:
 		return serveLogEnd(r, call.GetLogEnd())
 	case call.GetLogEntries() != nil:
 		return serveLogEntries(strand, r, from, call.GetLogEntries())
 	default:
-		return progressOf(r.State(), call.GetHistory()), nil
+		reply := progressOf(r.State(), call.GetHistory())
+		reply.InDoubt = inDoubt
+		return reply, nil
 	}
 }
 

@@ -107,7 +107,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return nil, err
 	}
 	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
-		return recovery.Answer(r.ID, r.Replica, from, call)
+		return recovery.Answer(r.ID, r.Replica, r.seat.InDoubt(), from, call)
 	}
 	if r.Device.Metered.Load() && !r.seat.Occupied() {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")

@@ -3301,7 +3301,9 @@ type Reply struct {
 	// To an appeal: by a fresh read, now or before the sender followed the recovery, its founder had that right.
 	Confirmed bool `protobuf:"varint,34,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// To a question about progress: the devices that were admins at a recovery, and have been removed.
-	Ousted        [][]byte `protobuf:"bytes,35,rep,name=ousted,proto3" json:"ousted,omitempty"`
+	Ousted [][]byte `protobuf:"bytes,35,rep,name=ousted,proto3" json:"ousted,omitempty"`
+	// To a question about progress: the sender has a seat that its disk can't answer for, so it doesn't vote.
+	InDoubt       bool `protobuf:"varint,36,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3432,6 +3434,13 @@ func (x *Reply) GetOusted() [][]byte {
 		return x.Ousted
 	}
 	return nil
+}
+
+func (x *Reply) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Unknown says that the sender doesn't hold the strand it was just treated as a member of.
@@ -3886,7 +3895,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x98\x03\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xb3\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -3901,7 +3910,8 @@ const file_messages_proto_rawDesc = "" +
 	"\bdisputed\x18  \x01(\bR\bdisputed\x12\x18\n" +
 	"\aremoved\x18! \x01(\bR\aremoved\x12\x1c\n" +
 	"\tconfirmed\x18\" \x01(\bR\tconfirmed\x12\x16\n" +
-	"\x06ousted\x18# \x03(\fR\x06ousted\"\t\n" +
+	"\x06ousted\x18# \x03(\fR\x06ousted\x12\x19\n" +
+	"\bin_doubt\x18$ \x01(\bR\ainDoubt\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
