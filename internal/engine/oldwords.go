@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 
 const (
 	sizesSuffix = "_docsize"
-	// totalsID is that of the row beside the leaves which starts with the number of documents.
+	// totalsID is that of the row beside the leaves which holds the number of documents, and then that of each column's words.
 	totalsID = 1
 
 	// One step reads about so many occurrences of words.
@@ -76,16 +77,42 @@ func (c *conn) dropStrayWords(index string, cursor int64) (next int64, _ error) 
 	return next, c.coverUp(index, external, strays)
 }
 
-// listsAllDocuments reports whether an index has as many sizes as it has had inserts less deletes. If a row id was given words
-// twice, and one lot was deleted, it has no size but the others are wanted. A contentless index is their only record.
+// listsAllDocuments reports whether an index's sizes account for all the documents and words that were inserted and not deleted.
+// If only some of a row id's words were deleted, it has no size but the others are wanted. A contentless index is their only record.
 func (c *conn) listsAllDocuments(index string) (bool, error) {
 	found, err := c.query("SELECT block, (SELECT count(*) FROM "+shadowTable(index, sizesSuffix)+") FROM "+shadowTable(index, leavesSuffix)+" WHERE id = ?", int64(totalsID))
 	if len(found) == 0 {
 		return false, err
 	}
 	totals, _ := found[0][0].([]byte)
-	documents, _ := readVarint(totals, 0)
-	return found[0][1] == int64(documents), nil
+	documents, end := readVarint(totals, 0)
+	if found[0][1] != int64(documents) {
+		return false, nil
+	}
+	words, err := c.sumSizes(index)
+	return err == nil && words == sumVarints(totals[end:]), err
+}
+
+// sumSizes counts the words of the documents that an index lists.
+func (c *conn) sumSizes(index string) (words int64, _ error) {
+	for after := any(-math.MaxFloat64); ; {
+		found, err := c.query("SELECT max(id), unhex(group_concat(hex(sz), '')) FROM (SELECT id, sz FROM "+shadowTable(index, sizesSuffix)+
+			" WHERE id > ? ORDER BY id LIMIT 4096)", after)
+		if err != nil || found[0][0] == nil {
+			return words, err
+		}
+		sizes, _ := found[0][1].([]byte)
+		after, words = found[0][0], words+sumVarints(sizes)
+	}
+}
+
+func sumVarints(b []byte) (sum int64) {
+	for at := 0; at < len(b); {
+		var value int
+		value, at = readVarint(b, at)
+		sum += int64(value)
+	}
+	return sum
 }
 
 // coverUp inserts and deletes documents. With secure-delete on, that would take out only the entries that it had put in.

@@ -66,6 +66,21 @@ func TestAScrubTakesNoWordsOfARowIDThatOnlyLacksASize(t *testing.T) {
 	}
 }
 
+func TestAScrubTakesNoWordsThatADeleteLeftOut(t *testing.T) {
+	for name, setUp := range map[string]string{
+		"one column": `INSERT INTO f(f, rowid, b) VALUES('delete', 1, 'urgent')`,
+		"one lot, and a row that was never there": `INSERT INTO f(rowid, a) VALUES(1, 'milk');
+			INSERT INTO f(f, rowid, a) VALUES('delete', 1, 'milk'); INSERT INTO f(f, rowid, a) VALUES('delete', 9, '')`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE f USING fts5(a, b, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+				INSERT INTO f(rowid, a, b) VALUES(1, 'rent', 'urgent'); INSERT INTO f(rowid, a) VALUES(3, 'rent');`+setUp)
+			s.scrub()
+			s.want(`SELECT rowid FROM f('rent')`, "1 3")
+		})
+	}
+}
+
 func TestAScrubMergesAnIndexThatItCannotSearch(t *testing.T) {
 	s := writtenByPlainSQLite(t, `CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
 		INSERT INTO f(rowid, a) VALUES(1, 'rent'); INSERT INTO f(rowid, a) VALUES(3, 'rent'); ALTER TABLE f_docsize RENAME id TO other`)
