@@ -29,6 +29,9 @@ type keyring struct {
 	spans  map[*hrana.Stmt]span
 	// ends holds the places that COMMIT, ROLLBACK or a close follows. A BEGIN there is of a transaction that only reads.
 	ends map[uint32]bool
+	// begins holds the places of BEGINs, and lastScript is the first place of the last script of several statements.
+	begins     map[uint32]bool
+	lastScript uint32
 	// at is the span of the statement in progress.
 	at span
 	// skipped is the first of the places that have been skipped since the last transaction, or 0. The next one spans them too,
@@ -72,7 +75,7 @@ func (s *stream) newKeyring(key string, requests []hrana.Request) keyring {
 	if key == "" {
 		return keyring{}
 	}
-	k := keyring{key: key, spans: map[*hrana.Stmt]span{}, ends: map[uint32]bool{}, twins: map[uint64]uint32{}, at: span{first: 1}}
+	k := keyring{key: key, spans: map[*hrana.Stmt]span{}, ends: map[uint32]bool{}, begins: map[uint32]bool{}, twins: map[uint64]uint32{}, at: span{first: 1}}
 	if s.tx != nil { // its BEGIN came earlier
 		k.places, k.at.last = 1, 1
 	}
@@ -85,7 +88,12 @@ func (s *stream) newKeyring(key string, requests []hrana.Request) keyring {
 		}
 		k.spans[q] = span{k.places + 1, k.places + count(sql)}
 		k.places = k.spans[q].last
-		if kind := engine.Classify(sql); kind == engine.Commit || kind == engine.Rollback {
+		switch kind := engine.Classify(sql); {
+		case k.places > k.spans[q].first:
+			k.lastScript = k.spans[q].first
+		case kind.IsBegin():
+			k.begins[k.places] = true
+		case kind == engine.Commit, kind == engine.Rollback:
 			k.ends[k.places] = true
 		}
 	}
@@ -247,10 +255,16 @@ func (s *stream) checkSkipped(ctx context.Context, steps []hrana.Step, first int
 // skipping stands in for writes that were skipped. Keys remember it by its text.
 var skipping = []strandline.Statement{bare("SELECT require(0, 'skipped')")}
 
-// declineSkipped is rejected unless the places in progress have another outcome. If they end a request that has committed
-// something, no later transaction will span them, so the rejection is made their own.
+// mayGoUnspanned reports whether a request may commit something, and yet have no transaction span the places in progress.
+// A script spans only its own, and a transaction that only reads or rolls back leaves no record.
+func (k *keyring) mayGoUnspanned() bool {
+	return k.lastScript > k.at.last || k.committed > 0 && (k.at.last >= k.places || k.begins[k.at.last+1])
+}
+
+// declineSkipped is rejected unless the places in progress have another outcome. If no later transaction is sure to
+// span them, the rejection is made their own.
 func (s *stream) declineSkipped(ctx context.Context) (err error) {
-	if s.committed > 0 && s.at.last >= s.places {
+	if s.mayGoUnspanned() {
 		_, err = s.strand.Batch(ctx, skipping, s.oneShotKey(skipping)...)
 		return err
 	}

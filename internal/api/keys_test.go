@@ -86,6 +86,33 @@ func TestARepeatDoesNotRunWhatItsFirstAttemptSkippedLast(t *testing.T) {
 	equal(t, must(d.Strand("bank").Withdraw(t.Context(), "k")), last)
 }
 
+func TestARepeatDoesNotRunWhatWasSkippedBeforeAScriptOrATransaction(t *testing.T) {
+	script := scriptOf(payment("c"), payment("c"))
+	for name, c := range map[string]struct {
+		first string
+		then  hrana.Request
+		paid  int64
+	}{
+		"a script":                    {payment("a"), script, 2},
+		"a script that commits first": {"SELECT 1", script, 2},
+		"a transaction that reads":    {payment("a"), batchOf(stepIf(hrana.Cond{}, "BEGIN"), stepIf(hrana.After(0), "SELECT 1"), stepIf(hrana.After(1), "COMMIT")), 0},
+		"one that rolls back":         {payment("a"), batchOf(stepIf(hrana.Cond{}, "BEGIN"), stepIf(hrana.After(0), payment("c")), stepIf(hrana.Cond{}, "ROLLBACK")), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startPayments(t)
+			request := batchOf(stepIf(hrana.Cond{}, c.first), stepIf(hrana.Cond{}, "SELECT require("+isPaid("gate")+", 'shut')"), stepIf(hrana.After(1), payment("b")))
+			for range 2 {
+				responses := d.pipeline(t, "k", request, c.then)
+				check(errors.Join(errorOf(responses[0].Steps[2].Err), errorOf(responses[1].Err)))
+			}
+			must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate")))
+			steps := d.pipeline(t, "k", request, c.then)[0].Steps
+			equal(t, []int64{d.payments(t, "b"), d.payments(t, "c")}, []int64{0, c.paid})
+			wantCode(t, errorOf(steps[2].Err), failure.Invalid)
+		})
+	}
+}
+
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestARepeatDoesNotRunWhatATransactionSkippedAndRolledBack(t *testing.T) {
 	d := startPayments(t)
