@@ -143,6 +143,8 @@ func TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: nativeClient}
 	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit}), getAutocommit, closeStream).want(t, 200, "would have no effect")
+	c.baton = ""
+	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit, spoil, credit}), getAutocommit, closeStream).want(t, 200, "would have no effect")
 	c.d.wantBalances(t, 100, 100)
 }
 
@@ -185,6 +187,16 @@ func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
 	c.baton = ""
 	c.send(batching(true, []string{credit}), getAutocommit)
 	c.send(batching(true, []string{"ROLLBACK"}), getAutocommit, closeStream)
+	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestTheNativeClientStaysInATransactionBegunWithARollback(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit, spoil}), getAutocommit, closeStream)
+	c.baton = ""
+	c.send(batching(true, []string{credit}), getAutocommit)
 	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
 }
 

@@ -34,6 +34,7 @@ func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, respon
 }
 
 // refuseInVain fails a request that only prepared for others. In a batch it fails the last step that did, unless one has failed already.
+// That step's own error won't do if a forgetful client meant to leave its transaction open: after it, SQLite's would go on.
 func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
 	if response.Op != hrana.Batch {
 		*response = hrana.Response{Err: hrana.ErrorFrom(errInVain)}
@@ -41,6 +42,9 @@ func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
 	}
 	for i, outcome := range slices.Backward(response.Steps) {
 		if outcome.Err != nil {
+			if s.forgetful && s.tx != nil && !slices.ContainsFunc(q.Steps[i:], s.endsTransaction) {
+				response.Steps[i].Err = hrana.ErrorFrom(errInVain)
+			}
 			return
 		}
 		statement, _ := s.resolve(&q.Steps[i].Stmt) // if its text has been closed since, an earlier step takes the blame
