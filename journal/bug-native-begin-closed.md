@@ -6,8 +6,10 @@ A model found it, testing the clients and connectors.
 
 **Cause.** The client takes the `ROLLBACK` and the `BEGIN` to cancel out, and closes its stream. The node refused a closed `BEGIN` only if nothing had run after it.
 
-**Fix.** For such a client it is always refused.
+**Fix.** For such a client it is always refused. A second model found that a later statement's own error hid the refusal, which now replaces it.
 
 **Cost.** That call fails. The `ROLLBACK` needs one of its own.
 
 **Test.** `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes`.
+
+**Still open.** An application that ignores that error too commits its next statements alone, since the client has left the stream: `TestTheNativeClientStaysInATransactionBegunWithARollback`.
