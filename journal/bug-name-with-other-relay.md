@@ -10,6 +10,6 @@ A model found this, in the part `operator`.
 
 Reading that code showed another fault. Each look-up reset the count of pings, and each change of address needs a look-up. So a relay with two names that never answered, or refused both, was never taken to have failed, and was tried without a rest. Now only the pings that waited for the look-up are forgiven.
 
-**Cost.** A name with several IP addresses is looked up again after each refusal, at most four times before the relay rests.
+**Cost.** A relay with several names is looked up again after each refusal, at most four times before it rests. [One with a single name is not](bug-refused-device-floods-dns.md).
 
 **Tests.** `TestARefusalLeadsToANamesNextIPAddress`, `TestARefusedStreamLeadsToANamesNextIPAddress` and `TestARelayWithTwoNamesCanFail`.

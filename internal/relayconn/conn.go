@@ -188,13 +188,17 @@ func (c *Conn) release(now time.Time) {
 	}
 }
 
-// close says goodbye, so that the relay can tell callers at once that the device has gone.
-func (c *Conn) close(now time.Time) {
+// takeLeave says goodbye, so that the relay can tell callers at once that the device has gone.
+func (c *Conn) takeLeave(now time.Time) {
 	if c.active && c.hello != nil && c.hasEndpoint() && !c.heardAt.IsZero() {
 		c.confirmed = true
 		c.write(now, &hop.Frame{Type: hop.TypeBye})
 	}
 	c.seal()
+}
+
+func (c *Conn) close(now time.Time) {
+	c.takeLeave(now)
 	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
 	c.silentSince = time.Time{}
 	c.dropStream()

@@ -157,3 +157,34 @@ func TestANameIsSoonLookedUpAgainByStorageOrOnceAPeerIsMissed(t *testing.T) {
 		}
 	}
 }
+
+// Without a goodbye the old relay would forward to nobody for a minute, and not tell callers to look elsewhere.
+func TestADeviceTakesLeaveOfTheAddressThatANameHasLeft(t *testing.T) {
+	n := newNamed(true, []string{"relay.test:1"}, firstIP)
+	n.step(t.Context())
+	n.conn.heardAt = n.now
+	n.conn.useIPs(n.now, []netip.AddrPort{netip.AddrPortFrom(secondIP, 1)})
+	n.conn.seal()
+	var to []netip.Addr
+	if batch := n.Take(); batch != nil {
+		for _, p := range batch.Packets {
+			to = append(to, p.Peer.Addr.Addr())
+		}
+	}
+	if len(to) != 2 || to[0] != firstIP || to[1] != secondIP {
+		t.Error("packets went to", to)
+	}
+}
+
+func TestARefusedDeviceTriesEachOfANamesIPAddressesOnce(t *testing.T) {
+	n, sent := newNamed(false, []string{"relay.test:1"}, firstIP, secondIP), 0
+	for end := n.now.Add(10 * time.Second); n.now.Before(end) && !n.conn.Down(); {
+		if len(n.step(t.Context())) > 0 {
+			sent++
+			n.refuse()
+		}
+	}
+	if sent != 2 || n.lookUps != 1 {
+		t.Errorf("%d pings and %d look-ups", sent, n.lookUps)
+	}
+}

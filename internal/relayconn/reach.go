@@ -107,8 +107,13 @@ func (c *Conn) nextAddress() {
 // leaveRefuser goes on to the next address, or after the last to its name's next IP address, since the refusal may have
 // come from some other relay. It reports whether there is either.
 func (c *Conn) leaveRefuser() bool {
-	if len(c.addresses) == 1 && len(c.ips) <= 1 {
-		return false
+	if len(c.addresses) == 1 {
+		if len(c.ips) <= 1 || c.stream != nil { // the next stream is dialled to another
+			return false
+		}
+		c.seal()
+		c.ip, c.answeredTo = (c.ip+1)%len(c.ips), c.counter
+		return c.pings < len(c.ips)
 	}
 	if c.useAddress((c.address + 1) % len(c.addresses)); c.address == 0 {
 		c.turn++
@@ -187,8 +192,14 @@ func (c *Conn) useIPs(now time.Time, ips []netip.AddrPort) {
 	if len(c.ips) > 0 {
 		kept = slices.Index(ips, c.ips[c.ip])
 	}
-	if c.ips, c.ip = ips, max(kept, 0); kept < 0 {
-		c.leaveStream(now)
+	if kept >= 0 {
+		c.ips, c.ip = ips, kept
+		return
+	}
+	c.takeLeave(now) // callers who are still at the old one look the name up once it misses this device
+	c.ips, c.ip = ips, 0
+	if c.leaveStream(now); c.active {
+		c.ping(now) // at once, since the same relay may be at both, and has just dropped the reservation
 	}
 }
 
