@@ -105,3 +105,22 @@ func TestARefusedWriteDoesNotKeepOfferingTheLeadToAVoterThatCannotTakeIt(t *test
 		}
 	})
 }
+
+func TestTheStatusSaysWhyAQueuedWriteIsRefused(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, member := c.devices[0], c.devices[1]
+		voter.startWithMemory(310 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		warns := func() bool {
+			return strings.Contains(strings.Join(member.strand().Status().Warnings, " "), "lacks the memory")
+		}
+		queued := member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+		if time.Sleep(10 * time.Second); !warns() {
+			c.Error("it warns only", member.strand().Status().Warnings)
+		}
+		voter.startWithMemory(0)
+		if member.wantOutcome(queued, outbox.Committed); warns() {
+			c.Error("the warning has outlasted the write")
+		}
+	})
+}

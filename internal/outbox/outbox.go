@@ -103,6 +103,8 @@ type Outbox struct {
 	unconfirmed atomic.Bool
 	// unreachable says that the pause after the last failure may be cut short once a leader is heard.
 	unreachable atomic.Bool
+	// refusal is what [Outbox.Refusal] gives.
+	refusal atomic.Pointer[error]
 
 	// mu is never held while waiting for the disk.
 	mu      sync.Mutex

@@ -24,6 +24,9 @@ const (
 
 	// More than smallBacklog writes start with just one, so that a leader whom a crowd has come back to can put off the rest.
 	smallBacklog = 8
+
+	// refusalsToTell is how many failures in a row come before one that is worth a warning.
+	refusalsToTell = 2
 )
 
 // Kick tries again now, because the strand may have come within reach.
@@ -46,12 +49,19 @@ func (o *Outbox) send() {
 		return
 	}
 	err := o.sendOldest(&o.doubts) // they have no order, so no queued write that is held up may keep them waiting
+	var queuedErr error
 	if !errors.Is(err, failure.NoQuorum) {
-		err = cmp.Or(o.sendQueued(), err)
+		queuedErr = o.sendQueued()
+		err = cmp.Or(queuedErr, err)
 	}
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.unreachable.Store(errors.Is(err, failure.NoQuorum))
+	if o.failures >= refusalsToTell && (errors.Is(queuedErr, failure.Overloaded) || errors.Is(queuedErr, failure.DiskFull)) {
+		o.refusal.Store(&queuedErr)
+	} else {
+		o.refusal.Store(nil)
+	}
 	if err != nil {
 		o.failures++
 		o.retry.Reset(max(task.Backoff(o.failures, timing.FirstRetry, timing.OutageRetry), failure.From(err).RetryAfter))
@@ -64,6 +74,14 @@ func (o *Outbox) send() {
 	} else {
 		o.underWay = false
 	}
+}
+
+// Refusal returns why the oldest queued write keeps being refused for want of room or time, if it does.
+func (o *Outbox) Refusal() error {
+	if cause := o.refusal.Load(); cause != nil && o.Waiting() > 0 {
+		return *cause
+	}
+	return nil
 }
 
 func (o *Outbox) sendQueued() error {

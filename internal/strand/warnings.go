@@ -48,6 +48,9 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"this device's folder was found restored, copied or emptied on %s. If that took it back in time, writes that were queued "+
 			"in between, and are not in the outbox now, may never have been sent", restored.Format(time.DateOnly))
 	warn(m.GetReplacing() != "" && m.GetJoinedAt() != 0 && !m.GetRemoved(), "this device has joined with a recovery key, but the lost one may still be an admin. It is removed once the strand can commit that")
+	if cause := s.submitter.Outbox.Refusal(); cause != nil {
+		warn(true, "the oldest queued write keeps being refused, and later ones wait behind it: %v. It is tried again until it commits, expires or is cancelled", cause)
+	}
 	warn(state.Damaged, "this device's replica is damaged, and is being repaired from the storage members")
 	warn(s.diskHangs() && !s.local.Replica.DiskFull(), "this device's disk hangs or fails, so it stores no new commits. It resumes by itself once the disk takes writes")
 	warn(s.local.Replica.DiskFull(), "this device's disk is full, so its copy of the strand falls behind. It resumes by itself once there is space")
