@@ -9,6 +9,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
+- If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 
 ## Tests
@@ -19,5 +20,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
+- `guests` leaves out a strand that can't be opened, and its bytes, with no warning. Neither `guests evict --force` nor `forget` can delete one.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - The `libsql` package sends no named arguments.
