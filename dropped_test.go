@@ -1,10 +1,13 @@
 package strandline_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestATransactionThatLosesItsCopyBeginsAgain(t *testing.T) {
@@ -67,5 +70,43 @@ func TestAViewBeginsAgainIfOnlyItsFunctionReportsTheDrop(t *testing.T) {
 			must(0, device.DropCopy(b.Context()))
 			return strandline.ErrSnapshotExpired
 		}))
+	})
+}
+
+func TestATransactionThatHasShownNothingOutlastsItsCopy(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		const write = "UPDATE flag SET n = n + 1"
+		ctx := b.Context()
+		txs := []*strandline.Tx{must(device.Begin(ctx)), must(device.Begin(ctx, strandline.Optimistic()))}
+		txs[0].SetKey("once")
+		stamped := must(device.Begin(ctx))
+		defer stamped.Discard()
+		stamped.Stamp()
+		must(0, device.DropCopy(ctx))
+		for _, tx := range txs {
+			must(tx.Exec(write))
+			must(tx.Commit(ctx))
+		}
+		if _, err := device.Withdraw(ctx, "once"); err != nil {
+			b.Error("the transaction lost its key:", err)
+		}
+		if _, err := stamped.Exec(write); !errors.Is(err, strandline.ErrSnapshotExpired) {
+			b.Error("a transaction that had named its snapshot gave", err)
+		}
+	})
+}
+
+func TestAFirstStatementThatWaitsInVainForANewCopySaysSo(t *testing.T) {
+	inSmallWorld(t, func(w *smallWorld) {
+		phone, ctx := w.open(), w.Context()
+		s := w.admit(phone, "write")
+		must(0, s.DropCopy(ctx))
+		tx := must(s.Begin(ctx))
+		defer tx.Discard()
+		w.lose(w.founder, func(_ link.Lane, e *wire.Envelope) bool { return e.GetCall().GetPages() != nil })
+		must(0, s.FetchCopy())
+		if _, err := tx.Query("SELECT * FROM t"); !errors.Is(err, strandline.ErrCatchingUp) {
+			w.Error("it gave", err)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
@@ -21,6 +22,15 @@ type Tx struct {
 	// managed says that Update or View ends it, and chained that even its rollback is validated.
 	managed, chained bool
 	ended            bool
+	// unshown is set while a transaction from Begin has shown nothing of its snapshot, and so could take another.
+	unshown *beginning
+}
+
+// beginning is how a transaction was begun.
+type beginning struct {
+	strand  *Strand
+	manager *txn.Manager
+	options options
 }
 
 var (
@@ -29,7 +39,11 @@ var (
 )
 
 func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
-	inner, err := acrossDrop(s, func(m *txn.Manager) (*txn.Tx, error) { return m.Begin(ctx, o.Options) })
+	how := &beginning{strand: s, options: o}
+	inner, err := acrossDrop(s, func(m *txn.Manager) (*txn.Tx, error) {
+		how.manager = m
+		return m.Begin(ctx, o.Options)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +52,25 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 		t.end()
 		return nil, err
 	}
+	t.unshown = how
 	return t, nil
+}
+
+// runAll begins again if dropping the copy has cut the transaction short before it showed anything.
+func (t *Tx) runAll(ctx context.Context, statements []engine.Statement) ([]*engine.Result, error) {
+	how := t.unshown
+	t.unshown = nil
+	results, err := t.inner.RunAll(ctx, statements)
+	if how == nil || !errors.Is(err, ErrSnapshotExpired) || !how.manager.Retired() {
+		return results, err
+	}
+	next, refusal := how.strand.begin(ctx, how.options)
+	if refusal != nil {
+		return results, err
+	}
+	t.inner.Close()
+	t.inner = next.inner
+	return t.inner.RunAll(ctx, statements)
 }
 
 func (t *Tx) configure(ctx context.Context, o options) (err error) {
@@ -78,10 +110,17 @@ func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *
 }
 
 // Stamp names the snapshot. If that is on a storage device, its position is known once a statement has run.
-func (t *Tx) Stamp() Stamp { return Stamp(t.inner.Stamp()) }
+func (t *Tx) Stamp() Stamp {
+	t.unshown = nil
+	return Stamp(t.inner.Stamp())
+}
 
 // SetKey has the effect of [Key], for a caller that learns the key only after the transaction has begun.
-func (t *Tx) SetKey(key string) { t.inner.SetKey(key) }
+func (t *Tx) SetKey(key string) {
+	if t.inner.SetKey(key); t.unshown != nil {
+		t.unshown.options.Key = key
+	}
+}
 
 // Exec runs a statement. One that fails is undone, and the transaction goes on, unless its conflict clause or a
 // trigger's RAISE says otherwise, as in SQLite.
@@ -109,11 +148,11 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := t.inner.Run(ctx, bound)
+	raw, err := t.runAll(ctx, []engine.Statement{bound})
 	if err != nil {
 		return nil, t.explain(ctx, err)
 	}
-	return t.result(raw), nil
+	return t.result(raw[0]), nil
 }
 
 // RunAll runs statements until one fails, and returns the results of those before it.
@@ -123,7 +162,7 @@ func (t *Tx) RunAll(ctx context.Context, statements []Statement) ([]*Result, err
 		return nil, err
 	}
 	bound, unbound := bindAll(statements)
-	raw, err := t.inner.RunAll(ctx, bound)
+	raw, err := t.runAll(ctx, bound)
 	return convert(raw, t.result), cmp.Or(t.explain(ctx, err), unbound)
 }
 
@@ -166,6 +205,7 @@ func (t *Tx) Describe(text string) (Description, error) {
 	if t.ended {
 		return Description{}, errEnded
 	}
+	t.unshown = nil
 	d, err := t.inner.Describe(t.ctx, text)
 	return Description{Columns: columns(d.Columns), Params: d.Params, ReadOnly: d.ReadOnly, Explain: d.Explain}, err
 }

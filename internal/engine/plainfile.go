@@ -63,7 +63,10 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	if err := f.exec(`PRAGMA foreign_keys=OFF; PRAGMA secure_delete=ON; PRAGMA trusted_schema=ON`); err != nil {
 		return err
 	}
-	return fn(f)
+	if err = fn(f); err != nil && ctx.Err() != nil { // SQLite says only that it was interrupted
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func (f *plainFile) exec(sql string) error { return f.world.explain(f.db.Exec(sql)) }

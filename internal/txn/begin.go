@@ -47,22 +47,21 @@ func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
 	return t, nil
 }
 
-// beginOnCopy moves a transaction that has shown nothing to the copy that its device has just begun, and reports
-// whether that arrived in time.
-func (t *Tx) beginOnCopy(ctx context.Context) bool {
+// beginOnCopy moves a transaction that has shown nothing to the copy that its device has just begun, if that arrives in time.
+func (t *Tx) beginOnCopy(ctx context.Context) error {
 	m := t.manager
 	reading, err := m.reader.freshAt(ctx, time.Now(), t.remote.needs)
 	if err != nil {
-		return false
+		return err
 	}
 	reading.Env.Stale = t.options.Level != Fresh // a level has one label on the local replica
 	onCopy, err := m.pool.Begin(reading.Base, reading.Env, !t.options.ReadOnly)
 	if err != nil {
 		reading.Release()
-		return false
+		return err
 	}
 	t.remote, t.reading, t.local, t.ran = nil, reading, onCopy, false
-	return true
+	return nil
 }
 
 // beginOnOldReplica gives the first attempt of a retried transaction its chance on a replica that is far behind, and

@@ -94,8 +94,10 @@ func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results
 		first := !t.ran
 		t.ran = true
 		results, err := t.remote.run(ctx, statements, t.mayDefer())
-		if first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() && t.beginOnCopy(ctx) {
-			return t.RunAll(ctx, statements)
+		if first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() {
+			if err = t.beginOnCopy(ctx); err == nil {
+				return t.RunAll(ctx, statements)
+			}
 		}
 		for i, result := range results {
 			t.track(statements[i], result)

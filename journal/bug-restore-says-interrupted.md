@@ -1,0 +1,13 @@
+# A restore that ran out of time gave an internal error
+
+`TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes` found it under the race detector, on a loaded machine.
+
+**How it showed.** `Restore` gave "sqlite3: interrupted" when its deadline came while it compared the backup with the strand.
+
+**Cause.** Only the import's step turned SQLite's interruption into the context's error.
+
+**Fix.** The one function that opens plain files does, so exports do too.
+
+**Cost.** None.
+
+**Test.** `TestWorkOnAFileThatIsInterruptedGivesItsContextsError`.
