@@ -244,4 +244,31 @@ What all the fixes cost at bc95ef8, in three runs that alternated with 9df918d. 
 | `peak --clients 256` | 13,974; 13,401; 12,372 | 11,972; 11,523; 10,948 |
 | `peak --clients 40 --shape payer` | 2,220; 2,175; 1,949 | 2,169; 2,058; 2,054 |
 
-One-shot payments are 12 to 14% slower in every pair, where they were level at 2e64ab5. Which fix costs that was not traced. `hammer` and `cold` gave no output for either commit in these runs, so they are not timed.
+One-shot payments are 12 to 14% slower in every pair, where they were level at 2e64ab5. Which fix costs that was not traced.
+
+At fa10517 the four recoveries were clean for 30 minutes on seeds 72021 and 72022. A model that wrote none of the product checked a record of its own, of 298,627 events, 59,410 commits and 819 faults.
+No commit was lost or doubled, and no read was wrong. It found [a false verdict](bug-recovery-rewrites-keyed-verdict.md) and [a missing one](bug-removed-sleeper-resends-for-ever.md).
+
+## After the fixes for memory, moves and rival recoveries
+
+Models that wrote none of the product checked records of their own. At fa10517 that was 316,000 records, 108,000 commits and 415 faults, with no commit lost or doubled.
+At 4874e27 it was 1.35 million records, 171,500 commits and 313 faults, and no promise was broken. That checker was never tried on a planted bug, and it had no power cuts or hung disks.
+
+| `strandlab faults --rate 400`, all faults, beside a run of CI | Operations | Verdict |
+|---|--:|---|
+| a48c33c, seed 73001, stopped at 2 min | | Failed: [a host that was added again stored nothing](bug-readded-host-stores-nothing.md) |
+| With that fixed, 22 min | 631,410 | Failed: [a first statement's `snapshot_expired`](bug-first-statement-loses-its-snapshot.md), once |
+| a48c33c, 73002, `--relayed --profile mobile`, 22 min | 368,671 | Failed: the same, twice |
+
+What all the fixes cost at 5f20ce4, in three runs that alternated with 9df918d on an idle machine:
+
+| | 9df918d | 5f20ce4 |
+|---|---|---|
+| `peak --clients 256`, commits a second | 16,596; 17,662; 17,063 | 14,897; 13,438; 12,374 |
+| `peak --clients 40 --shape payer` | 2,909; 3,098; 2,912 | 3,057; 2,834; 2,287 |
+| `hammer --shape rowid` | 366; 372; 371 | 372; 365; 366 |
+| A small `cold`, median ms: first payment | 246; 247; 247 | 227; 246; 227 |
+| The same, far behind | 239; 240; 244 | 224; 226; 231 |
+| The same, a join | 349; 346; 345 | 344; 360; 344 |
+
+One-shot payments are 10 to 27% slower. At fa10517 they were 6 to 14% slower, and profiles of the two showed no single cause.
