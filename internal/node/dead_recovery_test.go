@@ -272,3 +272,39 @@ func TestARecoveryIsRefusedBesideOneThatRunsOnUnknownHostsByAnUnknownAdmin(t *te
 		sleeper.wantCount(strand.Fresh, 0)
 	})
 }
+
+func TestAMemberThatStayedBehindHidesNoSecondRecovery(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		voter, sleeper, first, second := c.devices[0], c.join("admin"), c.join("admin"), c.join("write")
+		follower, straggler := c.join("write"), c.join("write")
+		for _, d := range []*device{sleeper, first, second, follower} {
+			d.awaitFresh(0)
+			d.stop()
+		}
+		straggler.mustExec("UPDATE t SET n = 1000")
+		straggler.wantCount(strand.Fresh, 1000)
+		straggler.stop()
+		voter.crash()
+		for _, d := range []*device{first, second, follower} {
+			d.start()
+		}
+		first.mustRecover(voter)
+		second.follow(first)
+		follower.follow(first)
+		first.grant(second, "admin")
+		first.mustExec(increment)
+		second.awaitFresh(1)
+		follower.awaitFresh(1)
+		first.crash()
+		second.mustRecover(first)
+		follower.follow(second)
+		follower.mustExec(increment)
+		follower.wantCount(strand.Fresh, 2)
+		second.crash()
+
+		straggler.start()
+		sleeper.start()
+		sleeper.mustRecover(voter, first, second)
+		sleeper.wantCount(strand.Fresh, 2)
+	})
+}

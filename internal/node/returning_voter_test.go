@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -53,5 +55,21 @@ func TestARecoveryWaitsForAVoterThatIsAboutToReturnToItsRelays(t *testing.T) {
 		admin.mustRecover()
 		<-returned
 		admin.wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestARecoveryStopsIfVotersThatWereCalledLostReturnWhileItWaitsForAMember(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		voters, admin := c.devices[:3], c.join("admin")
+		admin.awaitFresh(0)
+		for _, d := range c.devices[:4] {
+			d.crash()
+		}
+		returned := make(chan struct{})
+		time.AfterFunc(12*time.Second, func() { c.startVotersBut(nil); close(returned) })
+		_, err := admin.strand().Recover(c.Context(), idsOf(voters...)...)
+		if <-returned; !errors.Is(err, failure.Invalid) {
+			c.Error("the recovery gave", err)
+		}
 	})
 }

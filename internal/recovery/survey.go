@@ -103,21 +103,21 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
-	var asking sync.WaitGroup
+	var asking, lingering sync.WaitGroup
+	waiting, stop := context.WithCancel(ctx)
 	for i, d := range devices {
-		asking.Go(func() {
-			switch {
-			case slices.Contains(s.Lost, d):
-				answers[i] = s.askProgress(ctx, d)
-				answers[i].silent = false
-			case slices.Contains(voters, d):
-				answers[i] = s.awaitProgress(ctx, d)
-			default:
-				answers[i] = s.awaitMember(ctx, d)
-			}
-		})
+		switch {
+		case slices.Contains(s.Lost, d):
+			lingering.Go(func() { answers[i] = s.askLost(ctx, waiting, d) })
+		case slices.Contains(voters, d):
+			asking.Go(func() { answers[i] = s.awaitProgress(ctx, d) })
+		default:
+			asking.Go(func() { answers[i] = s.awaitMember(ctx, d) })
+		}
 	}
 	asking.Wait()
+	stop()
+	lingering.Wait()
 	// A stranger's data is believed on nothing but an admin's signature.
 	if answer := s.askStranger(ctx, devices); answer.move != nil && !answer.unproven {
 		answers = slices.Concat(answers, []progress{answer})
@@ -159,6 +159,16 @@ func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
 			return answer
 		}
 	}
+}
+
+// askLost asks a device that is said to be lost once, and again while others are waited for. It may return meanwhile, and commit.
+func (s Survivor) askLost(ctx, waiting context.Context, d ids.Device) progress {
+	answer := s.askProgress(ctx, d)
+	for answer.index == 0 && task.Sleep(waiting, timing.MaxResendGap) {
+		answer = s.askProgress(waiting, d)
+	}
+	answer.silent = false
+	return answer
 }
 
 // awaitMember asks a device that doesn't vote until it answers, or the recovery may go on without it. What its relays say
@@ -203,9 +213,9 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	lacksRight := func(recovery *wire.Council) bool {
 		return !hadRight(state.Roster, council.Authority(recovery), recovery)
 	}
-	// A replica from before a recovery may have missed its founder's appointment.
+	// A replica from before a recovery may have missed its founder's appointment. A later one can judge only the first founder.
 	move, ok := s.moveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })
-	if !ok || !council.Continues(move.recoveries()[0], state.History(), state.Point()) {
+	if !ok || !council.Continues(move.recoveries()[0], state.History(), state.Point()) && lacksRight(move.recoveries()[0]) {
 		move, ok = s.moveAlong(reply.GetCouncils(), state.Roster.MayRecover)
 		ok = ok && !slices.ContainsFunc(move.recoveries(), lacksRight)
 	}
