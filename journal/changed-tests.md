@@ -36,6 +36,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 9662f80: three packets a payment on a lossy link, not two | A lone packet is now sent twice on purpose, and it takes 2.6. The limit on the wait fell from 250 to 180 ms |
 | `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |
 | The last full-size runs have no tenfold phase, and two audits of `overload` were cut off | Runs, not tests. They show less, and were not repeated |
+| a215e81: `snapshot_expired` is excused midway through a first request, during `drop-copy` | The old check was wrong. At fa10517 the manual let a drop end any open transaction, and it now says one that has shown anything, as a first statement's result has. The new one still refuses a failed first statement, and one on a node that dropped nothing. **It is wider than that promise.** The fault lasts until the copy is back, and the cause isn't looked at. So it also passes a transaction that a fetch ends ("has begun to keep a copy"), which the manual nowhere allows, and one that needlessly gives up on a storage member. Both were already passed after a first reply. Neither hides a wrong answer or a lost write. To be as strict, it should also demand the drop's own message, "has dropped its copy" |
 
 ## As strict, or stricter
 
@@ -89,3 +90,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | cb97927: `TestStrandsThatGrowAtOnceShareAHostsRoom` demands its fix | Inverted, and one write must commit. It fails if nothing is granted |
 | 8880ce3: the checkpoint that can't fit is on one voter of three | An only voter now refuses that write. Each later commit needs the short disk, and the test fails with the checkpoint's guard taken out. The commit also deleted `heavy_test.go` by mistake, which is restored |
 | `TestEveryWayMatchesSerialSQLite` lets an uncommitted transaction show a later id of a tag | [Ids in advance](bug-decline-on-id-in-advance.md) are given for any such table, but its reference knew only of sales, so 4 seeds of 600 failed. It used to excuse every fresh transaction at its stamp, and now only one that was given such an id. Of 600 more seeds, 4 met the case and all passed. This verdict is that of the change's author |
+| c4f03a7: `TestAFailedScriptKeepsWhatCameBeforeItsFailure` gains a script that ends in queries | Stricter. The old cases and assertions are unchanged. The new one demands the same kept start, which is lost if the last query takes the blame |
+| a189d80: `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes` gains a batch with a failing statement | Stricter. The new batch has a stream of its own, and must get the refusal that the statement's error used to hide. The balances are now read after both batches, but the second can't undo a debit that the first leaked |
