@@ -18,6 +18,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 1359afe: `TestALargeEntryReachesACurrentFollowerByTheFeed` begins with an unchecked write | A first large write is now staged, so the old form finds no large entry | Catch-up for that first write | It too must come by the feed |
 | 754d397: `TestARestoreTrimsOldSkipLists` went with the trimming | SQLite 3.55 reads old lists rightly | A wrong search after restoring an old file, and restoring one by patches | `TestAnOlderExportIsMendedAsItIsRestored` does both |
 | a89d321: the phone subscribes before it is emptied | The old form waits for a ticket that only a feed brings. It fails 55 runs of 60 | A new link that fails for a phone emptied sooner | `TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery` has the old timing, and passes |
+| a215e81: `snapshot_expired` is excused midway through a first request, during `drop-copy` | The manual lets a drop end a transaction that has had a result, so the old check was wrong | A transaction that a fetch ends, or that needlessly gives up on a storage member | It also demands the drop's own message, as its judge asked |
 | a7ae77f: the simulation accepts `invite_expired` for a link made during a long jump of a clock | An only voter with no relay can't tell that link from one that ran out, so the old check was wrong there. The manual gained the exception in the same commit | The same refusal when the slow clock was that of a device that doesn't vote | Only a storage device's clock excuses it. It still does so where a strand that began with one voter has more |
 | 8880ce3 deleted `heavy_test.go` | By accident | Three tests of large writes and full disks | They are back, and pass unchanged |
 | 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
@@ -36,7 +37,6 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 9662f80: three packets a payment on a lossy link, not two | A lone packet is now sent twice on purpose, and it takes 2.6. The limit on the wait fell from 250 to 180 ms |
 | `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |
 | The last full-size runs have no tenfold phase, and two audits of `overload` were cut off | Runs, not tests. They show less, and were not repeated |
-| a215e81: `snapshot_expired` is excused midway through a first request, during `drop-copy` | The old check was wrong. At fa10517 the manual let a drop end any open transaction, and it now says one that has shown anything, as a first statement's result has. The new one still refuses a failed first statement, and one on a node that dropped nothing. **It is wider than that promise.** The fault lasts until the copy is back, and the cause isn't looked at. So it also passes a transaction that a fetch ends ("has begun to keep a copy"), which the manual nowhere allows, and one that needlessly gives up on a storage member. Both were already passed after a first reply. Neither hides a wrong answer or a lost write. To be as strict, it should also demand the drop's own message, "has dropped its copy" |
 
 ## As strict, or stricter
 

@@ -22,4 +22,5 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - `guests` leaves out a strand that can't be opened, and its bytes, with no warning. Neither `guests evict --force` nor `forget` can delete one.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
+- A transaction that has had a result on a storage device, and loses its snapshot there just after `FetchCopy`, fails with `snapshot_expired`. The manual says that it goes on from a newer one.
 - The `libsql` package sends no named arguments.
