@@ -73,3 +73,25 @@ func TestARecoveryStopsIfVotersThatWereCalledLostReturnWhileItWaitsForAMember(t 
 		}
 	})
 }
+
+func TestARecoveryStopsIfAnotherEndsWhileItWaitsForAMember(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, absent, first, second := c.devices[0], c.devices[1], c.join("admin"), c.join("admin")
+		first.awaitFresh(0)
+		second.awaitFresh(0)
+		voter.crash()
+		absent.crash()
+		later := make(chan error, 1)
+		time.AfterFunc(15*time.Second, func() {
+			_, err := second.strand().Recover(c.Context(), voter.id)
+			later <- err
+		})
+		first.mustRecover(voter)
+		first.mustExec(increment)
+		if err := <-later; !errors.Is(err, failure.Invalid) {
+			c.Error("the second recovery gave", err)
+		}
+		time.Sleep(5 * time.Minute)
+		first.wantCount(strand.Fresh, 1)
+	})
+}

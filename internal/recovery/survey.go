@@ -118,6 +118,7 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 	asking.Wait()
 	stop()
 	lingering.Wait()
+	s.refresh(ctx, answers)
 	// A stranger's data is believed on nothing but an admin's signature.
 	if answer := s.askStranger(ctx, devices); answer.move != nil && !answer.unproven {
 		answers = slices.Concat(answers, []progress{answer})
@@ -134,6 +135,23 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
 	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
+}
+
+// refresh asks again those that have answered. While others were waited for, they may have gained commits, or another recovery.
+// One that is silent now keeps its answer, since going on without it would lose what it holds.
+func (s Survivor) refresh(ctx context.Context, answers []progress) {
+	var asking sync.WaitGroup
+	for i, old := range answers {
+		if old.index == 0 {
+			continue
+		}
+		asking.Go(func() {
+			if answer := s.askProgress(ctx, old.device); answer.index != 0 {
+				answers[i] = answer
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // askStranger asks the device that last showed a recovery, unless it is among the known. A later history may be held only by such devices.
