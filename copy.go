@@ -25,14 +25,15 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	})
 }
 
-// acrossDrop calls run, and calls it again on the reopened strand if dropping the copy has cut it short.
+// acrossDrop calls run, and calls it again on the reopened strand whenever dropping the copy has cut it short.
 func acrossDrop[T any](s *Strand, run func(*txn.Manager) (T, error)) (T, error) {
-	p := s.strand()
-	value, err := run(p.Transactions())
-	if errors.Is(err, ErrSnapshotExpired) && p.Transactions().Retired() && p.node.Reopen(p.Strand) == nil {
-		return run(s.strand().Transactions())
+	for {
+		p := s.strand()
+		value, err := run(p.Transactions())
+		if !errors.Is(err, ErrSnapshotExpired) || !p.Transactions().Retired() || p.node.Reopen(p.Strand) != nil || s.strand().Strand == p.Strand {
+			return value, err
+		}
 	}
-	return value, err
 }
 
 // FetchCopy undoes [Strand.DropCopy] or [JoinOptions.NoCopy]. The copy goes on in the background: see [Strand.WaitReady].

@@ -79,9 +79,10 @@ func TestATransactionThatHasShownNothingOutlastsItsCopy(t *testing.T) {
 		ctx := b.Context()
 		txs := []*strandline.Tx{must(device.Begin(ctx)), must(device.Begin(ctx, strandline.Optimistic()))}
 		txs[0].SetKey("once")
-		stamped := must(device.Begin(ctx))
-		defer stamped.Discard()
-		stamped.Stamp()
+		txs[1].Stamp() // as the HTTP interface does before each statement
+		described := must(device.Begin(ctx))
+		defer described.Discard()
+		must(described.Describe(write))
 		must(0, device.DropCopy(ctx))
 		for _, tx := range txs {
 			must(tx.Exec(write))
@@ -90,8 +91,8 @@ func TestATransactionThatHasShownNothingOutlastsItsCopy(t *testing.T) {
 		if _, err := device.Withdraw(ctx, "once"); err != nil {
 			b.Error("the transaction lost its key:", err)
 		}
-		if _, err := stamped.Exec(write); !errors.Is(err, strandline.ErrSnapshotExpired) {
-			b.Error("a transaction that had named its snapshot gave", err)
+		if _, err := described.Exec(write); !errors.Is(err, strandline.ErrSnapshotExpired) {
+			b.Error("a transaction that had shown its schema gave", err)
 		}
 	})
 }
@@ -107,6 +108,22 @@ func TestAFirstStatementThatWaitsInVainForANewCopySaysSo(t *testing.T) {
 		must(0, s.FetchCopy())
 		if _, err := tx.Query("SELECT * FROM t"); !errors.Is(err, strandline.ErrCatchingUp) {
 			w.Error("it gave", err)
+		}
+	})
+}
+
+func TestAnUpdateBeginsAgainAfterEachDrop(t *testing.T) {
+	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
+		drops := 0
+		if _, err := device.Update(b.Context(), func(tx *strandline.Tx) error {
+			if drops++; drops <= 2 {
+				must(0, device.FetchCopy())
+				must(0, device.WaitReady(b.Context(), nil))
+				must(0, device.DropCopy(b.Context()))
+			}
+			return errOf(tx.Exec("UPDATE flag SET n = n + 1"))
+		}); err != nil {
+			b.Error("it gave", err)
 		}
 	})
 }

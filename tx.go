@@ -22,7 +22,7 @@ type Tx struct {
 	// managed says that Update or View ends it, and chained that even its rollback is validated.
 	managed, chained bool
 	ended            bool
-	// unshown is set while a transaction from Begin has shown nothing of its snapshot, and so could take another.
+	// unshown is set while a transaction from Begin has given no result or description, and so could take another.
 	unshown *beginning
 }
 
@@ -109,11 +109,9 @@ func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *
 	return t, receipt.Position, nil
 }
 
-// Stamp names the snapshot. If that is on a storage device, its position is known once a statement has run.
-func (t *Tx) Stamp() Stamp {
-	t.unshown = nil
-	return Stamp(t.inner.Stamp())
-}
+// Stamp names the snapshot, which may still change before the first statement has run.
+// If it is on a storage device, its position is known only then.
+func (t *Tx) Stamp() Stamp { return Stamp(t.inner.Stamp()) }
 
 // SetKey has the effect of [Key], for a caller that learns the key only after the transaction has begun.
 func (t *Tx) SetKey(key string) {

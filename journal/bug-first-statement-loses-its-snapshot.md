@@ -5,11 +5,12 @@
 **How it showed.** A phone dropped its copy, or began to fetch one, and a transaction's first request failed with "begin again".
 
 **Cause.** After a drop, only `Begin` and `Update` began again by themselves, and not a statement that came between `Begin` and the first answer. After a fetch, the first statement waited for the copy, and hid why that failed.
-The record didn't say which of a request's statements failed, and the guess that it was always the first was wrong. With this fix, six minutes of drops still gave the error five times.
-A request's second statement can wait in line for long, and a drop then ends a transaction that has had a result, as the manual says. There the check was wrong. The record now says whether a statement had been answered.
 
-**Fix.** A transaction that has given out no result, description or stamp begins again after a drop. After a fetch it returns the wait's own error, such as `catching_up`.
+The first fix left the fault there, and two guesses at why were wrong. One was that a request's second statement had failed. That can happen, and the check now allows it, but no record has shown it.
+Printing each such error found the true causes. Naming the snapshot counted as showing it, and the HTTP interface asks for that name before every statement. And `Update` began again only once, though it can span two drops.
+
+**Fix.** A transaction that has given out no result or description begins again after a drop, and `Update` does after each. After a fetch it returns the wait's own error, such as `catching_up`.
 
 **Cost.** None.
 
-**Tests.** `TestATransactionThatHasShownNothingOutlastsItsCopy` and `TestAFirstStatementThatWaitsInVainForANewCopySaysSo`.
+**Tests.** `TestATransactionThatHasShownNothingOutlastsItsCopy`, `TestAnUpdateBeginsAgainAfterEachDrop` and `TestAFirstStatementThatWaitsInVainForANewCopySaysSo`.
