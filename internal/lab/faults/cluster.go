@@ -36,8 +36,8 @@ type cluster struct {
 	histories []*check.Record
 	// turn is shared by faults that may overlap, and held by one that must be alone.
 	turn sync.RWMutex
-	// recovered says that the admin has recovered the strand. It is guarded by turn.
-	recovered bool
+	// recoveredAt is when the admin last recovered the strand, if ever. It is guarded by turn.
+	recoveredAt time.Time
 
 	rosterMu sync.Mutex
 	machines []*machine
@@ -62,6 +62,8 @@ type machine struct {
 	process *devnet.Process
 	// claimed is held by the fault that is working on it.
 	claimed sync.Mutex
+	// backedUp is when its backup was made. It is guarded by claimed.
+	backedUp time.Time
 	// down is set while we keep it from running.
 	down atomic.Bool
 	// transient marks a guest or clone, which one fault starts and ends, and the others leave alone.

@@ -76,6 +76,7 @@ func (f *fault) backUp(m *machine) (err error) {
 }
 
 func copyAfresh(m *machine) error {
+	m.backedUp = time.Now()
 	return errors.Join(os.RemoveAll(backupOf(m)), copyFolder(backupOf(m), m.process.Data))
 }
 
@@ -88,12 +89,16 @@ func (f *fault) restoreDisk() error {
 		}
 		f.wait(time.Second, longestFault/2)
 	}
+	if m.backedUp.Before(f.recoveredAt) { // that disk lacks its user's consent to the recovery
+		others := slices.DeleteFunc(f.lasting(devnet.Device), func(other *machine) bool { return other == m })
+		return f.harmDiskAnd(m, restore, func() { f.follow(f.session, others[0], m) })
+	}
 	return f.harmDisk(m, restore)
 }
 
 // emptyDisk strikes only voters once the strand has been recovered. Another device would then need a new link.
 func (f *fault) emptyDisk() error {
-	if f.recovered {
+	if !f.recoveredAt.IsZero() {
 		return f.harmDisk(f.claim(devnet.Storage), empty)
 	}
 	return f.harmDisk(f.claimNode(), empty)
@@ -118,6 +123,11 @@ func (f *fault) damageDisk() error {
 
 // harmDisk changes a node's folder while it is down, and waits for it to mend. Half the time it is killed on the way.
 func (f *fault) harmDisk(m *machine, harm func(*machine) error) error {
+	return f.harmDiskAnd(m, harm, func() {})
+}
+
+// harmDiskAnd is harmDisk with a step that the node's user takes once it runs again.
+func (f *fault) harmDiskAnd(m *machine, harm func(*machine) error, step func()) error {
 	defer f.suffer(f.name, m.node, check.DiskLost)()
 	if err := f.takeDown(f.ctx, m, kill, func() error { return errors.Join(harm(m), f.flush(m)) }); err != nil {
 		return err
@@ -129,6 +139,7 @@ func (f *fault) harmDisk(m *machine, harm func(*machine) error) error {
 			return err
 		}
 	}
+	step()
 	f.awaitWhole(f.ctx, m)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
@@ -18,7 +19,7 @@ func (f *fault) recoverStrand() error {
 	if err != nil || f.stopped() {
 		return err
 	}
-	f.recovered = true
+	f.recoveredAt = time.Now()
 	recovered := f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
 		recovery, err := admin.strand.Recover(ctx, lost...)
 		f.note("from position %d, or %v", recovery.Adopted, err)
