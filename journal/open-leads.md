@@ -5,11 +5,13 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
+- By reading: a rival recovery that ends after `recover`'s last survey, as during a long copy, is still undone.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
+- While two copies of a device run, members of another strand whose only voter is the displaced one get `no_quorum`.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 
 ## Tests
@@ -23,4 +25,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - `guests` leaves out a strand that can't be opened, and its bytes, with no warning. Neither `guests evict --force` nor `forget` can delete one.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A transaction that has had a result on a storage device, and loses its snapshot there just after `FetchCopy`, fails with `snapshot_expired`. The manual says that it goes on from a newer one.
+- A join that `forget` cuts short says that the node is closed.
+- With no network, `--expires` goes by the device's clock, as `invitations` always does. `recover` doesn't name the members that it missed.
 - The `libsql` package sends no named arguments.

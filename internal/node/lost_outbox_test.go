@@ -32,3 +32,28 @@ func TestAQueuedWriteThatARestoredDiskLacksGetsAVerdict(t *testing.T) {
 		c.eventually("the warning", func() bool { return phone.warnsOf("restored, copied or emptied") })
 	})
 }
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// The leader keeps the order of each run's writes, and knows of no order between the runs of one device.
+func TestAQueuedWriteThatABackupBringsBackDoesNotCommitAfterLaterOnes(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.stop()
+		without := phone.fs.CrashClone(vfs.CrashCloneCfg{})
+		c.isolate(phone)
+		phone.start()
+		first := phone.queue("UPDATE t SET n = 1")
+		phone.stop()
+		with := phone.fs.CrashClone(vfs.CrashCloneCfg{})
+		phone.fs = without
+		phone.copyFolder()
+		c.net.SetFate(healthy)
+		phone.start()
+		phone.settled(phone.queue("UPDATE t SET n = 2"))
+		phone.restore(with)
+		phone.settled(first)
+		if n, err := c.devices[0].count(strand.Fresh); err != nil || n != 1 {
+			c.Errorf("the count is %d (%v), so the fault is gone: have this test demand 2, and take the fault out of the manual", n, err)
+		}
+	})
+}
