@@ -92,5 +92,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestEveryWayMatchesSerialSQLite` lets an uncommitted transaction show a later id of a tag | [Ids in advance](bug-decline-on-id-in-advance.md) are given for any such table, but its reference knew only of sales, so 4 seeds of 600 failed. It used to excuse every fresh transaction at its stamp, and now only one that was given such an id. Of 600 more seeds, 4 met the case and all passed. This verdict is that of the change's author |
 | c4f03a7: `TestAFailedScriptKeepsWhatCameBeforeItsFailure` gains a script that ends in queries | Stricter. The old cases and assertions are unchanged. The new one demands the same kept start, which is lost if the last query takes the blame |
 | a189d80: `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes` gains a batch with a failing statement | Stricter. The new batch has a stream of its own, and must get the refusal that the statement's error used to hide. The balances are now read after both batches, but the second can't undo a debit that the first leaked |
-| 2334f7a: `restored-disk` runs `join` if the backup is older than the recovery | The old fault was wrong: it waited for a device to follow without [consent](consent.md). The new one adds only that step, and draws the same random numbers. It is not yet as strict: the waits for the address and for `join` each have 90 s before the 90 s to be whole begin, and should share them. It also panics if it strikes the only device of `--devices 1`. This verdict comes from reading, not from a run |
+| 2334f7a: `restored-disk` runs `join` if the backup is older than the recovery | The old fault was wrong: it waited for a device to follow without [consent](consent.md). The new one adds only that step, and draws the same random numbers. At its judge's request the step now runs within the 90 s to be whole, and takes the address from a voter. This verdict comes from reading, not from a run |
 | 82dd9da: `TestATransactionThatHasShownNothingOutlastsItsCopy` lets a transaction outlast a drop after `Stamp` | The old assertion demanded the cause of the fault, since the HTTP interface calls `Stamp` before each statement. The same refusal is now demanded after `Describe`. The promise is narrower, as the comment on `Stamp` says: a stamp taken before the first statement may change. A result's stamp is taken afterwards. This test and `TestAnUpdateBeginsAgainAfterEachDrop` fail without the fix |

@@ -11,6 +11,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
+- A voter that was emptied 14 s after it had followed a recovery came back on the old history, and waited for another `join` (`strandlab faults`, seed 44004). Its ticket at the relays was probably not yet renewed.
 - While two copies of a device run, members of another strand whose only voter is the displaced one get `no_quorum`.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 

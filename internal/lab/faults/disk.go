@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/api/jsonapi"
@@ -90,7 +91,7 @@ func (f *fault) restoreDisk() error {
 		f.wait(time.Second, longestFault/2)
 	}
 	if m.backedUp.Before(f.recoveredAt) { // that disk lacks its user's consent to the recovery
-		others := slices.DeleteFunc(f.lasting(devnet.Device), func(other *machine) bool { return other == m })
+		others := slices.DeleteFunc(f.lasting(devnet.Storage), func(other *machine) bool { return other == m })
 		return f.harmDiskAnd(m, restore, func() { f.follow(f.session, others[0], m) })
 	}
 	return f.harmDisk(m, restore)
@@ -139,8 +140,10 @@ func (f *fault) harmDiskAnd(m *machine, harm func(*machine) error, step func()) 
 			return err
 		}
 	}
-	step()
+	var user sync.WaitGroup
+	user.Go(step) // within the time that the node has to be whole
 	f.awaitWhole(f.ctx, m)
+	user.Wait()
 	return nil
 }
 
