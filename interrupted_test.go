@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -198,5 +199,38 @@ func TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit(t *testing.T) {
 		e.succeeds(e.admin.AddHost(e.Context(), hosts[0].HostAddress()))
 		time.Sleep(time.Minute)
 		e.awaitVoters(3)
+	})
+}
+
+// A TCP connection delivers all that was sent during an outage once that is over.
+func TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, _ func(func(context.Context) error) error) {
+		hosts := []*strandline.Node{e.open(new(node.HostQuota)), e.open(new(node.HostQuota)), e.open(new(node.HostQuota))}
+		for _, host := range hosts {
+			e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
+		}
+		time.Sleep(time.Minute)
+		host, voters := hosts[0], len(must(e.admin.Status(e.Context())).Storage)
+		if host.Device() == must(e.admin.Status(e.Context())).Leader {
+			host = hosts[1]
+		}
+		mended := time.Now().Add(8 * time.Second)
+		e.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			envelope := new(wire.Envelope)
+			must(0, wire.Unmarshal(message, envelope))
+			if from.String() != host.Device() || envelope.GetSubmit() == nil && !e.stalled.Load() {
+				return hop, false
+			}
+			e.stalled.Store(true) // from the request to leave on
+			return max(time.Until(mended), hop), false
+		})
+		must(host.Evict(e.Context(), "s", strandline.Force()))
+		e.succeeds(host.Unbar(e.admin.ID()))
+		time.Sleep(time.Until(mended) - time.Second)
+		e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
+		time.Sleep(time.Minute)
+		if status := must(e.admin.Status(e.Context())); len(status.Storage) != voters || !slices.Contains(status.Storage, host.Device()) {
+			e.Error("the voters are", status.Storage)
+		}
 	})
 }

@@ -9,6 +9,9 @@ The run's volumes were gone, so this order is inferred from its times. The test 
 
 **Fix.** `hosts add` always grants storage to a host that it finds listed. The grant comes after whatever is in the log.
 
-**Cost.** Repeating `hosts add` makes a commit.
+That was not enough. Under seed 73005 a host that used TCP was cut off as it evicted, and its request arrived after the grant, when the link was mended.
+So `hosts add` grants again once the host has answered. A request that takes another path than that answer could still come later.
 
-**Test.** `TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit`.
+**Cost.** Repeating `hosts add` makes two commits.
+
+**Tests.** `TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit` and `TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain`.

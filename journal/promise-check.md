@@ -260,6 +260,27 @@ At 4874e27 it was 1.35 million records, 171,500 commits and 313 faults, and no p
 | With that fixed, 22 min | 631,410 | Failed: [a first statement's `snapshot_expired`](bug-first-statement-loses-its-snapshot.md), once |
 | a48c33c, 73002, `--relayed --profile mobile`, 22 min | 368,671 | Failed: the same, twice |
 
+Five runs of 30 minutes then went side by side at a215e81, at a load of about 90 on 32 cores. **None was clean.** None showed a lost or doubled commit, or a wrong read. They have not been repeated since the fixes.
+
+| Seed and flags | Operations | Faults | Breaches |
+|---|--:|--:|---|
+| 44001, `--rate 1500` | 1,660,765 | 710 | P, Q, T |
+| 44002, `--rate 1000 --relayed --profile broadband`, stopped at 22 min | 633,471 | 483 | P |
+| 44003, `--rate 800 --relayed --profile mobile`, stopped at 12 min | 231,486 | 163 | P, R |
+| 44004, `--rate 1500 --storage 5`, stopped at 17 min | 989,312 | 369 | Q, S |
+| 73005, `--rate 400` | 774,045 | 733 | U |
+
+| | Breach | Now |
+|---|---|---|
+| P | A disk restored from before a recovery never became whole | The fault lacked the user's `join`, and [now has it](changed-tests.md). Six minutes of only these two faults were clean |
+| Q | [A first statement's `snapshot_expired`](bug-first-statement-loses-its-snapshot.md) | Fixed. Three runs of only that fault were clean, where the same three had had three breaches |
+| R | [A queued write committed after later ones](bug-revived-write-commits-late.md) | **Open** |
+| S | A voter that was emptied just after a recovery waited for another `join` | **Open**, with no test |
+| T | `catching_up` after 25 s, from a device that was current | **Open**, and not traced |
+| U | [A host that was added again stored nothing](bug-readded-host-stores-nothing.md), in a second way | Fixed |
+
+The simulation was clean on 1,500 seeds from 5,000, at d8747fd.
+
 What all the fixes cost at 5f20ce4, in three runs that alternated with 9df918d on an idle machine:
 
 | | 9df918d | 5f20ce4 |
