@@ -103,8 +103,7 @@ func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Dev
 		return failure.New(ErrInvalid, "that device is already a member: grant it storage instead")
 	}
 	// A recovery or an eviction may have taken its storage away. So may a change that no read shows yet, which this one follows.
-	grant := roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage))
-	if _, err := s.change(ctx, grant); err != nil {
+	if _, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage))); err != nil {
 		return err
 	}
 	// The host may not know that it was admitted, or may have evicted the strand. Any link tells a member where its strand is.
@@ -116,12 +115,7 @@ func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Dev
 	if err != nil {
 		return err
 	}
-	if err := s.enlist(ctx, address, l); err != nil {
-		return err
-	}
-	// A request to leave that an outage held up arrives as the host is heard again, ahead of its answer.
-	_, err = s.change(ctx, grant)
-	return err
+	return s.enlist(ctx, address, l)
 }
 
 // enlist tells a host how large the strand is, with the free pages that a quota counts, which a device with no copy must ask a voter.

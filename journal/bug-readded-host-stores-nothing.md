@@ -10,8 +10,9 @@ The run's volumes were gone, so this order is inferred from its times. The test 
 **Fix.** `hosts add` always grants storage to a host that it finds listed. The grant comes after whatever is in the log.
 
 That was not enough. Under seed 73005 a host that used TCP was cut off as it evicted, and its request arrived after the grant, when the link was mended.
-So `hosts add` grants again once the host has answered. A request that takes another path than that answer could still come later.
+**That case is open.** Granting again once the host had answered cured it, and was undone: in most runs of `TestAddingAHostCanBeRepeatedAfterAnyInterruption` that grant then found no majority of two voters.
+Why the new voter is silent just then has not been traced, and may be a fault of its own.
 
-**Cost.** Repeating `hosts add` makes two commits.
+**Cost.** Repeating `hosts add` makes a commit.
 
-**Tests.** `TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit` and `TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain`.
+**Tests.** `TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit`. `TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain` is expected to fail.
