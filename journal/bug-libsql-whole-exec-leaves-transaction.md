@@ -1,12 +1,33 @@
-# After a whole transaction fails in one `exec`, the `libsql` package is outside any
+# After a whole transaction failed in one `exec`, the `libsql` package was outside any
 
-A model found it by reading, and it repeats with the real client. It is open.
+A model found it by reading, and it repeated with the real client. It is fixed, but for statements that show nothing of it.
 
-**How it shows.** `exec("BEGIN; …; COMMIT")` fails, and nothing of it commits. SQLite would leave the transaction open, and `inTransaction` says so. If the program goes on without `ROLLBACK`, its statements commit alone.
+**How it showed.** `exec("BEGIN; …; COMMIT")` failed, and nothing of it committed. SQLite would leave the transaction open, and `inTransaction` said so. If the program went on without `ROLLBACK`, its statements committed alone.
 
 **Cause.** The client closes its stream in the same request, and its next one has no baton.
 
-**What was tried.** A baton in the answer to `close` is dropped. An error for `close` makes the client keep it, and later statements are then refused. But `inTransaction` is false, so a correct program, which rolls back only if it is true, was refused for good.
-The next write has a form of its own, with no `close`, but so has any statement that was prepared inside an earlier transaction.
+**Fix.** A client that takes itself to be in a transaction leaves out the `close` that follows every other write, or sends a `COMMIT` behind its statements. Such a request on a stream with no transaction now puts the stream in a failed one, with a baton, until `ROLLBACK` or `BEGIN`.
 
-**Test.** `TestTheNativeClientStaysInAWholeTransactionThatFailed`, which is expected to fail.
+The client sends that form at three other times, and each had to be told apart:
+
+| When | How it is told |
+|---|---|
+| A statement that was prepared in an earlier transaction runs outside any | It wants rows, as `exec` doesn't. So a prepared statement counts only straight after a `describe`, which the baton records |
+| A cursor has run the `COMMIT`, which the client doesn't notice | The baton records that too |
+| Its `ROLLBACK` met an expired stream, and it ignored the rest of the reply | That error is now a step's, so `inTransaction` turns false |
+
+**Cost.** A program that ignores such a failure has its writes refused until it rolls back or begins again. So has one that prepares a statement outside a transaction, and next runs another that it prepared inside an earlier one.
+
+**Test.** `TestTheNativeClientStaysInAWholeTransactionThatFailed`, `TestTheNativeClientCanBeginAfterACallThatFailed` and `TestTheNativeClientCanWriteOnceItsTransactionHasEnded`. `clients/js/native.test.js` runs the real client.
+
+## Still open
+
+`TestAStatementPreparedBeforeAFailedCallStaysInItsTransaction` is expected to fail. If the next write was prepared earlier, or runs by `get()` or `all()`, its request is byte for byte that of a client in no transaction.
+The client keeps four things from one call to the next, and none can carry the difference:
+
+| What | Why not |
+|---|---|
+| The baton | It is kept only if the reply has an error, and then `inTransaction` stays false. That was tried: a correct program, which rolls back only if it is true, was refused for good |
+| `inTransaction` | It shapes only `exec` and statements that are prepared afterwards |
+| The reply's `base_url` | It must be absolute. Behind a proxy the node doesn't know its address, and a wrong one would send the token elsewhere |
+| The TCP connection | A proxy's pool, or the Rust crate's, shares it with other streams, which would be refused in this one's place |

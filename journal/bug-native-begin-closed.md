@@ -12,4 +12,4 @@ A model found it, testing the clients and connectors.
 
 **Test.** `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes`.
 
-**Still open.** An application that ignores that error too commits its next statements alone, since the client has left the stream: `TestTheNativeClientStaysInATransactionBegunWithARollback`.
+**It came back** in an application that ignored that error too, since the client had left the stream. [The stream now rejoins the transaction](bug-libsql-whole-exec-leaves-transaction.md): `TestTheNativeClientStaysInATransactionBegunWithARollback`.

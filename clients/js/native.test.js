@@ -62,3 +62,19 @@ test("a transaction stays open after a call that fails before its COMMIT", () =>
   db.exec("COMMIT");
   assert.deepEqual(db.prepare("SELECT n FROM halves").raw().all(), [[1], [2]]);
 });
+
+test("nothing commits alone after a call that failed inside its own transaction", () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  db.exec("CREATE TABLE parts(n NOT NULL)");
+  const insert = "INSERT INTO parts VALUES (1)";
+  for (const call of ["BEGIN; INSERT INTO parts VALUES (NULL); COMMIT", `ROLLBACK; BEGIN; ${insert}`]) {
+    for (const goOn of [() => db.exec(insert), () => db.prepare(insert).run(), () => db.exec(`${insert}; COMMIT`)]) {
+      assert.throws(() => db.exec(call));
+      assert.throws(goOn, /send ROLLBACK/);
+      assert.equal(db.inTransaction, true);
+      db.exec("ROLLBACK");
+    }
+  }
+  db.transaction(() => db.prepare("INSERT INTO parts VALUES (2)"))().run();
+  assert.deepEqual(db.prepare("SELECT n FROM parts").raw().all(), [[2]]);
+});

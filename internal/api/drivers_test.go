@@ -178,28 +178,6 @@ func TestAWriteIsDescribedByTheLatestSchema(t *testing.T) {
 	c.send(`{"type": "describe", "sql": "INSERT INTO photos VALUES (?)"}`).want(t, 200, `"params"`)
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// The client gives up its baton with the failed call, and nothing else tells its next request from another's.
-func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
-	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.send(batching(true, []string{"BEGIN", spoil, "COMMIT"}), getAutocommit, closeStream).want(t, 200, "CHECK")
-	c.baton = ""
-	c.send(batching(true, []string{credit}), getAutocommit)
-	c.send(batching(true, []string{"ROLLBACK"}), getAutocommit, closeStream)
-	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
-}
-
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestTheNativeClientStaysInATransactionBegunWithARollback(t *testing.T) {
-	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit, spoil}), getAutocommit, closeStream)
-	c.baton = ""
-	c.send(batching(true, []string{credit}), getAutocommit)
-	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
-}
-
 func TestTheGoDriverIsToldThatAPooledRollbackUndoesNothing(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: goDriver}

@@ -35,8 +35,12 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 	if steps := p.Requests[0].Steps; errors.Is(err, errBatonUnknown) && len(steps) == 1 && engine.Classify(steps[0].Stmt.SQL) == engine.Rollback {
 		expired = hrana.ErrorFrom(errTooLateToRollBack)
 	}
-	responses := []hrana.Response{{Err: expired}, {Op: hrana.GetAutocommit, Autocommit: true}, {Op: hrana.Close}}
-	writeBody(w, hrana.AppendReply(nil, hrana.Reply{Responses: responses}))
+	// It takes note that its transaction is over only if the error is a step's, and of that it shows only the message.
+	outcomes := make([]hrana.Outcome, max(1, len(p.Requests[0].Steps)))
+	outcomes[0].Err = expired
+	reply := hrana.Reply{Responses: []hrana.Response{{Op: hrana.Batch, Steps: outcomes}, {Op: hrana.GetAutocommit, Autocommit: true}, {Op: hrana.Close}}}
+	reply.PrefixCodes()
+	writeBody(w, hrana.AppendReply(nil, reply))
 	return nil
 }
 

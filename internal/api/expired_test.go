@@ -33,6 +33,6 @@ func TestTheNativeClientIsRidOfAnExpiredBaton(t *testing.T) {
 	reply, _, err := d.DB("bank", client.Fresh).Pipeline(t.Context(), asNative("forgotten", debit), "")
 	check(err)
 	equal(t, reply.Baton, "")
-	equal(t, reply.Responses[0].Err.Code, hrana.StreamExpired)
+	equal(t, reply.Responses[0].Steps[0].Err.Code, hrana.StreamExpired)
 	d.wantBalances(t, 100, 100)
 }

@@ -143,8 +143,11 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, p hrana.Pipeline, header http.Header) (hrana.Reply, error) {
 	requests := p.Requests
 	isGo := strings.HasPrefix(asked.Get(clientHeader), goClient)
+	isNative := isForgetful(asked.Get(clientHeader)) && !isGo
 	if isGo {
 		stream.dropAddedRollback(requests)
+	} else if isNative {
+		stream.rejoinFailedTransaction(p)
 	}
 	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isForgetful(asked.Get(clientHeader))}
 	stream.keyTransaction(true)
@@ -180,7 +183,11 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 		stream.close()
 		return hrana.Reply{Baton: expiredBaton, Responses: responses}, nil
 	}
-	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}, nil
+	baton := s.streams.put(stream)
+	if isNative {
+		baton = annotate(baton, p)
+	}
+	return hrana.Reply{Baton: baton, Responses: responses}, nil
 }
 
 func writeBody(w http.ResponseWriter, body []byte) {

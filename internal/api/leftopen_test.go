@@ -1,0 +1,109 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// execing is the libsql package's exec, which wants no rows. A prepared statement does.
+func execing(texts ...string) string {
+	return strings.ReplaceAll(batching(true, texts), `{"sql":`, `{"want_rows": false, "sql":`)
+}
+
+func running(text string) string { return batching(true, []string{text}) }
+
+func (c *connection) prepare(text string) {
+	c.Helper()
+	c.send(fmt.Sprintf(`{"type": "describe", "sql": %q}`, text)).want(c.T, 200, `"params"`)
+}
+
+// query runs a prepared statement in a cursor.
+func (c *connection) query(text string) {
+	c.Helper()
+	c.prepare(text)
+	body := fmt.Sprintf(`{"baton": %q, "batch": {"steps": [{"stmt": {"sql": %q}}]}}`, c.baton, text)
+	got := c.d.raw(c, "POST", "/strands/bank/v3/cursor", body, "X-Libsql-Client-Version", c.client)
+	got.want(c.T, 200, "step_end")
+	var next struct{ Baton string }
+	check(json.NewDecoder(strings.NewReader(got.body)).Decode(&next))
+	c.baton = next.Baton
+}
+
+// failIn sends a call that fails inside a transaction, and closes its stream.
+func (c *connection) failIn(texts ...string) {
+	c.Helper()
+	c.send(execing(texts...), getAutocommit, closeStream).want(c.T, 200, `"is_autocommit":false`, `"baton":null`)
+}
+
+const refused, inAutocommit = "send ROLLBACK", `"is_autocommit":true`
+
+func staysIn(t *testing.T, failing ...string) {
+	t.Helper()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	for _, goOn := range []func() reply{
+		func() reply { return c.send(execing(credit), getAutocommit) },
+		func() reply { c.query(balance); return c.send(execing(credit), getAutocommit) },
+		func() reply { c.prepare(credit); return c.send(running(credit), getAutocommit) },
+		func() reply { return c.send(execing(credit, "COMMIT"), getAutocommit, closeStream) },
+	} {
+		c.failIn(failing...)
+		goOn().want(t, 200, refused, `"is_autocommit":false`)
+		c.send(execing(credit), getAutocommit).want(t, 200, refused)
+		c.send(running(credit), getAutocommit, closeStream).want(t, 400) // prepared long before
+		c.send(execing("ROLLBACK"), getAutocommit, closeStream).want(t, 200, inAutocommit)
+		c.d.wantBalances(t, 100, 100)
+	}
+}
+
+func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
+	t.Parallel()
+	staysIn(t, "BEGIN", spoil, "COMMIT")
+}
+
+func TestTheNativeClientStaysInATransactionBegunWithARollback(t *testing.T) {
+	t.Parallel()
+	staysIn(t, "ROLLBACK", "BEGIN", debit, spoil)
+}
+
+func TestTheNativeClientCanBeginAfterACallThatFailed(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.failIn("BEGIN", spoil, "COMMIT")
+	c.send(execing("BEGIN", debit, "COMMIT"), getAutocommit).want(t, 200, inAutocommit)
+	c.failIn("BEGIN", spoil, "COMMIT")
+	c.send(execing(credit), getAutocommit).want(t, 200, refused)
+	c.send(execing("BEGIN", debit, "COMMIT"), getAutocommit).want(t, 200, inAutocommit)
+	c.d.wantBalances(t, 80, 100)
+}
+
+func TestTheNativeClientCanWriteOnceItsTransactionHasEnded(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.query(balance)
+	c.send(running(credit), getAutocommit).want(t, 200, inAutocommit) // prepared in an earlier transaction
+
+	c.send(execing("BEGIN"), getAutocommit)
+	c.query("COMMIT")
+	c.query(balance)
+	c.send(execing(credit), getAutocommit).want(t, 200, inAutocommit)
+
+	// The client heeds get_autocommit only in a reply whose requests all succeeded.
+	c.baton = "open-before-a-restart"
+	got := c.send(execing("ROLLBACK"), getAutocommit, closeStream)
+	got.want(t, 200, inAutocommit, `"message":"STRANDLINE_UNKNOWN_OUTCOME`)
+	equal(t, strings.Count(got.body, `"type":"ok"`), 3)
+	c.d.wantBalances(t, 100, 120)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// The request is the very one that a client outside any transaction sends.
+func TestAStatementPreparedBeforeAFailedCallStaysInItsTransaction(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.prepare(credit)
+	c.failIn("BEGIN", spoil, "COMMIT")
+	c.send(running(credit), getAutocommit, closeStream)
+	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
+}
