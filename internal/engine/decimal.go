@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -15,8 +16,17 @@ func (m module) keepSignOfZero() error {
 		m.signZeroSum("decimalSumValue"), m.signZeroSum("decimalSumFinalize"))
 }
 
-func isZero(result sqlite3.Value) bool {
-	return result.Type() == sqlite3.TEXT && len(bytes.Trim(result.RawText(), "0.")) == 0
+// negateZero gives a result of zero a minus sign. It sets any other again, since reading it has turned it into UTF-8,
+// and SQLite would store that as it is in a database of UTF-16.
+func negateZero(ctx sqlite3.Context, result sqlite3.Value) {
+	if result.Type() != sqlite3.TEXT {
+		return
+	}
+	number := result.Text()
+	if strings.Trim(number, "0.") == "" {
+		number = "-" + number
+	}
+	ctx.ResultText(number)
 }
 
 // signZeroSum keeps the sign of a running sum, which is its first byte. SQLite clears that as it shows a zero.
@@ -29,11 +39,7 @@ func (m module) signZeroSum(function string) error {
 				return
 			}
 			m.Buf[sum] = 1 // for a window's next row
-			m.withResult(ctx, func(c sqlite3.Context, result sqlite3.Value) {
-				if isZero(result) {
-					c.ResultText("-" + result.Text())
-				}
-			})
+			m.withResult(ctx, negateZero)
 		}
 	})
 }
@@ -41,8 +47,8 @@ func (m module) signZeroSum(function string) error {
 // signZero gives a function's result of zero a minus sign if one of so many first arguments is negative.
 func (m module) signZero(function string, signed int) error {
 	return m.afterFunction(function, func(ctx sqlite3.Context, result sqlite3.Value, args []sqlite3.Value) {
-		if isZero(result) && slices.ContainsFunc(args[:signed], isNegativeDecimal) {
-			ctx.ResultText("-" + result.Text())
+		if slices.ContainsFunc(args[:signed], isNegativeDecimal) {
+			negateZero(ctx, result)
 		}
 	})
 }

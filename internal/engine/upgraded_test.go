@@ -176,3 +176,12 @@ func TestImportRebuildsAPartialIndexOnAFunctionThatHasChanged(t *testing.T) {
 	must(t, s.restoreFrom(t, path, true))
 	s.want(`SELECT x FROM t WHERE round(x) > x`, "1.7")
 }
+
+func TestDecimalResultsAreStoredInTheStrandsEncoding(t *testing.T) {
+	for _, encoding := range []string{"UTF-8", "UTF-16le", "UTF-16be"} {
+		s := writtenByPlainSQLite(t, `PRAGMA encoding = '`+encoding+`'; CREATE TABLE terms(a); INSERT INTO terms VALUES('-1.50'), ('1.5'), ('-2'); CREATE TABLE results(r)`)
+		s.exec(`INSERT INTO results VALUES(decimal_sub('100.50', '10')), (decimal_add('-1.50', '1.5')), (decimal_mul('-2', '1.5')), (decimal_add('1', '-1'));
+			INSERT INTO results SELECT decimal_sum(a) FROM terms; INSERT INTO results SELECT decimal_sum(a) OVER (ROWS UNBOUNDED PRECEDING) FROM terms`)
+		s.want(`SELECT r FROM results`, "90.50 -0.00 -3 0 -2.00 -1.50 -0.00 -2.00")
+	}
+}
