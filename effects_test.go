@@ -48,3 +48,30 @@ func TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun(t *testing.T) {
 	must(tx.Commit(n.ctx))
 	n.shows(n.root, firstBalance, "[[99]]")
 }
+
+func TestATransactionThatLosesItsSnapshotGoesOnThoughACopyIsBegun(t *testing.T) {
+	const sessionsPerDevice = 16
+	n := newNetwork(t)
+	ada := n.joinWithoutCopy("ada", "write")
+	var txs []*strandline.Tx
+	for range 3 + sessionsPerDevice { // the first three lose their snapshots
+		tx := must(ada.Begin(n.ctx))
+		defer tx.Discard()
+		if txs = append(txs, tx); len(txs) == 3 {
+			must(tx.Query("SELECT balance FROM accounts WHERE id = 2"))
+		} else {
+			must(tx.Query(firstBalance))
+		}
+	}
+	changed := must(n.root.Exec(n.ctx, "UPDATE accounts SET balance = balance + 1 WHERE id = 2")).Position
+	n.is(ada.FetchCopy(), nil)
+
+	read := must(txs[0].Query("SELECT 1"))
+	if stale := n.shows(ada, firstBalance, "[[100]]", strandline.Stale()); read.Position < changed || stale.Position < read.Position {
+		t.Errorf("after commit %d it read at %d, and then stale at %d", changed, read.Position, stale.Position)
+	}
+	n.is(errOf(txs[2].Query("SELECT 1")), strandline.ErrSnapshotExpired)
+	must(txs[1].Exec("UPDATE accounts SET balance = 99 WHERE id = 1"))
+	must(txs[1].Commit(n.ctx))
+	n.shows(n.root, firstBalance, "[[99]]")
+}

@@ -26,6 +26,8 @@ type remote struct {
 	voter   ids.Device
 	session uint64 // 0 if there is none
 
+	// opening says that its first statements are running.
+	opening bool
 	// writes says that a statement that can write has been added, whether or not it has run.
 	writes bool
 	// deferred is the number of the last write that the application was told had succeeded, before it had run.
@@ -148,15 +150,27 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 		return nil, explainLoss(err, r.writes)
 	}
 	r.voter, r.session = voter, session
-	if !r.chosen && !r.manager.strand.KeepsNoCopy() { // the copy may turn out older than this snapshot
+	if err := r.awaitCopy(ctx, reply); err != nil {
 		r.hangUp()
-		return nil, errCopyBegun
+		return nil, err
 	}
 	if reply.GetPosition() != r.position {
 		r.moved = r.Statements()
 	}
 	r.position, r.needs = reply.GetPosition(), max(r.needs, reply.GetIndex())
 	return reply, nil
+}
+
+// awaitCopy holds back the answer from a new snapshot until a copy that the device has begun has that state, or the next
+// stale read would go back. A transaction that has shown nothing is sent to the copy instead.
+func (r *remote) awaitCopy(ctx context.Context, reply *wire.Reply) error {
+	switch {
+	case r.chosen || r.manager.strand.KeepsNoCopy():
+		return nil
+	case r.opening:
+		return errCopyBegun
+	}
+	return r.manager.awaitShown(ctx, time.Now(), Receipt{Position: reply.GetPosition(), Index: reply.GetIndex()})
 }
 
 var errCopyBegun = failure.New(failure.SnapshotExpired, "this device has begun to keep a copy of the strand, on which its transactions now run: begin again")

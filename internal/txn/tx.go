@@ -92,9 +92,9 @@ func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error
 func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results []*engine.Result, _ error) {
 	if t.remote != nil {
 		first := !t.ran
-		t.ran = true
+		t.ran, t.remote.opening = true, first
 		results, err := t.remote.run(ctx, statements, t.mayDefer())
-		if first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() {
+		if t.remote.opening = false; first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() {
 			if err = t.beginOnCopy(ctx); err == nil {
 				return t.RunAll(ctx, statements)
 			}
