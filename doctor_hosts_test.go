@@ -23,7 +23,7 @@ func TestDoctorNamesAVoterThatIsOnlineWithoutTheStrand(t *testing.T) {
 	n.eventually("all vote", func() bool { return !named() })
 	n.root.node.Close()
 	ada.node.Close()
-	must(host.node.Evict(n.ctx, "market"))
+	must(host.node.Evict(n.ctx, "market", strandline.Force()))
 	n.root.restart()
 	ada.restart()
 	n.awaitCommit(n.root)

@@ -23,7 +23,7 @@ func TestAnEvictionThatHasDeletedThePagesIsNotRefused(t *testing.T) {
 	d.restart()
 	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
 	defer cancel()
-	_, err := d.node.Evict(ctx, "guest")
+	_, err := d.node.Evict(ctx, "guest", strandline.Force())
 	if err != nil && !errors.Is(err, strandline.ErrUnknownOutcome) {
 		t.Fatal("it gave", err, "and has deleted the pages:", !d.disk.full.Load())
 	}

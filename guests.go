@@ -74,8 +74,8 @@ type evictOptions struct{ force bool }
 func Force() EvictOption { return func(o *evictOptions) { o.force = true } }
 
 // Evict deletes a guest, given its name or id, or all that a creator has brought, given that device's id.
-// It needs no majority. Without [Force] it fails with [ErrForbidden] if this host is the strand's only storage, or the strand
-// has a majority only with it. A creator's other strands are still deleted, and are returned with the error.
+// Without [Force] it fails with [ErrForbidden] unless the host can leave the strand, or a majority answers without it:
+// it may hold the last copy of a commit. A creator's other strands are still deleted, and are returned with the error.
 // The strand or the creator can't use this host again until [Node.Unbar].
 func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]Eviction, error) {
 	var options evictOptions

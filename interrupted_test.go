@@ -165,7 +165,7 @@ func TestAHostThatEvictedAStrandUnheardCanBeAddedAgain(t *testing.T) {
 		}
 		e.awaitVoters(3)
 		e.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return hop, true })
-		must(hosts[0].Evict(e.Context(), "s"))
+		must(hosts[0].Evict(e.Context(), "s", strandline.Force()))
 		e.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return hop, false })
 		e.succeeds(hosts[0].Unbar(e.admin.ID()))
 		time.Sleep(time.Minute)

@@ -81,7 +81,7 @@ func (a *app) evictCommand() *cobra.Command {
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
 			warning := "This host's copy will be deleted."
 			if force {
-				warning += " If it is the only one, the data will be lost. If the strand needs it for a majority, its commits will stop."
+				warning += " If it is the last one, the data will be lost. If the strand needs it for a majority, its commits will stop."
 			}
 			if err := a.confirm(ctx, agreed, warning); err != nil {
 				return err
@@ -101,7 +101,7 @@ func (a *app) evictCommand() *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().BoolVar(&force, "force", false, "delete it even if this host is its only storage, or its majority needs this host")
+	cmd.Flags().BoolVar(&force, "force", false, "delete it even if this host may hold its last copy, or its majority needs this host")
 	yesFlag(cmd, &agreed)
 	return cmd
 }

@@ -75,7 +75,7 @@ func TestAHostKilledAtAnyStepOfAnEvictionHoldsAllOrNothing(t *testing.T) {
 		holder.crash()
 		behind, held := lagging.fs, 0
 		images := host.imagesOf(func() {
-			_, err := host.node.Evict(c.Context(), host.strand(), false)
+			_, err := host.node.Evict(c.Context(), host.strand(), true)
 			c.must(err)
 		})
 		for i, image := range images {

@@ -105,7 +105,7 @@ func (n *Node) Barred() (barred []string, err error) {
 }
 
 // Evict deletes a guest and bars it. It reports whether the strand has been told, and so counts on this host no more.
-// Without force it refuses if the strand relies on this host, however often it is asked.
+// Without force it refuses if the strand may rely on this host, however often it is asked.
 func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (told bool, err error) {
 	if !n.IsGuest(s) {
 		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())

@@ -57,7 +57,7 @@ func TestAHostEvictsAStrandWithOrWithoutItsMajority(t *testing.T) {
 				if err := host.strand().Poll(c.Context()); (err == nil) != online || host.strand().Leaderless() == online {
 					c.Fatal("polling gave", err)
 				}
-				told, err := host.node.Evict(c.Context(), host.strand(), false)
+				told, err := host.node.Evict(c.Context(), host.strand(), !online)
 				if _, usage := host.node.HostUsage(); err != nil || told != online || usage.Strands != 0 {
 					c.Fatal("evicting gave", told, err, usage)
 				}

@@ -91,15 +91,29 @@ func TestAHostIsAddedAgainThoughItFirstWaitsForTheLostVoters(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there.
 func TestAnEvictionWithoutForceKeepsTheLastCopyOfACommit(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin, hosts := c.devices[0], c.hostedOnly(0)
 		hosts[2].stop()
 		c.eventually("a commit", func() bool { _, err := admin.exec(increment); return err == nil })
 		hosts[0].crash() // for good, though nothing tells that from the other's absence
-		if told, err := hosts[1].node.Evict(c.Context(), hosts[1].strand(), false); told || err != nil {
-			c.Errorf("it gave %v, %v: %s", told, err, faultIsGone)
+		if told, err := hosts[1].node.Evict(c.Context(), hosts[1].strand(), false); !errors.Is(err, failure.Forbidden) {
+			c.Fatal("evicting gave", told, err)
 		}
+		hosts[2].start()
+		c.converge(1, hosts[2])
+	})
+}
+
+func TestAHostThatDoesNotVoteKeepsTheLastCopyOfAStrand(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, host := c.devices[0], c.addHost()
+		c.awaitVoters(2, admin, host)
+		admin.mustExec(increment)
+		c.must(admin.op(roster.Unseat(host.id.String())))
+		c.awaitVoters(1, admin)
+		time.Sleep(time.Minute)
+		admin.crash()
+		host.evictByForceAlone(func() { host.wantCount(strand.Stale, 1) })
 	})
 }
