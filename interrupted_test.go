@@ -202,20 +202,25 @@ func TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit(t *testing.T) {
 	})
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 // A TCP connection delivers all that was sent during an outage once that is over.
 func TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain(t *testing.T) {
+	for _, outage := range []time.Duration{8 * time.Second, 14 * time.Second, 17 * time.Second, 22 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) { addHostAgainAsOutageEnds(t, outage) })
+	}
+}
+
+func addHostAgainAsOutageEnds(t *testing.T, outage time.Duration) {
 	interruptEverywhere(t, func(e *errands, _ func(func(context.Context) error) error) {
 		hosts := []*strandline.Node{e.open(new(node.HostQuota)), e.open(new(node.HostQuota)), e.open(new(node.HostQuota))}
 		for _, host := range hosts {
 			e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
 		}
 		time.Sleep(time.Minute)
-		host := hosts[0]
+		host, voters := hosts[0], len(must(e.admin.Status(e.Context())).Storage)
 		if host.Device() == must(e.admin.Status(e.Context())).Leader {
 			host = hosts[1]
 		}
-		mended := time.Now().Add(8 * time.Second)
+		mended := time.Now().Add(outage)
 		e.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 			envelope := new(wire.Envelope)
 			must(0, wire.Unmarshal(message, envelope))
@@ -230,13 +235,8 @@ func TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain(t *testing.T) {
 		time.Sleep(time.Until(mended) - time.Second)
 		e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
 		time.Sleep(time.Minute)
-		votes := func() bool { return slices.Contains(must(e.admin.Status(e.Context())).Storage, host.Device()) }
-		if votes() {
-			e.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-		}
-		e.succeeds(e.admin.AddHost(e.Context(), host.HostAddress()))
-		if time.Sleep(time.Minute); !votes() {
-			e.Error("adding it once more did not help")
+		if status := must(e.admin.Status(e.Context())); len(status.Storage) != voters || !slices.Contains(status.Storage, host.Device()) {
+			e.Error("the voters are", status.Storage)
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/txn"
 )
 
 // A guest is a strand that this node stores as a host, and its creator is the device that asked for that.
@@ -156,17 +157,26 @@ func refuseEviction(s *strand.Strand, why error) error {
 func farewell(ctx context.Context, s *strand.Strand) bool {
 	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
-	// They are overloaded until other storage has a copy, and until the host's vote has gone.
 	for _, op := range [][]byte{roster.Unseat(roster.Self), roster.Remove(roster.Self)} {
-		_, err := s.Submit(ctx, strand.Request{Op: op, Harmless: true})
-		for errors.Is(err, failure.Overloaded) && task.Sleep(ctx, timing.FirstRetry) {
-			_, err = s.Submit(ctx, strand.Request{Op: op, Harmless: true})
-		}
-		if err != nil {
+		if pursue(ctx, s, op) != nil {
 			return s.Removed()
 		}
 	}
 	return true
+}
+
+// pursue repeats a step of leaving, which is overloaded until other storage has a copy, and until the host's vote has gone.
+// One that got no answer is pursued to its deadline, after which the leader drops it. It could otherwise arrive when
+// the host has been added again.
+func pursue(ctx context.Context, s *strand.Strand, op []byte) error {
+	for onItsWay := false; ; {
+		_, err := s.Submit(ctx, strand.Request{Op: op, Harmless: true})
+		onItsWay = onItsWay || err == txn.ErrUnanswered //nolint:errorlint // any failure with its code would match
+		again := errors.Is(err, failure.Overloaded) || onItsWay && errors.Is(err, failure.NoQuorum)
+		if !again || !task.Sleep(ctx, timing.FirstRetry) {
+			return err
+		}
+	}
 }
 
 // RenewHostAddress makes the present host address useless for bringing more strands.

@@ -34,6 +34,9 @@ type Request struct {
 	Harmless bool
 }
 
+// ErrUnanswered ends a harmless request that has left the device. The leader may still run it until its deadline.
+var ErrUnanswered error = failure.New(failure.NoQuorum, "the leader did not answer")
+
 // Submitter gets verdicts for a device's transactions, and tells their callers what became of them.
 // It is safe for concurrent use.
 type Submitter struct {
@@ -94,7 +97,7 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 		err = cmp.Or(s.Courier.NoRoom(), err)
 	}
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
-		err = cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "the leader did not answer"))
+		err = cmp.Or[error](context.Cause(ctx), ErrUnanswered)
 	}
 	if receipt.Index == 0 || errors.Is(err, failure.Removed) {
 		err = r.unasked(err)
