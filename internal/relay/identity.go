@@ -49,7 +49,7 @@ func loadIdentity(dir string) (ed25519.PrivateKey, Pass, error) {
 }
 
 func loadSecret(path string, size int) ([]byte, error) {
-	text, err := os.ReadFile(path)
+	text, err := secretfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		secret := make([]byte, size)
 		rand.Read(secret)

@@ -34,7 +34,7 @@ type lastingLog struct {
 
 func openLastingLog(dir string, board *rendezvous.Board) (*lastingLog, error) {
 	l := &lastingLog{path: filepath.Join(dir, lastingFile), board: board}
-	saved, err := os.ReadFile(l.path)
+	saved, err := secretfile.Read(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
 	}

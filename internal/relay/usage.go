@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -52,7 +51,7 @@ func ReadUsage(dir string) (Usage, error) {
 	if err := checkFolder(dir); err != nil {
 		return u, err
 	}
-	text, err := os.ReadFile(path)
+	text, err := secretfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return u, nil
 	} else if err != nil {

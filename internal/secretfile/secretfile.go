@@ -1,8 +1,9 @@
-// Package secretfile writes small files that only their owner may read.
+// Package secretfile keeps small files that only their owner may read.
 package secretfile
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -24,6 +25,17 @@ func WriteBytes(path string, content []byte) error {
 		return err
 	}
 	return Install(f.Name(), path)
+}
+
+// Read returns a file's content. It syncs the file if it can, since one that has just been moved or restored is not yet on the disk.
+func Read(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	_, _ = f.Sync(), syncFolder(filepath.Dir(path)) // it may lie where nothing can be written
+	return io.ReadAll(f)
 }
 
 // Install moves a file that has been synced to path, in the same folder, and makes the new name outlast a power cut.

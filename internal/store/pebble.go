@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	pebbleFolder = "kv"
+	pebbleFolder   = "kv"
+	pebbleLockFile = "LOCK"
 	// damagedFolder holds the last key-value space that was set aside.
 	damagedFolder = "kv.damaged"
 	rebuiltFolder = "kv.new"

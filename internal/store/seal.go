@@ -166,6 +166,9 @@ func (s *seal) inspect() (found sealFiles, err error) {
 
 // arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
 func (s *seal) arm(db *pebble.DB, commits uint64) error {
+	if err := settleKey(s.folder); err != nil {
+		return fmt.Errorf("sync the folder: %w", err)
+	}
 	if !s.intact || s.past.files == 0 {
 		if err := s.renew(db); err != nil {
 			return fmt.Errorf("seal the folder: %w", err)
@@ -180,6 +183,9 @@ func (s *seal) arm(db *pebble.DB, commits uint64) error {
 // renew replaces a broken seal first, so that a crash part-way leaves it broken rather than the evidence erased.
 func (s *seal) renew(db *pebble.DB) error {
 	if !s.intact {
+		if err := settleFiles(s.folder); err != nil { // while the next start would still do it again
+			return err
+		}
 		if err := s.folder.write(sealFile, sealText(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
 			return err
 		}

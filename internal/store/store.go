@@ -33,6 +33,8 @@ var (
 	ErrFull error = failure.New(failure.DiskFull, "the disk is full; free some space and the node will resume by itself")
 )
 
+const lockFile = "lock"
+
 // Options configures [Open]. The zero value is ready to use.
 type Options struct {
 	// FS carries all I/O. Nil means the real disk.
@@ -88,7 +90,7 @@ func (s *Store) open(o Options) (err error) {
 			return err
 		}
 	}
-	if s.lock, err = s.folder.fs.Lock(s.folder.path("lock")); err != nil {
+	if s.lock, err = s.folder.fs.Lock(s.folder.path(lockFile)); err != nil {
 		// Lock names the file only if it couldn't open it, which on Unix is not for being locked.
 		if _, unopened := errors.AsType[*fs.PathError](err); unopened {
 			return err
