@@ -12,6 +12,6 @@ A model found it, in the operator's tools.
 
 **A second try.** The first fix missed a host that was the only storage in the roster, but did not vote yet. Its test failed now and then for that.
 
-**Not covered.** A host whose fellow voters are all away can't know whether they will return. It [still evicts without force](bug-evict-with-others-silent.md).
+A host whose fellow voters are all away can't know whether they will return. That [takes force too](bug-evict-with-others-silent.md), since a later fix.
 
 **Tests.** `TestEvictingAStrandsOnlyStorageTakesForce`, `TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted`, `TestAFullHostDeletesAStrandsOnlyStorageOnlyByForce`, `TestAHostThatIsTooFullToLeaveEndsNoMajority`, `TestEvictingACreatorSaysWhatWasDeletedAndWhatWasKept`.

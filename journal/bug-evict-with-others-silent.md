@@ -1,12 +1,14 @@
-# An eviction without force can delete the last copy of a commit
+# An eviction without force deleted the last copy of a commit
 
-A model found this, in a review. It is open.
+A model found this, in a review.
 
 **How it showed.** Of three voters, one was off during a commit, and another was then stopped. The third evicted the strand without force. Had the second been lost for good, so was the commit.
 
-**Cause.** A host that hears no other voter takes the strand for abandoned.
+**Cause.** A host that heard no other voter took the strand for abandoned. One that didn't vote asked nobody, though it may have voted until lately, or hold the only copy that is left for `recover`.
 
-**Why it is open.** It can't tell a voter that is asleep from one that is lost, and a follower doesn't know who else has an entry. So the only safe rule is to refuse whenever no majority answers.
-That breaks the promise that eviction needs no majority, and would make `--force` a habit, since abandoned strands are what hosts evict. A waiting time would only move the loss. It takes the loss of a majority's copies, which commits are not promised to survive.
+**Fix.** Unless the host has left the strand, an eviction needs force, or a majority of the voters that answers without this host. Every commit is on one of those.
+A host can't tell a voter that is asleep from one that is lost, so a waiting time would only have moved the loss.
 
-**Test.** `TestAnEvictionWithoutForceKeepsTheLastCopyOfACommit` is expected to fail.
+**Cost.** An abandoned strand now takes `--force`. Only a forced eviction needs no majority.
+
+**Tests.** `TestAnEvictionWithoutForceKeepsTheLastCopyOfACommit`, `TestAHostThatDoesNotVoteKeepsTheLastCopyOfAStrand`. Five tests that evict a strand unheard now force it.

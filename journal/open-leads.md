@@ -14,9 +14,11 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A voter that was emptied 14 s after it had followed a recovery came back on the old history, and waited for another `join` (`strandlab faults`, seed 44004). Its ticket at the relays was probably not yet renewed.
 - While two copies of a device run, members of another strand whose only voter is the displaced one get `no_quorum`.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
+- A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md).
 
 ## Tests
 
+- `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bug-readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
 - `TestSeeds/15` failed once, and passed 200 runs after: a remote read said `no_quorum` ("no storage member answered the read") while its node reached a majority all along.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.

@@ -277,7 +277,7 @@ Five runs of 30 minutes then went side by side at a215e81, at a load of about 90
 | R | [A queued write committed after later ones](bug-revived-write-commits-late.md) | **Open** |
 | S | A voter that was emptied just after a recovery waited for another `join` | **Open**, with no test |
 | T | `catching_up` after 25 s, from a device that was current | **Open**, and not traced |
-| U | [A host that was added again stored nothing](bug-readded-host-stores-nothing.md), in a second way | **Open** |
+| U | [A host that was added again stored nothing](bug-readded-host-stores-nothing.md), in a second way | Fixed |
 
 The simulation was clean on 1,500 seeds from 5,000, at d8747fd.
 
