@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -25,6 +26,8 @@ type Result struct {
 	Unvouched string
 	// Unheard are the voters that gave no answer. Any commits that only they held are lost.
 	Unheard []ids.Device
+	// Missed describes the other devices that gave none, and of which the same is true.
+	Missed []string
 }
 
 // Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
@@ -80,42 +83,66 @@ func (s Survivor) warrant() *wire.Signature {
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	s.began = time.Now()
+	var result Result
+	for attempts := 1; ; attempts++ {
+		switch news, err := s.attempt(ctx, &result); {
+		case err != nil:
+			return Result{}, err
+		case len(news) == 0:
+			return result, nil
+		case attempts == maxAttempts:
+			names, flags := s.name(news)
+			return Result{}, failure.New(failure.Overloaded, "the strand was not recovered, since more kept turning up, last on %s. "+
+				"Its storage may be running out of this device's reach. Try again, or to go on in spite of that, add %s", names, flags)
+		}
+	}
+}
+
+// attempt gathers what is within reach, and starts the new history unless it returns news of more.
+// What it has copied stays, and so does the result's note of whose that was.
+func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress, err error) {
 	answers, unvouched, err := s.adoptCommitted(ctx)
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
+	result.Unvouched = cmp.Or(unvouched, result.Unvouched)
 	// A stranger's word is too little to go on from, but its founder may be a true admin, and a later recovery would undo its work.
-	if shown := s.askStranger(ctx, s.holders(s.voters())); shown.move != nil {
+	shown := s.askStranger(ctx, s.holders(s.voters()))
+	if shown.move != nil {
 		if err := s.checkDead(ctx, *shown.move); err != nil {
-			return Result{}, err
+			return nil, err
 		}
 	}
 	// If the history that the replica was to make way for is gone too, the replica is the best that is left.
 	if s.Replica.State().Diverged {
 		if err := s.Abandon(ctx); err != nil {
-			return Result{}, err
+			return nil, err
 		}
 	}
 	draft, err := s.Replica.Draft()
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
 	defer draft.Release()
 	if err := s.adoptStored(ctx, draft, answers); err != nil {
-		return Result{}, err
+		return nil, err
 	}
 	voters := s.voters()
-	missing := unheard(voters, answers)
+	result.Unheard = unheard(voters, answers)
 	// Voters that have come back meanwhile would go on acknowledging commits that the recovery lacks.
-	if len(voters)-len(missing) >= council.Majority(s.Voters.Voters()) {
+	if len(voters)-len(result.Unheard) >= council.Majority(s.Voters.Voters()) {
 		if err := s.CheckNeed(ctx); err != nil {
-			return Result{}, err
+			return nil, err
 		}
 	}
-	if err := s.startHistory(ctx, draft); err != nil {
-		return Result{}, err
+	if news, result.Missed, err = s.lookAgain(ctx, answers, shown); err != nil || len(news) > 0 {
+		return news, err
 	}
-	return Result{Adopted: draft.Position, Position: s.Replica.State().Position, Unvouched: unvouched, Unheard: missing}, nil
+	if err := s.startHistory(ctx, draft); err != nil {
+		return nil, err
+	}
+	result.Adopted, result.Position = draft.Position, s.Replica.State().Position
+	return nil, nil
 }
 
 func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
