@@ -85,8 +85,8 @@ type Node struct {
 	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
 	inbox   inbox
 	backlog atomic.Int64
-	// rerouted says that the node's own tickets may be out of date.
-	rerouted chan struct{}
+	// rerouted says that the node's own tickets may be out of date, and moved that one leads to a history which it has left.
+	rerouted, moved chan struct{}
 	// joins is broadcast as each call of join returns.
 	joins task.Signal
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
@@ -124,7 +124,8 @@ func Open(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: c, ready: make(chan struct{}), rerouted: make(chan struct{}, 1), calls: newCalls(), recalling: task.NewLongLock(),
+		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(),
+		rerouted: make(chan struct{}, 1), moved: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -144,6 +145,7 @@ func Open(c Config) (*Node, error) {
 		n.spawn(func() { n.device.Witness.KeepTime(n.ctx, n.device.Awake) })
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
+	n.device.Moved = func() { task.Notify(n.moved); n.device.Rerouted() }
 	n.device.Rename = n.rename
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {

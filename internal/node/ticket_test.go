@@ -250,3 +250,37 @@ func TestAnEmptiedVoterOfAnIdleStrandComesBackByItself(t *testing.T) {
 		c.awaitVoters(3, victim)
 	})
 }
+
+// Its own ticket is believed before any voter's, so an old one would put it back on the history that it has left.
+func TestAVoterThatIsEmptiedJustAfterItFollowedARecoveryStaysWithIt(t *testing.T) {
+	for changes, after := range map[int]time.Duration{0: time.Second, 10: 14 * time.Second} {
+		t.Run(fmt.Sprint(after, " after, with ", changes, " earlier changes of voters"), func(t *testing.T) {
+			runRelayed(t, 5, nil, func(c *cluster, _ *relays) {
+				admin, victim, other, lost := c.devices[0], c.devices[1], c.join("write"), c.devices[2:5]
+				time.Sleep(time.Minute)
+				for i := range changes { // each makes the node slower to file the next
+					admin.grant(other, []string{"write,storage", "write"}[i%2])
+					time.Sleep(9 * time.Second)
+				}
+				for _, d := range lost {
+					d.crash()
+				}
+				admin.mustRecover(lost...)
+				victim.follow(admin)
+				followed := time.Now()
+				other.follow(admin)
+				admin.grant(victim, "write,storage")
+				admin.grant(other, "write,storage")
+				c.awaitVoters(3, admin)
+				time.Sleep(after - time.Since(followed))
+
+				victim.crash()
+				victim.empty()
+				victim.start()
+				admin.commitsWithin(time.Minute)
+				c.awaitVoters(3, victim)
+				victim.awaitFresh(1)
+			})
+		})
+	}
+}

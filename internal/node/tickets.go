@@ -40,9 +40,20 @@ const (
 
 var errNotFiled = errors.New("no relay shows the node's tickets yet")
 
-// keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle.
+// keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle,
+// but not a move to another history: the old ticket would undo that, and its user would have to consent again.
 func (n *Node) keepTickets() {
-	for tries, rereads := 1, 0; len(n.config.Relays) > 0 && task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && n.device.Awake(n.ctx) == nil; tries++ {
+	for tries, rereads := 1, 0; len(n.config.Relays) > 0; tries++ {
+		select {
+		case <-time.After(task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)):
+		case <-n.moved:
+			tries = 0
+		case <-n.ctx.Done():
+			return
+		}
+		if n.device.Awake(n.ctx) != nil {
+			return
+		}
 		if err := n.readNewRelays(); err != nil {
 			n.device.Logger.Debug("the node's tickets are not read yet", "cause", err)
 		}

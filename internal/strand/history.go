@@ -30,6 +30,7 @@ type histories struct {
 	submitter *txn.Submitter
 	arbiter   *recovery.Arbiter
 	copies    recovery.Copies
+	moved     func()
 
 	reporting atomic.Bool
 }
@@ -126,6 +127,7 @@ func (h *histories) enter(m recovery.Move, state *replica.State) error {
 	h.Log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
 	h.Courier.Probe(wire.Probe_EXPECTANT)
 	h.arbiter.Moved()
+	h.moved()
 	return nil
 }
 

@@ -38,6 +38,8 @@ type Device struct {
 	Storing func()
 	// Rerouted is called when a strand's relays or members have changed, or the device has left it. It must not block.
 	Rerouted func()
+	// Moved is called when the device has moved to another history of a strand. It must not block.
+	Moved func()
 	// Rename gives an open strand its former name, or one like it if that is taken, provided that save succeeds.
 	Rename func(id ids.Strand, former string, save func(name string) error) error
 }
@@ -119,7 +121,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.circle = newCircle(l, d, s.seat)
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
-		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID},
+		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID}, moved: d.Moved,
 	}
 	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
 	s.admission = &Admission{Strand: l, submitter: s.submitter, histories: s.histories, circle: s.circle}
