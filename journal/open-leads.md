@@ -5,14 +5,11 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
-- By reading: a rival recovery that ends after `recover`'s last survey, as during a long copy, is still undone.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
-- A voter that was emptied 14 s after it had followed a recovery came back on the old history, and waited for another `join` (`strandlab faults`, seed 44004). Its ticket at the relays was probably not yet renewed.
-- While two copies of a device run, members of another strand whose only voter is the displaced one get `no_quorum`.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md).
 
@@ -30,5 +27,5 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A transaction that has had a result on a storage device, and loses its snapshot there just after `FetchCopy`, fails with `snapshot_expired`. The manual says that it goes on from a newer one.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - A join that `forget` cuts short says that the node is closed.
-- With no network, `--expires` goes by the device's clock, as `invitations` always does. `recover` doesn't name the members that it missed.
+- With no network, `--expires` goes by the device's clock, as `invitations` always does.
 - The `libsql` package sends no named arguments.
