@@ -24,7 +24,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - `guests` leaves out a strand that can't be opened, and its bytes, with no warning. Neither `guests evict --force` nor `forget` can delete one.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
-- A transaction that has had a result on a storage device, and loses its snapshot there just after `FetchCopy`, fails with `snapshot_expired`. The manual says that it goes on from a newer one.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - A join that `forget` cuts short says that the node is closed.
 - With no network, `--expires` goes by the device's clock, as `invitations` always does.

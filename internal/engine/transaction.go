@@ -24,6 +24,9 @@ type transaction struct {
 	used   []string // see noteUses
 	mended []int64  // the stale tables that are so no longer
 
+	dropping string // the table that the running statement drops
+	cascades []cascade
+
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
 
@@ -269,6 +272,8 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	totalWas := c.db.TotalChanges()
 	c.world.writing, c.world.sql = p.class != classQuery, p.sql
 	c.noteWrites(p)
+	cascaded := len(c.cascades)
+	c.dropping = p.dropsTable()
 	switch {
 	case p.class == classSchema:
 		err = c.changeSchema(p, args)
@@ -286,8 +291,13 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	if err == nil && p.ending != goesOn {
 		err = c.endPart(p)
 	}
-	if c.rows.violation != nil {
+	if c.dropping = ""; c.rows.violation != nil {
 		return e, c.rows.violation
+	}
+	if err == nil {
+		c.excuseCascades(p)
+	} else {
+		c.cascades = c.cascades[:cascaded]
 	}
 	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
 		e.rowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
