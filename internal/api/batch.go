@@ -18,8 +18,16 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 	var (
 		ending  chain
 		scanned int
+		noted   int
 	)
+	noteFailures := func(end int) {
+		for ; noted < end; noted++ {
+			s.noteFailure(outcomes[noted].Err)
+		}
+	}
+	defer noteFailures(len(steps))
 	for i := 0; i < len(steps); i++ {
+		noteFailures(i)
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
 			i = s.checkSkipped(ctx, steps, i, outcomes, undecided)
 			continue

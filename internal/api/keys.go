@@ -42,6 +42,7 @@ type keyring struct {
 	// open is where the stream's transaction began and its number, if its key is of this request. Otherwise it is zero.
 	open struct {
 		first   uint32
+		last    uint32 // 0 until it needs its key
 		skipped uint32
 		number  int
 		earlier bool // its BEGIN came in an earlier request
@@ -52,6 +53,7 @@ type keyring struct {
 	twins     map[uint64]uint32
 	// astray says that the last number was another transaction's in an earlier attempt.
 	astray bool
+	declines
 }
 
 // nextNumber numbers a transaction for a leader that knows of no parts, as the second release did. Once the numbers have
@@ -198,13 +200,13 @@ func (s *stream) reach(from, to *hrana.Stmt) {
 }
 
 func (s *stream) extendKey(last uint32) {
-	s.skipped = 0
+	s.skipped, s.open.last = 0, last
 	s.tx.SetKey(s.keyFor(span{s.open.first, last}, s.open.skipped, s.open.number, new(wire.KeyPart)))
 }
 
 // keyTransaction gives the open transaction the first Idempotency-Key that any of its requests carries.
 func (s *stream) keyTransaction(begunEarlier bool) {
-	s.open.first = 0
+	s.open.first, s.open.last = 0, 0
 	if s.tx == nil || s.keyed || s.key == "" {
 		return
 	}
@@ -217,8 +219,9 @@ func (s *stream) keyTransaction(begunEarlier bool) {
 }
 
 // keyRemainder lets a transaction that outlasts its request span the rest of that.
-func (s *stream) keyRemainder() {
+func (s *stream) keyRemainder(ctx context.Context) {
 	if s.tx != nil && s.open.first != 0 {
+		s.closeDeclined(ctx) // the request in which it commits will know nothing of them
 		s.extendKey(s.places)
 	}
 }

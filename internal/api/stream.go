@@ -109,11 +109,12 @@ func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 	case q.Op == hrana.GetAutocommit:
 		response.Autocommit = s.autocommit()
 	case q.Op == hrana.Close:
-		err = s.rollback()
+		err = s.rollback(ctx)
 		s.close()
 	}
 	if err != nil {
-		return hrana.Response{Err: hrana.ErrorFrom(explainEnd(ctx, err))}
+		response = hrana.Response{Err: hrana.ErrorFrom(explainEnd(ctx, err))}
+		s.noteFailure(response.Err)
 	}
 	return response
 }
@@ -205,6 +206,7 @@ func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement
 		s.ran = true
 	}
 	if writes {
+		s.closeDeclined(ctx)
 		reply, err = s.commitAlone(ctx, statements)
 	} else {
 		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)

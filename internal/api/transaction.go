@@ -27,7 +27,7 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 	case kind == engine.Rollback:
 		// A failed COMMIT ends the transaction here, though not always in SQLite. So clients follow one with
 		// a ROLLBACK, which must not replace the error that matters with one of its own.
-		return s.rollback()
+		return s.rollback(ctx)
 	case kind == engine.Savepoint:
 		refusal := failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
 		if s.autocommit() { // SQLite would have begun one
@@ -85,10 +85,15 @@ func (s *stream) commit(ctx context.Context) error {
 
 // commitWith ends the open transaction after its last statements.
 func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (strandline.Reply, error) {
-	if s.open.first != 0 { // its key is this request's
-		ctx = txn.CountingKeyedCommit(ctx, &s.committed)
+	counting, committed := ctx, s.committed
+	if s.open.last != 0 { // its key is this request's
+		s.closeDeclined(ctx)
+		counting = txn.CountingKeyedCommit(ctx, &s.committed)
 	}
-	reply, err := s.tx.CommitWith(ctx, last)
+	reply, err := s.tx.CommitWith(counting, last)
+	if s.committed == committed && (err == nil || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL)) {
+		s.noteDecline(ctx)
+	}
 	stamp := s.tx.Stamp()
 	if (err == nil || reply.Position != 0) && (s.optimistic || reply.Position != stamp.Position) { // the leader has judged what it read
 		stamp = reply.Stamp
@@ -101,12 +106,16 @@ func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (s
 }
 
 // rollback fails if what an optimistic transaction saw is not current, since the client may be declining something because of it.
-func (s *stream) rollback() error {
+func (s *stream) rollback(ctx context.Context) error {
 	defer s.discard()
 	if s.tx == nil {
 		return nil
 	}
-	return s.tx.Rollback()
+	err := s.tx.Rollback()
+	if err == nil {
+		s.noteDecline(ctx)
+	}
+	return err
 }
 
 func (s *stream) discard() {

@@ -6,17 +6,22 @@ import (
 	"strings"
 )
 
-// keyUsed starts that refusal in every release.
-const keyUsed = "this idempotency key was already used for a different transaction"
+// keyUsed starts that refusal in every release, and keyRejected ends it if the other did not commit.
+const keyUsed, keyRejected = "this idempotency key was already used for a different transaction", "was rejected"
 
 // IsKeyUsed reports whether err is [KeyUsed].
 func IsKeyUsed(err error) bool {
 	return errors.Is(err, Invalid) && strings.HasPrefix(From(err).Message, keyUsed)
 }
 
+// IsKeyUsedInVain reports whether err is [KeyUsed] for a transaction that was rejected.
+func IsKeyUsedInVain(err error) bool {
+	return IsKeyUsed(err) && strings.HasSuffix(From(err).Message, keyRejected)
+}
+
 // KeyUsed refuses a transaction whose idempotency key has another's outcome.
 func KeyUsed(committed bool, position uint64) *Error {
-	outcome := "was rejected"
+	outcome := keyRejected
 	if committed {
 		outcome = fmt.Sprintf("committed at position %d", position)
 	}

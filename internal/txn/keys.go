@@ -97,6 +97,8 @@ func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) err
 	switch {
 	case receipt.Index != 0 && errors.Is(err, failure.NoQuorum): // the verdict of a cancellation that found none
 		return nil
+	case question.GetPart() != nil && !question.GetPart().GetSkipped() && failure.IsKeyUsedInVain(err):
+		return nil // a first attempt that declined too leaves a rejection, if its request committed something else
 	case receipt.Index == 0 || errors.Is(err, failure.Removed):
 		return failure.OfOneAttempt(err)
 	}
