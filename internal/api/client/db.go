@@ -22,8 +22,6 @@ type Reply struct {
 	strandline.Stamp
 	// Results has one entry for each statement.
 	Results []*hrana.Result
-	// Midway is set beside an error of a transaction's statement, if the request's first had a result.
-	Midway bool
 }
 
 // Rows returns the rows of the last statement.
@@ -155,8 +153,7 @@ func (t *Tx) send(ctx context.Context, statements []Stmt, commit bool) (Reply, e
 	}
 	results, err := resultsOf(answer.Responses[0], len(steps))
 	if err != nil {
-		outcomes := answer.Responses[0].Steps
-		return Reply{Stamp: stamp, Midway: len(outcomes) > first && outcomes[first].Result != nil}, cmp.Or(closingError(answer), err)
+		return Reply{Stamp: stamp}, cmp.Or(closingError(answer), err)
 	}
 	return Reply{Stamp: stamp, Results: results[first : first+len(statements)]}, nil
 }

@@ -472,21 +472,6 @@ var stories = []struct {
 		op := s.read("a", Fresh, 0)
 		op.Code, op.HeldOpen = failure.SnapshotExpired, !flawed
 	}},
-	{"first statement loses its snapshot with the copy", Answered, func(s *story, flawed bool) {
-		s.fault("a", NoCopy, time.Minute)
-		op := s.read("a", Fresh, 0)
-		op.Code, op.Message, op.Midway = failure.SnapshotExpired, "has dropped its copy", !flawed
-	}},
-	{"first request loses its snapshot though the copy stays", Answered, func(s *story, flawed bool) {
-		s.fault(pick(flawed, "b", "a"), NoCopy, time.Minute)
-		op := s.read("a", Fresh, 0)
-		op.Code, op.Message, op.Midway = failure.SnapshotExpired, "has dropped its copy", true
-	}},
-	{"first request loses its snapshot as the copy is fetched", Answered, func(s *story, flawed bool) {
-		s.fault("a", NoCopy, time.Minute)
-		op := s.read("a", Fresh, 0)
-		op.Code, op.Message, op.Midway = failure.SnapshotExpired, pick(flawed, "has begun to keep a copy", "has dropped its copy"), true
-	}},
 	{"refusal while nothing is wrong", Converges, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "a", "b"), Calm, time.Minute)
 		s.fail(failure.NoQuorum, 1)

@@ -119,7 +119,7 @@ func (c *checker) checkAnswers() {
 		case failure.Conflict:
 			fits = len(op.Saw) > 0 || op.Kind == Settle // checkSettled judges verdicts
 		case failure.SnapshotExpired:
-			fits = len(op.Saw) > 0 || op.HeldOpen || op.Midway && c.lostToDrop(op)
+			fits = len(op.Saw) > 0 || op.HeldOpen
 		case failure.UnknownOutcome:
 			fits = !strings.Contains(op.Message, "results are no longer kept") || c.excusesLostResults(op)
 		case failure.DiskFull:
@@ -160,9 +160,4 @@ func (c *checker) excusesLostResults(op *Op) bool {
 	from := c.firstAttempt(op).Start
 	during := func(e Effect) bool { return c.anyoneSuffered(from, op.End, e) }
 	return c.anyoneSuffered(from-ResumeLimit, op.End, DiskFull) || !op.Keyed && (during(DiskLost) || during(Copying) || during(Down))
-}
-
-// lostToDrop reports whether a transaction was ended by its device's dropping its copy.
-func (c *checker) lostToDrop(op *Op) bool {
-	return strings.Contains(op.Message, "has dropped its copy") && c.suffered(op.Node, op.Start, op.End, NoCopy)
 }

@@ -123,7 +123,6 @@ func (u *user) interact(t check.Transfer, ask []client.Stmt, decide decider) che
 		tx := begin(u.db(client.Level(level)))
 		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 		reply, err := tx.Run(ctx, ask...)
-		op.Midway = reply.Midway
 		d, err := decide(reply, err)
 		if err != nil {
 			return err
@@ -174,7 +173,7 @@ func (u *user) peek() check.Op {
 		tx := u.db(client.Level(check.Optimistic)).BeginImmediate()
 		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 		reply, err := tx.Run(ctx, client.SQL(check.SelectTail), client.SQL(check.SelectState))
-		if op.Midway = reply.Midway; err != nil {
+		if err != nil {
 			return err
 		}
 		if noteStamp(op, reply.Stamp); op.Provisional {
