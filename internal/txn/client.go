@@ -23,6 +23,8 @@ const (
 	remoteTimeout = timing.Search + sequencer.MaxTime
 	// hedgeAfter is the silence, beyond a round trip, after which a remote read also asks the next storage member.
 	hedgeAfter = time.Second
+	// lostAfter is the silence after which a call is taken for lost. A voter that is merely busy has refused it by then.
+	lostAfter = timing.Answer + hedgeAfter
 )
 
 // RemoteClient has SQL run on the voters, and keeps the outline of a device that has no copy. It is safe for concurrent use.
@@ -142,8 +144,33 @@ func (c *RemoteClient) targets() []ids.Device {
 	return slices.Concat([]ids.Device{leader}, others, []ids.Device{leader})
 }
 
-// ask calls each target when the one before has failed or fallen silent. It gives up at the first silence once
-// patience has passed with no promise. Promises cover all that is slow: the call's way there, its run, and the way back.
+// unanswered lists the calls that have had no reply, oldest first. A repeat takes its call's place, so a reply to either ends the wait.
+type unanswered []sentCall
+
+type sentCall struct {
+	to     ids.Device
+	lostAt time.Time
+}
+
+func (u *unanswered) answered(by ids.Device) {
+	if i := slices.IndexFunc(*u, func(s sentCall) bool { return s.to == by }); i >= 0 {
+		*u = slices.Delete(*u, i, i+1)
+	}
+}
+
+// takeLost returns the voter of the oldest call, if that call seems lost.
+func (u *unanswered) takeLost() []ids.Device {
+	if len(*u) == 0 || time.Now().Before((*u)[0].lostAt) {
+		return nil
+	}
+	to := (*u)[0].to
+	*u = (*u)[1:]
+	return []ids.Device{to}
+}
+
+// ask calls each target when the one before has failed or fallen silent, and then repeats lost calls, for at most its patience.
+// It gives up at the first silence once patience has passed with no promise.
+// Promises cover all that is slow: the call's way there, its run, and the way back.
 func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.Device, patience time.Duration) (*wire.Reply, attempt, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -156,14 +183,16 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 		from   ids.Device
 		within time.Duration
 	}
-	results, promises, giveUp := make(chan result, len(targets)), make(chan promise, len(targets)), time.Now().Add(patience)
+	began, mostCalls := time.Now(), len(targets)+int(patience/hedgeAfter)
+	results, promises, giveUp := make(chan result, mostCalls), make(chan promise, len(targets)), began.Add(patience)
 	silence := time.NewTimer(hedgeAfter)
 	defer silence.Stop()
 	expect := func(from ids.Device, within time.Duration) time.Duration {
 		return max(within, hedgeAfter) + c.Device.Network.Delay(from)
 	}
 	var last result
-	for waiting, next := 0, true; waiting > 0 || len(targets) > 0; {
+	var pending unanswered
+	for next := true; len(pending) > 0 || len(targets) > 0; {
 		if next && len(targets) > 0 {
 			silence.Reset(expect(targets[0], 0))
 			go func(to ids.Device) {
@@ -177,7 +206,8 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 				})
 				results <- result{reply, attempt{to, call}, err}
 			}(targets[0])
-			targets, waiting = targets[1:], waiting+1
+			pending = append(pending, sentCall{targets[0], time.Now().Add(lostAfter)})
+			targets = targets[1:]
 		}
 		next = true
 		select {
@@ -185,13 +215,16 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 			silence.Reset(expect(p.from, p.within))
 			next, giveUp = false, time.Now().Add(patience)
 		case last = <-results:
-			waiting--
+			pending.answered(last.to.voter)
 			if !passing(last.err) || ctx.Err() != nil {
 				return last.reply, last.to, last.err
 			}
 		case <-silence.C:
 			if !time.Now().Before(giveUp) {
 				return nil, last.to, failure.New(failure.NoQuorum, "no storage member answered the read")
+			}
+			if len(targets) == 0 && time.Since(began) < patience {
+				targets = pending.takeLost()
 			}
 			silence.Reset(hedgeAfter)
 		}

@@ -1,0 +1,45 @@
+package txn_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// loseCalls loses the calls that run SQL for a while. The voters answer everything else.
+func (w *world) loseCalls(span time.Duration) {
+	until := time.Now().Add(span)
+	w.net.SetFate(func(from, to ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
+		e := new(wire.Envelope)
+		must(0, wire.Unmarshal(message, e))
+		runsSQL := e.GetCall().GetRemoteRead() != nil || e.GetCall().GetStep() != nil
+		delay, lost := w.fate(from, to, lane, message)
+		return delay, lost || runsSQL && time.Now().Before(until)
+	})
+}
+
+func TestARemoteReadWhoseCallsWereAllLostAsksAgain(t *testing.T) {
+	for name, read := range map[string]func(*world){
+		"a read": func(w *world) {
+			if _, err := w.phone.Remote(w.Context(), must(engine.OneShot(statements(balance), engine.OneShotOptions{}))); err != nil {
+				w.Error(err)
+			}
+		},
+		"a transaction": func(w *world) { w.sees(w.begin(onAVoter), balance, "[[100]]") },
+	} {
+		for _, span := range []time.Duration{3500 * time.Millisecond, 8 * time.Second} {
+			t.Run(fmt.Sprint(name, " for ", span), func(t *testing.T) {
+				simulate(t, func(w *world) {
+					w.begin(declared).Close() // so that the phone knows all three voters
+					w.loseCalls(span)
+					w.within(span+1500*time.Millisecond, func() { read(w) })
+				})
+			})
+		}
+	}
+}
