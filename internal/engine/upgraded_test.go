@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -111,12 +112,15 @@ func TestDecimalArithmeticGivesZeroTheSignThatStoredDataHas(t *testing.T) {
 	s.want(`SELECT decimal_sum(1) WHERE 0`, "<nil>")
 }
 
+// A file's indexes are put in order as it is copied. A script's are not, so only that needs them rebuilt.
 func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "app.db")
-	must(t, withFile(background, path, "rwc", func(f *plainFile) error {
-		return f.exec(`CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9'), ('1e-2')` + redefine("rtrim", "decimal"))
-	}))
-	importStrand(t, path).want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
+	script := `CREATE TABLE t(a COLLATE rtrim UNIQUE); INSERT INTO t VALUES('10'), ('9'), ('1e-2')` + redefine("rtrim", "decimal")
+	file, dump := filepath.Join(t.TempDir(), "app.db"), filepath.Join(t.TempDir(), "app.sql")
+	must(t, withFile(background, file, "rwc", func(f *plainFile) error { return f.exec(script) }))
+	must(t, os.WriteFile(dump, []byte(script), 0o600))
+	for _, path := range []string{file, dump} {
+		importStrand(t, path).want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
+	}
 }
 
 func TestATransactionThatSawAnEarlierReleasesPowCommits(t *testing.T) {

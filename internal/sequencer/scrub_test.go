@@ -82,6 +82,9 @@ func TestIndexesAreCheckedBeforeAnyJobAndAgainAfterAShortage(t *testing.T) {
 	if next, err := openMemory(h.writer, nil); err != nil || !next.scrub.ChecksIndexes() {
 		t.Errorf("the next leader would not check the index: %v", err)
 	}
+	if scrub.retryAt.IsZero() {
+		t.Fatal("this leader would not check it again")
+	}
 	source.short, scrub.retryAt = false, scrub.retryAt.Add(-2*scrubRetry)
 	if h.runAll(t); !scrub.Done() || scrub.Stale != 0 {
 		t.Errorf("with room again, the scrub is at %+v", scrub.Scrub)
