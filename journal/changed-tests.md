@@ -18,7 +18,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 1359afe: `TestALargeEntryReachesACurrentFollowerByTheFeed` begins with an unchecked write | A first large write is now staged, so the old form finds no large entry | Catch-up for that first write | It too must come by the feed |
 | 754d397: `TestARestoreTrimsOldSkipLists` went with the trimming | SQLite 3.55 reads old lists rightly | A wrong search after restoring an old file, and restoring one by patches | `TestAnOlderExportIsMendedAsItIsRestored` does both |
 | a89d321: the phone subscribes before it is emptied | The old form waits for a ticket that only a feed brings. It fails 55 runs of 60 | A new link that fails for a phone emptied sooner | `TestANewLinkBringsBackAPhoneThatWasEmptiedAsItFollowedARecovery` has the old timing, and passes |
-| a215e81: `snapshot_expired` is excused midway through a first request, during `drop-copy` | The manual lets a drop end a transaction that has had a result, so the old check was wrong | A transaction that a fetch ends, or that needlessly gives up on a storage member | It also demands the drop's own message, as its judge asked |
+| a215e81: `snapshot_expired` is excused midway through a first request, during `drop-copy` | A wrong guess at why a run had failed. The manual does let a drop end a transaction that has had a result | A transaction that a fetch ends, or that needlessly gives up on a storage member | The excuse is gone, since no record has needed it. Without it, 44 drops under 240,000 requests were clean. If a run ever fails so, see first whether a statement of that request had a result |
 | a7ae77f: the simulation accepts `invite_expired` for a link made during a long jump of a clock | An only voter with no relay can't tell that link from one that ran out, so the old check was wrong there. The manual gained the exception in the same commit | The same refusal when the slow clock was that of a device that doesn't vote | Only a storage device's clock excuses it. It still does so where a strand that began with one voter has more |
 | 8880ce3 deleted `heavy_test.go` | By accident | Three tests of large writes and full disks | They are back, and pass unchanged |
 | 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
@@ -92,5 +92,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestEveryWayMatchesSerialSQLite` lets an uncommitted transaction show a later id of a tag | [Ids in advance](bug-decline-on-id-in-advance.md) are given for any such table, but its reference knew only of sales, so 4 seeds of 600 failed. It used to excuse every fresh transaction at its stamp, and now only one that was given such an id. Of 600 more seeds, 4 met the case and all passed. This verdict is that of the change's author |
 | c4f03a7: `TestAFailedScriptKeepsWhatCameBeforeItsFailure` gains a script that ends in queries | Stricter. The old cases and assertions are unchanged. The new one demands the same kept start, which is lost if the last query takes the blame |
 | a189d80: `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes` gains a batch with a failing statement | Stricter. The new batch has a stream of its own, and must get the refusal that the statement's error used to hide. The balances are now read after both batches, but the second can't undo a debit that the first leaked |
-| 2334f7a: `restored-disk` runs `join` if the backup is older than the recovery | The old fault was wrong: it waited for a device to follow without [consent](consent.md). The new one adds only that step, and draws the same random numbers. At its judge's request the step now runs within the 90 s to be whole, and takes the address from a voter. This verdict comes from reading, not from a run |
+| 2334f7a: `restored-disk` runs `join` if the backup is older than the recovery | The old fault was wrong: it waited for a device to follow without [consent](consent.md). The new one adds only that step, and draws the same random numbers. At its judge's request the step now runs within the 90 s to be whole, and takes the address from a voter. A second judge found that form (f0f84d9) as strict: the `join` is left out for a newer backup, and a `join` that fails is a violation. 29 restores among 4 recoveries were clean |
 | 82dd9da: `TestATransactionThatHasShownNothingOutlastsItsCopy` lets a transaction outlast a drop after `Stamp` | The old assertion demanded the cause of the fault, since the HTTP interface calls `Stamp` before each statement. The same refusal is now demanded after `Describe`. The promise is narrower, as the comment on `Stamp` says: a stamp taken before the first statement may change. A result's stamp is taken afterwards. This test and `TestAnUpdateBeginsAgainAfterEachDrop` fail without the fix |
