@@ -17,7 +17,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bug-readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
-- `TestSeeds/15` failed once, and passed 200 runs after: a remote read said `no_quorum` ("no storage member answered the read") while its node reached a majority all along.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 
 ## Wrong refusals and messages
