@@ -59,6 +59,10 @@ func (a *app) create(ctx context.Context, node *client.Client, name string, o st
 		defer file.Close()
 		stream = file
 	}
+	if path := engine.DatabaseBehind(stream); path != "" {
+		o.From = path
+		return node.Create(ctx, name, o)
+	}
 	return interruptibly(ctx, func() (strandline.Status, error) {
 		buffered := bufio.NewReader(stream)
 		if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {

@@ -27,3 +27,10 @@ func TestRestoreNamesAnotherEncoding(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(x)`)
 	wantFailure(t, s.restoreFrom(t, writeFile(t, `PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(x)`), false), failure.Invalid, "another encoding")
 }
+
+func TestADumpThatSetsTheStrandsEncodingIsRestored(t *testing.T) {
+	const start = `PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(x)`
+	s := writtenByPlainSQLite(t, start+`; CREATE TABLE strand_members(id)`)
+	must(t, s.restoreFrom(t, writeFile(t, start+`; INSERT INTO t VALUES('Zoë')`), true))
+	s.want(`SELECT x FROM t`, "Zoë")
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
@@ -56,8 +57,12 @@ func OpenInput(ctx context.Context, path string) (io.ReadCloser, error) {
 		err = errors.New("it is a folder")
 	case !info.Mode().IsRegular():
 		return file, nil
-	case !isDatabase(path) || logBeside(path) == "":
+	case !isDatabase(path):
 		return steadyFile{file, info}, nil
+	case logBeside(path) == "":
+		if info, err = statAtRest(ctx, file); err == nil {
+			return steadyFile{file, info}, nil
+		}
 	default:
 		defer file.Close()
 		whole, err := openWholeCopy(ctx, path)
@@ -67,6 +72,44 @@ func OpenInput(ctx context.Context, path string) (io.ReadCloser, error) {
 		return whole, nil
 	}
 	return nil, errors.Join(describeImportError(ctx, path, err), file.Close())
+}
+
+// statAtRest describes a database with no log at a moment when no transaction is writing to its file.
+// One that keeps its journal in memory shows only in SQLite's lock.
+func statAtRest(ctx context.Context, file *os.File) (info os.FileInfo, _ error) {
+	const versionAt, withWAL = 18, 2
+	var version [1]byte
+	if _, err := file.ReadAt(version[:], versionAt); err != nil || version[0] == withWAL { // opening that would leave a log behind
+		return file.Stat()
+	}
+	err := withFile(ctx, file.Name(), "ro", func(f *plainFile) (err error) {
+		if err = f.exec(`BEGIN; PRAGMA schema_version`); err == nil {
+			info, err = file.Stat()
+		}
+		return err
+	})
+	if err == nil || ctx.Err() != nil || strings.Contains(err.Error(), "database is locked") {
+		return info, err
+	}
+	return file.Stat() // the import says what else is wrong with it
+}
+
+// DatabaseBehind returns the path of the database that a shell has redirected to input, or "" if it is none or the system doesn't say.
+// Only by its path can its log and its locks be found.
+func DatabaseBehind(input io.Reader) string {
+	file, ok := input.(*os.File)
+	if !ok {
+		return ""
+	}
+	opened, err := file.Stat()
+	if err != nil || !opened.Mode().IsRegular() {
+		return ""
+	}
+	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd())) // then there is nothing to find below
+	if named, err := os.Stat(path); err != nil || !os.SameFile(opened, named) || !isDatabase(path) {
+		return ""
+	}
+	return path
 }
 
 // logBeside returns the path of a database's write-ahead log or journal, or "" if it has none.

@@ -2,11 +2,13 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -59,4 +61,21 @@ func TestAnExportThatIsCutShortLeavesNoFile(t *testing.T) {
 	if left, _ := os.ReadDir(dir); err == nil || len(left) > 0 {
 		t.Fatalf("it gave %v, and left %v", err, left)
 	}
+}
+
+func TestAnInputIsNotReadInTheMiddleOfATransactionThatHasNoJournal(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "live.db")
+	must(t, withFile(t.Context(), path, "rwc", func(f *plainFile) error {
+		must(t, f.exec(`PRAGMA journal_mode=MEMORY; PRAGMA cache_size=10; CREATE TABLE t(x); BEGIN; INSERT INTO t SELECT zeroblob(1000) FROM generate_series(1, 1000)`))
+		impatient, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if input, err := OpenInput(impatient, path); err == nil {
+			t.Error("it was opened with uncommitted pages in it", input.Close())
+		}
+		must(t, f.exec(`ROLLBACK`))
+		input, err := OpenInput(t.Context(), path)
+		must(t, err)
+		_, err = io.ReadAll(input)
+		return errors.Join(err, input.Close())
+	}))
 }
