@@ -47,6 +47,10 @@ func (c *conn) dropStrayWords(index string, cursor int64) (next int64, _ error) 
 	if err != nil || keepsNoSizes.MatchString(definition) {
 		return 0, err
 	}
+	// In UTF-16 a cursor would name another word, and could lead back to itself.
+	if encoding, err := c.query("PRAGMA encoding"); err != nil || encoding[0][0] != "UTF-8" {
+		return 0, err
+	}
 	if err := c.exec("CREATE VIRTUAL TABLE temp.strand_words USING fts5vocab(main, " + sqlite3.QuoteIdentifier(index) + ", instance)"); err != nil {
 		return 0, err
 	}

@@ -97,3 +97,18 @@ func TestAnOldIndexForgetsADocumentWhoseRowIDWasUsedAgain(t *testing.T) {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }
+
+// Read as UTF-16, the UTF-8 of this word comes before the word itself.
+func TestAScrubOfAnIndexInUTF16Ends(t *testing.T) {
+	s := writtenByPlainSQLite(t, `PRAGMA encoding = 'UTF-16le'; CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+		INSERT INTO f(rowid, a) SELECT value / 100, group_concat('헴', ' ') FROM generate_series(1, 70000) GROUP BY 1`)
+	at := s.checkIndexes(Scrub{})
+	for steps := 0; !at.Done(); steps++ {
+		if steps == 20 {
+			t.Fatalf("it is still at %+v", at)
+		}
+		var err error
+		at, err = s.writer.Scrub(at)
+		must(t, err)
+	}
+}
