@@ -45,7 +45,7 @@ func ErrorCode(text string) string {
 	return code
 }
 
-// ErrorID returns, from the text of an unknown_outcome error, the id under which the outbox will settle it.
+// ErrorID returns, from the text of an unknown_outcome error, the id for which [Strand.Await] gives the verdict.
 func ErrorID(text string) string {
 	if i := strings.LastIndex(text, idMark); i >= 0 && ErrorCode(text) == string(failure.UnknownOutcome) {
 		return text[i+len(idMark):]

@@ -50,10 +50,14 @@ func (o *Outbox) Write(i int) (*Write, error) {
 	if err != nil {
 		return nil, err
 	}
+	return writeOf(w), nil
+}
+
+func writeOf(w strandline.Write) *Write {
 	return &Write{
 		ID: w.ID, Key: w.Key, State: string(w.State), Position: int64(w.Position),
 		Code: string(w.Code), Reason: w.Reason, statements: w.Statements,
-	}, nil
+	}
 }
 
 // Queue puts a batch in the outbox, on disk, and returns its id. It works offline and while suspended.
@@ -73,6 +77,16 @@ func (s *Strand) Outbox() (*Outbox, error) {
 		return nil, coded(err)
 	}
 	return &Outbox{writes}, nil
+}
+
+// Await waits until a write is committed or rejected. Call it with the [ErrorID] of an unknown_outcome, even after a
+// restart: if the disk was full, the outbox knows nothing of that transaction until then.
+func (s *Strand) Await(id string, timeoutMillis int64) (*Write, error) {
+	w, err := within(s.node, millis(timeoutMillis), func(ctx context.Context) (strandline.Write, error) { return s.strand.Await(ctx, id) })
+	if err != nil {
+		return nil, err
+	}
+	return writeOf(w), nil
 }
 
 // Cancel asks that a queued write be rejected. It may be too late: the outbox shows the outcome.
