@@ -35,8 +35,22 @@ func openWallet(label string, c strandline.Config) (*wallet, error) {
 
 // circle returns the wallet's strand, or nil before it has founded or joined one.
 func (w *wallet) circle() *strandline.Strand {
-	if strands := w.node.Strands(); len(strands) > 0 && strands[0].Member() != "" {
-		return strands[0]
+	for _, s := range w.node.Strands() {
+		if s.Member() != "" {
+			return s
+		}
+	}
+	return nil
+}
+
+// giveUpJoining forgets a join that a crash left unfinished. The node would go on with it, and the wallet might end up in two circles.
+func (w *wallet) giveUpJoining() error {
+	for _, s := range w.node.Strands() {
+		if s.Member() != "" {
+			return errors.New("this wallet has just joined a circle")
+		} else if err := w.node.Forget(s.ID()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -44,6 +58,9 @@ func (w *wallet) circle() *strandline.Strand {
 func (w *wallet) found(ctx context.Context, name string, hosts []string) error {
 	if len(w.config.Relays) == 0 && len(hosts) == 0 { // a host brings its own
 		return errors.New("others need a relay to find your circle: give a host's address, or start the wallet with -relay and a relay's")
+	}
+	if err := w.giveUpJoining(); err != nil {
+		return err
 	}
 	path := filepath.Join(w.config.Dir, "schema.sql")
 	if err := os.WriteFile(path, schema, 0o600); err != nil {
@@ -54,6 +71,9 @@ func (w *wallet) found(ctx context.Context, name string, hosts []string) error {
 }
 
 func (w *wallet) join(ctx context.Context, link, name string) error {
+	if err := w.giveUpJoining(); err != nil {
+		return err
+	}
 	_, err := w.node.Join(ctx, link, strandline.JoinOptions{As: name})
 	return err
 }
