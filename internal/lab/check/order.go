@@ -112,7 +112,7 @@ func (w *write) events() (events []*event) {
 	}
 	t := w.first().Transfer
 	for _, op := range w.evidence() {
-		if op.Code == failure.Rejected && !w.first().MayLapse {
+		if op.Code == failure.Rejected && !w.first().MayLapse && !op.isPassedOver() {
 			// A repeat may be given the first attempt's verdict, so it counts from that attempt's start.
 			events = append(events, &event{op: op, start: w.first().Start, end: max(op.End, w.first().Start), saw: t.uncovered()})
 		}

@@ -167,6 +167,9 @@ func (c *checker) checkSettled(op *Op, verdicts []*Op) {
 		c.expect(v.Code != failure.Conflict || len(op.Saw) > 0, Settled, "a write that read nothing had a conflict", op, v)
 		passing := op.Kind == Queue && slices.Contains(passingFailures, v.Code)
 		c.expect(!passing, Settled, "a passing failure rejected a queued write", op, v)
+		if v.isPassedOver() {
+			c.checkPassedOver(op, v)
+		}
 	}
 }
 
