@@ -72,11 +72,12 @@ func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 	}
 }
 
-// Await waits until a write in the outbox is Committed or Rejected.
+// Await waits until a write in the outbox is Committed or Rejected. If the device's folder has been restored or damaged,
+// it also finds the verdict of a write that the outbox has lost, provided that the strand has one.
 func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
 	var w outbox.Write
 	if err := s.outlast(ctx, func(p *part) (err error) {
-		w, err = p.Outbox().Await(ctx, id)
+		w, err = p.Await(ctx, id)
 		return err
 	}); err != nil {
 		return Write{}, err

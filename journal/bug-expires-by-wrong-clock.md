@@ -11,3 +11,6 @@ A model found it by reading, testing the core (`core`).
 **Cost.** One fresh read, or 3 s when offline.
 
 **Test.** `expires.txtar`.
+
+**Offline, no fix was found.** The node could keep its clock's last offset from the strand's, or measure it when it sends the write. The first is wrong if the clock has been set since, and the second if it is set before the write leaves, as a clock often is when the network returns.
+Either can spoil an expiry that is right today.

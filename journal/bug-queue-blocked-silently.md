@@ -11,3 +11,6 @@ A model found this, in testing [the leader's limit on memory](bug-large-write-ki
 **Cost.** None. The queue still waits until the write is cancelled or expires, or a voter gets more memory. The refusal is what keeps the leader from being killed.
 
 **Test.** `TestTheStatusSaysWhyAQueuedWriteIsRefused`.
+
+**Why the wait stays.** The write could be rejected, but the limit is one machine's and a restart can lift it, and no passing failure may be a verdict. Later writes could go ahead, but they must commit in order.
+So the only fix is a leader that needn't hold a write's pages in memory. That has not been tried.

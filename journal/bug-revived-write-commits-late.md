@@ -1,12 +1,24 @@
 # A queued write that a backup brought back committed after later ones
 
-`strandlab faults` found it, with seed 44003 (`damaged-disk`). A model traced it from the record. **It is open, and no fix has been tried.**
+`strandlab faults` found it, with seed 44003 (`damaged-disk`). A model traced it from the record.
 
 **How it showed.** Damage took two unsent writes from an outbox, and those behind them committed. The disk was then restored from just before the damage. One of the two was rejected, as "later writes went ahead without it". The other committed, 1,200 positions late.
-The checker also flagged that rejection, since it knows no such reason.
 
-**Cause.** The leader keeps the order of the writes of each run of a device. The write that committed was the last of an earlier run, and nothing orders one run after another.
+**Cause.** The leader keeps the order of the writes of each run of a device. The write that committed was the last of an earlier run, and nothing ordered one run after another.
 
-**What to try.** A delivery could name the earlier runs whose writes the outbox no longer holds, and the leader would close those.
+**Fix.** The leader keeps each device's latest queued commit. A write that was queued under another disk id says how far the commits are known to come before it: those that its replica had then, and those of earlier entries of its outbox. If another run has committed beyond that, it is rejected, and so is its key.
 
-**Test.** `TestAQueuedWriteThatABackupBringsBackDoesNotCommitAfterLaterOnes`, which is expected to fail.
+| Option | Why not |
+|---|---|
+| A delivery names the earlier runs that its outbox has lost | A disk from before those runs has never heard of them |
+| Runs are ordered by the device's clock | A clock that was once fast would get every later write rejected, and a slow one would let the fault through |
+| Any write from before a restart is checked | One that is queued offline after a restore can't be told from one that the restore brought back, and it must commit |
+
+**Cost.** A row of about 100 bytes for each device that queues, which changes with each batch that holds its queued commits, and about 15 bytes for each entry of an outbox.
+A write that can't be placed is rejected, though it may have been in order. That takes a disk that has lost queued commits, a write that is queued before it catches up, and then a second restore, move or damage before that is sent.
+A leader of an earlier release ignores the field, and a write that such a release queued has no disk id. They commit late as before, as does one whose disk was rolled back unnoticed.
+
+**Tests.** `TestAQueuedWriteThatABackupBringsBackDoesNotCommitAfterLaterOnes` and `TestABackupsWriteThatWasMadeAgainUnderItsKeyLetsNoOtherCommitLate`. `TestTheWritesOfSeveralRunsCommitFromAFolderThatWasMoved` and `TestAWriteThatIsQueuedAfterARestoreCommits` show what must still commit.
+The case was also run on the programs, with `cp -a` for backups, and with the second release as either device.
+
+The checker took every rejection for a want of credit, and so had flagged the first one too. It now demands of these that the disk was lost and another write went ahead: `TestAWriteIsPassedOverOnlyIfItsDiskWasLostAndAnotherWentAhead`.

@@ -25,5 +25,5 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - A join that `forget` cuts short says that the node is closed.
-- With no network, `--expires` goes by the device's clock, as `invitations` always does.
+- With no network, `--expires` [goes by the device's clock](bug-expires-by-wrong-clock.md), as `invitations` always does.
 - The `libsql` package sends no named arguments.

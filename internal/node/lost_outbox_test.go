@@ -1,10 +1,18 @@
 package node_test
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -24,7 +32,7 @@ func TestAQueuedWriteThatARestoredDiskLacksGetsAVerdict(t *testing.T) {
 		c.net.SetFate(healthy)
 		phone.start()
 		phone.settled(phone.queue("UPDATE t SET n = n + 10"))
-		if w, err := phone.strand().Outbox().Get(lost); err == nil {
+		if w, err := phone.strand().Await(c.Context(), lost); err == nil {
 			c.Errorf("the write is %s, so the fault is gone: have this test demand a verdict, and take the fault out of the manual", w.State)
 		}
 		// Meanwhile it must not commit unseen, and the user must be warned.
@@ -33,27 +41,152 @@ func TestAQueuedWriteThatARestoredDiskLacksGetsAVerdict(t *testing.T) {
 	})
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// The leader keeps the order of each run's writes, and knows of no order between the runs of one device.
+func TestAWriteThatARestoredDiskLacksGetsTheVerdictThatTheStrandRemembers(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		backup := phone.backUp()
+		phone.start()
+		var lost []outbox.Write
+		for i := range 60 { // the leader keeps the oldest positions, the later ones and the last verdict in three ways
+			lost = append(lost, phone.settled(phone.queue([]string{increment, "UPDATE t SET n = n - 100"}[i%5/4])))
+		}
+		c.must(phone.strand().Outbox().Dismiss(c.Context(), lost[0].ID))
+		if _, err := phone.strand().Await(c.Context(), lost[0].ID); !errors.Is(err, failure.NotFound) {
+			c.Error("a write that was dismissed from a sound outbox gave", err)
+		}
+		others := c.devices[0].settled(c.devices[0].queue(increment)).ID
+		phone.stop()
+		c.isolate(phone)
+		phone.startFrom(backup)
+		if _, err := phone.strand().Await(c.Context(), lost[0].ID); !errors.Is(err, failure.NoQuorum) {
+			c.Error("with nobody to ask, it gave", err)
+		}
+		c.net.SetFate(healthy)
+		phone.awaitCount(49)
+		for _, want := range lost {
+			got, err := phone.strand().Await(c.Context(), want.ID)
+			if err != nil || got.ID != want.ID || got.State != want.State || got.Position != want.Position || fmt.Sprint(got.Reason) != fmt.Sprint(want.Reason) {
+				c.Errorf("%s was %s at %d, and is now %+v, %v", want.ID, want.State, want.Position, got, err)
+			}
+		}
+		run, _, _ := strings.Cut(lost[0].ID, "-")
+		for _, unknown := range []string{others, run + "-0", run + "-61", "nonsense"} {
+			if w, err := phone.strand().Await(c.Context(), unknown); !errors.Is(err, failure.NotFound) {
+				c.Errorf("%s is %+v, %v", unknown, w, err)
+			}
+		}
+	})
+}
+
+// backUp leaves the device stopped.
+func (d *device) backUp() *vfs.MemFS {
+	d.stop()
+	return d.fs.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// startFrom starts a device that is stopped on a copy of a backup.
+func (d *device) startFrom(backup *vfs.MemFS) {
+	d.fs = backup.CrashClone(vfs.CrashCloneCfg{})
+	d.copyFolder()
+	d.start()
+}
+
 func TestAQueuedWriteThatABackupBringsBackDoesNotCommitAfterLaterOnes(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		phone := c.devices[3]
-		phone.stop()
-		without := phone.fs.CrashClone(vfs.CrashCloneCfg{})
+		without := phone.backUp()
 		c.isolate(phone)
 		phone.start()
-		first := phone.queue("UPDATE t SET n = 1")
-		phone.stop()
-		with := phone.fs.CrashClone(vfs.CrashCloneCfg{})
-		phone.fs = without
-		phone.copyFolder()
+		first, second := phone.queue("UPDATE t SET n = 1"), phone.queue(increment)
+		with := phone.backUp()
 		c.net.SetFate(healthy)
-		phone.start()
-		phone.settled(phone.queue("UPDATE t SET n = 2"))
-		phone.restore(with)
-		phone.settled(first)
-		if n, err := c.devices[0].count(strand.Fresh); err != nil || n != 1 {
-			c.Errorf("the count is %d (%v), so the fault is gone: have this test demand 2, and take the fault out of the manual", n, err)
+		phone.startFrom(without)
+		phone.settled(phone.queue("UPDATE t SET n = 20"))
+		for range 2 { // the same backup gets the same verdicts again
+			phone.stop()
+			phone.startFrom(with)
+			later := phone.queue("UPDATE t SET n = n + 10")
+			for _, id := range []string{first, second} {
+				if w := phone.settled(id); !errors.Is(w.Reason, failure.Rejected) || !strings.Contains(w.Reason.Error(), "backup") {
+					c.Errorf("%s is %s: %v", id, w.State, w.Reason)
+				}
+			}
+			phone.wantOutcome(later, outbox.Committed)
 		}
+		c.devices[0].wantCount(strand.Fresh, 40)
 	})
+}
+
+func TestABackupsWriteThatWasMadeAgainUnderItsKeyLetsNoOtherCommitLate(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		without := phone.backUp()
+		c.isolate(phone)
+		phone.start()
+		keyed, err := phone.queueWithin("k", increment)
+		c.must(err)
+		phone.stop()
+		phone.start()
+		next := phone.queue("UPDATE t SET n = 5")
+		with := phone.backUp()
+		c.net.SetFate(healthy)
+		phone.startFrom(without)
+		_, err = phone.queueWithin("k", increment)
+		c.must(err)
+		phone.settled(phone.queue("UPDATE t SET n = n + 10"))
+		phone.restore(with)
+		phone.wantOutcome(keyed, outbox.Committed)
+		phone.wantOutcome(next, outbox.Rejected)
+		phone.wantCount(strand.Fresh, 11)
+	})
+}
+
+// The first write is dismissed, so only the outbox's own record says that its commit came before the second.
+func TestTheWritesOfSeveralRunsCommitFromAFolderThatWasMoved(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		c.isolate(phone)
+		first := phone.queue(increment)
+		phone.stop()
+		phone.start()
+		large := phone.queue("UPDATE t SET n = n * 10 + length('" + strings.Repeat("x", 2000) + "') / 1000")
+		next := phone.queue(increment)
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay, from == phone.id && len(message) > 2000
+		})
+		phone.wantOutcome(first, outbox.Committed)
+		c.must(phone.strand().Outbox().Dismiss(c.Context(), first))
+		phone.startFrom(phone.backUp())
+		c.net.SetFate(healthy)
+		phone.wantOutcome(large, outbox.Committed)
+		phone.wantOutcome(next, outbox.Committed)
+		phone.wantCount(strand.Fresh, 13)
+	})
+}
+
+func TestAWriteThatIsQueuedAfterARestoreCommits(t *testing.T) {
+	for _, then := range []string{"restarted", "moved"} {
+		t.Run(then, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone := c.devices[1]
+				backup := phone.backUp()
+				phone.start()
+				phone.settled(phone.queue(increment))
+				if then == "restarted" {
+					c.isolate(phone)
+				}
+				if phone.restore(backup); then == "moved" { // its replica then shows which came first
+					phone.awaitCount(1)
+					c.isolate(phone)
+				}
+				later := phone.queue(increment)
+				if phone.stop(); then == "moved" {
+					phone.copyFolder()
+				}
+				c.net.SetFate(healthy)
+				phone.start()
+				phone.wantOutcome(later, outbox.Committed)
+			})
+		})
+	}
 }

@@ -44,7 +44,7 @@ func TestAnIDNamesOneWriteWhateverDamageTakes(t *testing.T) {
 				return false
 			}
 			for i, text := range ids {
-				id, _ := parseID(text)
+				id, _ := ParseID(text)
 				hasEntry[i], hasID[i] = survives(storeKey(o.Strand, byOrdinal, uint64(i+1))), survives(o.idIndex(id))
 				survives(o.keyIndex(key(i)))
 			}

@@ -37,7 +37,8 @@ const unrecordedMark = "-unrecorded"
 // a transaction may be asked after so: the leader has forgotten the commits that their device has heard of.
 func (id ID) Unrecorded() string { return id.String() + unrecordedMark }
 
-func parseID(text string) (id ID, ok bool) {
+// ParseID reverses [ID.String], and ignores what follows.
+func ParseID(text string) (id ID, ok bool) {
 	_, err := fmt.Sscanf(strings.TrimSpace(text), "%x-%d", &id.Incarnation, &id.Sequence)
 	return id, err == nil
 }
@@ -75,6 +76,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// Applied is the position of the device's replica. Writes that committed after it are confirmed with the leader.
 	Applied uint64
+	// Known returns a position that is known to have committed by now. It may be nil.
+	Known func() uint64
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
 	// Removed reports whether the device has been told of its removal. It may be nil.
@@ -124,7 +127,9 @@ type Outbox struct {
 	strayParts bool
 	// committed holds the ordinals of the queued writes that have committed, in order, but for those being rechecked.
 	committed []uint64
-	underWay  bool // the leader has been told of the present backlog; only the sender touches this
+	// latestCommit is the highest position at which one has, even if it has been dismissed.
+	latestCommit uint64
+	underWay     bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
 	// held counts the calls of Recheck that keep writes back. outdated says that one has overtaken the delivery in progress.
@@ -138,6 +143,8 @@ const (
 	byID      = 'i'
 	byKey     = 'k'
 	byPart    = 'p'
+	// ofLatestCommit is one record for the whole outbox.
+	ofLatestCommit = 'c'
 )
 
 // KeyPrefix starts every key that an outbox stores.
@@ -159,7 +166,7 @@ func Open(options Options) (*Outbox, error) {
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
-	if err := o.mend(); err != nil {
+	if err := errors.Join(o.mend(), o.loadLatestCommit()); err != nil {
 		return o, err
 	}
 	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
@@ -167,6 +174,7 @@ func Open(options Options) (*Outbox, error) {
 			o.line(w, ordinal)
 		} else if isCommittedInOrder(w) {
 			o.committed = append(o.committed, ordinal)
+			o.latestCommit = max(o.latestCommit, w.GetVerdict().GetPosition()) // damage may have taken the record
 			o.unconfirmed.Store(w.GetVerdict().GetPosition() > o.Applied)
 		}
 	})
@@ -232,7 +240,7 @@ func (o *Outbox) load(ordinal uint64) (*wire.QueuedWrite, error) {
 }
 
 func (o *Outbox) find(text string) (uint64, *wire.QueuedWrite, error) {
-	if id, ok := parseID(text); ok {
+	if id, ok := ParseID(text); ok {
 		if ordinal, w, err := o.withID(id); w != nil || err != nil {
 			return ordinal, w, err
 		}
@@ -252,10 +260,14 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
+	var known uint64
+	if o.Known != nil {
+		known = o.Known()
+	}
 	var id ID
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {
-		err := o.enqueue(tx, func(given ID) error { id = given; return begin() })
+		err := o.enqueue(tx, known, func(given ID) error { id = given; return begin() })
 		written.Store(err == nil)
 		return err
 	})
@@ -283,7 +295,7 @@ func mayBeQueued(id ID, err error) error {
 var errNoRoom = failure.New(failure.DiskFull, "this device's disk has no room for the write, so it was not queued")
 
 // enqueue gives the write's id to begin before it changes anything. The caller holds o.writing.
-func (o *Outbox) enqueue(tx *wire.Transaction, begin func(ID) error) error {
+func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(ID) error) error {
 	if tx.GetKey() != "" {
 		switch earlier, err := o.withKey(tx.GetKey()); {
 		case err != nil:
@@ -309,7 +321,8 @@ func (o *Outbox) enqueue(tx *wire.Transaction, begin func(ID) error) error {
 		return err
 	}
 	tx.Sequence = id.Sequence
-	if err := o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx}); err != nil {
+	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, Disk: o.Disk.DiskID(), QueuedAfter: known}
+	if err := o.insert(w); err != nil {
 		return err
 	}
 	o.last = id
@@ -369,6 +382,13 @@ func (o *Outbox) Get(id string) (Write, error) {
 		err = o.loadParts(ordinal, w)
 	}
 	return describe(w), err
+}
+
+// Settled describes a write of which only the id and the verdict are known.
+func Settled(id ID, verdict *wire.Verdict) Write {
+	write := describe(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence}, Verdict: verdict})
+	write.QueuedAt = time.Time{}
+	return write
 }
 
 func describe(w *wire.QueuedWrite) Write {

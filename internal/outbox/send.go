@@ -214,6 +214,7 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_REMOVAL
 	}
 	if !goesAsCancellation(w) {
+		w.Transaction.UnknownFrom = o.unknownFrom(w)
 		if err := o.loadParts(ordinal, w); err != nil || !goesAsCancellation(w) {
 			return w.GetTransaction(), err
 		}
@@ -264,6 +265,9 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, an
 	batch := o.Disk.NewBatch()
 	for i, w := range settled {
 		batch.Set(storeKey(o.Strand, byOrdinal, done[i]), wire.Marshal(w))
+		if line == &o.waiting {
+			o.keepLatestCommit(batch, w)
+		}
 	}
 	if err := batch.Commit(false); err != nil {
 		return err

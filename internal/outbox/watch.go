@@ -37,7 +37,7 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 
 // Await returns a write once it has its verdict. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
-	if doubt, ok := parseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) {
+	if doubt, ok := ParseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) {
 		if err := o.settleUnrecorded(ctx, doubt); err != nil {
 			return Write{}, err
 		}

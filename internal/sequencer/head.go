@@ -244,6 +244,9 @@ func (h *head) findVerdict(j *job) error {
 		if errors.Is(err, errNoVerdict) {
 			return nil
 		}
+		if err == nil && j.committed && j.submit.GetOrdered() {
+			err = h.memory.noteQueuedCommit(j, verdict.GetPosition(), session.share)
+		}
 		if err == nil {
 			err = h.memory.record(session, j, verdict)
 		}
@@ -350,10 +353,14 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 			return verdict, err
 		}
 	}
+	outOfTurn, err := h.memory.isOutOfTurn(j)
+	if err != nil {
+		return nil, err
+	}
 	var verdict *wire.Verdict
 	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	unrun := tx.GetCancel() || expired || isWithdrawal(tx)
-	err := h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
+	unrun := tx.GetCancel() || expired || outOfTurn || isWithdrawal(tx)
+	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {
 	case err != nil:
 	case unrun && j.fullness == brimful:
@@ -364,6 +371,8 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 		verdict = endUnrun(j)
 	case expired:
 		verdict = rejection(failure.Rejected, "expired before it could be sent")
+	case outOfTurn:
+		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
 		verdict = rejection(failure.Rejected, "no transaction had committed under this key when it was withdrawn, and now none will")
 	case tx.GetOp() != nil:

@@ -55,6 +55,7 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 	s.Outbox, err = outbox.Open(outbox.Options{
 		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
 		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Committed: s.Own.AcknowledgeLate, Settled: s.settled,
+		Known: func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },
 	})
 	return s, err
 }

@@ -1307,7 +1307,10 @@ type Transaction struct {
 	// With a cancellation: why it is sent.
 	Cause Cause `protobuf:"varint,62,opt,name=cause,proto3,enum=strandline.wire.Cause" json:"cause,omitempty"`
 	// With a write of a former membership: the member whose key it has.
-	Member        string `protobuf:"bytes,63,opt,name=member,proto3" json:"member,omitempty"`
+	Member string `protobuf:"bytes,63,opt,name=member,proto3" json:"member,omitempty"`
+	// With a queued write that a backup or copy has brought back: if another run of its device has committed a queued write
+	// at this position or later, that may have been queued after it, and this one is rejected. 0 for any other.
+	UnknownFrom   uint64 `protobuf:"varint,64,opt,name=unknown_from,json=unknownFrom,proto3" json:"unknown_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1441,13 @@ func (x *Transaction) GetMember() string {
 		return x.Member
 	}
 	return ""
+}
+
+func (x *Transaction) GetUnknownFrom() uint64 {
+	if x != nil {
+		return x.UnknownFrom
+	}
+	return 0
 }
 
 // KeyPart places a transaction among the others of its request. Places count from 1.
@@ -3723,7 +3733,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\"\xab\x03\n" +
+	"deadlineMs\"\xce\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3740,7 +3750,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x04part\x18< \x01(\v2\x18.strandline.wire.KeyPartR\x04part\x12\x16\n" +
 	"\x06digest\x18= \x01(\x06R\x06digest\x12,\n" +
 	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
-	"\x06member\x18? \x01(\tR\x06member\"\xb7\x01\n" +
+	"\x06member\x18? \x01(\tR\x06member\x12!\n" +
+	"\funknown_from\x18@ \x01(\x04R\vunknownFrom\"\xb7\x01\n" +
 	"\aKeyPart\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +

@@ -982,7 +982,10 @@ type Session struct {
 	Grown     uint32 `protobuf:"varint,4,opt,name=grown,proto3" json:"grown,omitempty"`
 	Overdrawn uint32 `protobuf:"varint,5,opt,name=overdrawn,proto3" json:"overdrawn,omitempty"`
 	// Where its latest queued writes below the floor committed.
-	Positions     *PositionRun `protobuf:"bytes,6,opt,name=positions,proto3" json:"positions,omitempty"`
+	Positions *PositionRun `protobuf:"bytes,6,opt,name=positions,proto3" json:"positions,omitempty"`
+	// A device has a row of its own, with only these: the incarnation and the position of its latest queued write to commit.
+	LatestRun     uint64 `protobuf:"fixed64,7,opt,name=latest_run,json=latestRun,proto3" json:"latest_run,omitempty"`
+	LatestCommit  uint64 `protobuf:"varint,8,opt,name=latest_commit,json=latestCommit,proto3" json:"latest_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1060,20 @@ func (x *Session) GetPositions() *PositionRun {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *Session) GetLatestRun() uint64 {
+	if x != nil {
+		return x.LatestRun
+	}
+	return 0
+}
+
+func (x *Session) GetLatestCommit() uint64 {
+	if x != nil {
+		return x.LatestCommit
+	}
+	return 0
 }
 
 // PositionRun gives the positions of queued writes with consecutive numbers, each as a step from the one before, or from 0.
@@ -1212,7 +1229,10 @@ type QueuedWrite struct {
 	ProgramBytes uint32 `protobuf:"varint,31,opt,name=program_bytes,json=programBytes,proto3" json:"program_bytes,omitempty"`
 	ProgramHash  uint64 `protobuf:"fixed64,32,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	// It was made under a membership that has ended, and the device has begun another since.
-	Former        bool `protobuf:"varint,60,opt,name=former,proto3" json:"former,omitempty"`
+	Former bool `protobuf:"varint,60,opt,name=former,proto3" json:"former,omitempty"`
+	// The folder's disk id when it was queued, and a position that had committed by then. Earlier releases left both 0.
+	Disk          uint64 `protobuf:"fixed64,61,opt,name=disk,proto3" json:"disk,omitempty"`
+	QueuedAfter   uint64 `protobuf:"varint,62,opt,name=queued_after,json=queuedAfter,proto3" json:"queued_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1328,20 @@ func (x *QueuedWrite) GetFormer() bool {
 		return x.Former
 	}
 	return false
+}
+
+func (x *QueuedWrite) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *QueuedWrite) GetQueuedAfter() uint64 {
+	if x != nil {
+		return x.QueuedAfter
+	}
+	return 0
 }
 
 var File_records_proto protoreflect.FileDescriptor
@@ -1415,14 +1449,17 @@ const file_records_proto_rawDesc = "" +
 	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12\x16\n" +
 	"\x06ousted\x18\a \x03(\fR\x06ousted\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1c\n" +
-	"\toverruled\x18\t \x01(\bR\toverruled\"\xdf\x01\n" +
+	"\toverruled\x18\t \x01(\bR\toverruled\"\xa3\x02\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x18.strandline.wire.OutcomeR\boutcomes\x12\x14\n" +
 	"\x05grown\x18\x04 \x01(\rR\x05grown\x12\x1c\n" +
 	"\toverdrawn\x18\x05 \x01(\rR\toverdrawn\x12:\n" +
-	"\tpositions\x18\x06 \x01(\v2\x1c.strandline.wire.PositionRunR\tpositions\"9\n" +
+	"\tpositions\x18\x06 \x01(\v2\x1c.strandline.wire.PositionRunR\tpositions\x12\x1d\n" +
+	"\n" +
+	"latest_run\x18\a \x01(\x06R\tlatestRun\x12#\n" +
+	"\rlatest_commit\x18\b \x01(\x04R\flatestCommit\"9\n" +
 	"\vPositionRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xc8\x01\n" +
@@ -1433,7 +1470,7 @@ const file_records_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
 	"hasResults\x12\x18\n" +
-	"\aresults\x18< \x01(\fR\aresults\"\xd4\x02\n" +
+	"\aresults\x18< \x01(\fR\aresults\"\x8b\x03\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1443,7 +1480,9 @@ const file_records_proto_rawDesc = "" +
 	"\arecheck\x18\x1e \x01(\bR\arecheck\x12#\n" +
 	"\rprogram_bytes\x18\x1f \x01(\rR\fprogramBytes\x12!\n" +
 	"\fprogram_hash\x18  \x01(\x06R\vprogramHash\x12\x16\n" +
-	"\x06former\x18< \x01(\bR\x06formerB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\x06former\x18< \x01(\bR\x06former\x12\x12\n" +
+	"\x04disk\x18= \x01(\x06R\x04disk\x12!\n" +
+	"\fqueued_after\x18> \x01(\x04R\vqueuedAfterB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
