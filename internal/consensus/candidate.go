@@ -29,6 +29,9 @@ type candidacy struct {
 	yielded bool
 	// claim is the end of the log with which it last stood.
 	claim Position
+	// terms counts those that have begun with no leader heard since, of which the last began at termBegan.
+	terms     int
+	termBegan time.Time
 }
 
 func (g *Group) seekLeader() {
@@ -75,11 +78,24 @@ func (g *Group) mayStand() bool {
 		return false
 	}
 	// Raft counts a vote only once it is on disk, so on a slow one standing again would only start over.
-	if !g.appendDeadline.IsZero() && g.attempts > 0 {
+	if !g.appendDeadline.IsZero() && g.attempts+g.terms > 0 {
 		g.lookIn(beat)
 		return false
 	}
+	if due := g.termBegan.Add(g.votingTime()); time.Now().Before(due) {
+		g.lookAt(due)
+		return false
+	}
 	return g.majorityLives()
+}
+
+// votingTime is how long the voters' disks get for the votes of a term, before this member tries for another.
+// It knows only how slow its own is, so it waits longer after each term that has elected nobody.
+func (g *Group) votingTime() time.Duration {
+	if g.terms <= 1 {
+		return g.slowness
+	}
+	return g.slowness + task.Backoff(g.terms-1, overdue, maxSlowness)
 }
 
 // majorityLives reports whether most voters' nodes are not known to be dead. While they are, it keeps asking.
@@ -175,7 +191,7 @@ func (g *Group) precedes(other uint64) bool {
 }
 
 // vetoes reports whether a request for a pre-vote is to be ignored, because the leader's node is heard,
-// or because this member is standing too and has the better right.
+// or because this member is standing too and has the better right or may have won.
 func (g *Group) vetoes(m *raftpb.Message) bool {
 	if m.GetFrom() == g.suspect {
 		g.suspect = none
@@ -183,6 +199,8 @@ func (g *Group) vetoes(m *raftpb.Message) bool {
 	switch leader := g.role.Lead; {
 	case leader == none && g.awaitsSuspect():
 		return true
+	case g.role.RaftState == raft.StateCandidate && !g.appendDeadline.IsZero():
+		return true // the answer would wait for the disk too, and depose this member just as it has won
 	case leader == none:
 		return g.standing && g.role.RaftState == raft.StatePreCandidate && m.GetTerm() == g.term+1 && g.mayYetWin() &&
 			g.claim == Position{m.GetLogTerm(), m.GetIndex()} && !g.precedes(m.GetFrom())

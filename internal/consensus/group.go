@@ -138,6 +138,8 @@ type Group struct {
 
 	toAppend, toApply []*raftpb.Message
 	appendDeadline    time.Time // zero unless a write is under way
+	// slowness is what a write may take beyond the usual, going by the last. It can wait for another's sync before its own.
+	slowness time.Duration
 
 	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
 	acknowledged Position
@@ -202,6 +204,9 @@ func (g *Group) flush() {
 			g.last = ready.Entries[n-1].GetIndex()
 		}
 		if ready.HardState != nil {
+			if ready.GetTerm() > g.term {
+				g.terms, g.termBegan = g.terms+1, time.Now()
+			}
 			g.term, g.commit = ready.GetTerm(), ready.GetCommit()
 		}
 		if ready.SoftState != nil {
@@ -389,6 +394,9 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 	case g.isLeader():
 		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == g.last {
 			g.Liveness.answered(from, g.proposed)
+			if g.commit == g.last && time.Since(g.proposed) < overdue/2 {
+				g.promptAt = time.Now()
+			}
 			g.restIfDone()
 		}
 	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:

@@ -25,6 +25,7 @@ type leadership struct {
 	// committing and applying tell how long the commit index and the replica have stood still with work to do.
 	committing, applying stall
 	proposed             time.Time // when the last entry was
+	promptAt             time.Time // when one last committed promptly
 	// abandoned counts the tenures in a row that ended with nothing proposed. The next begins no sooner than resumeAt.
 	abandoned int
 	resumeAt  time.Time
@@ -261,7 +262,8 @@ func (g *Group) checkFitness() {
 	if time.Since(g.active) >= timing.Pursuit {
 		return
 	}
-	hung := g.appendLate(0)
+	// A disk that has been slow gets more time, since the others may be as slow, unless they have just committed without it.
+	hung := g.appendLate(g.slowness) || g.appendLate(0) && time.Since(g.promptAt) < 2*hungAfter
 	stuck := g.applying.lasted(g.Applied, g.commit) > missedQuestions*overdue
 	heirless := g.heirless
 	if g.heirless = (time.Time{}); hung || stuck || g.abandoned > 1 || g.Host.DiskFull() {

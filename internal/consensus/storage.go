@@ -18,6 +18,8 @@ const (
 	// A write is taken to have hung after hungAfter, plus the time that a slow disk needs for its bytes.
 	hungAfter         = 3 * overdue / 2
 	slowDiskBytesPerS = 10 << 20
+	// maxSlowness bounds the further time that is allowed for slow disks.
+	maxSlowness = 8 * overdue
 )
 
 // storage is the Log as Raft wants it. Raft calls it under the group's lock.
@@ -92,9 +94,15 @@ func (g *Group) appendQueued() {
 		}
 		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
-	err := guarded(func() error { return g.write(queued, commit, slack) })
+	began, wrote := time.Now(), false
+	err := guarded(func() (err error) {
+		wrote, err = g.write(queued, commit, slack)
+		return err
+	})
 	g.do(func() {
-		g.appendDeadline = time.Time{}
+		if g.appendDeadline = (time.Time{}); wrote {
+			g.slowness = min(2*time.Since(began), maxSlowness)
+		}
 		if err != nil {
 			g.halt(Failed, err)
 			return
@@ -122,7 +130,7 @@ func (g *Group) syncSlack() time.Duration {
 	return slack
 }
 
-func (g *Group) write(queued []*raftpb.Message, commit uint64, slack time.Duration) error {
+func (g *Group) write(queued []*raftpb.Message, commit uint64, slack time.Duration) (wrote bool, err error) {
 	saved := g.Log.State()
 	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote())}
 	var entries []*raftpb.Entry
@@ -138,13 +146,13 @@ func (g *Group) write(queued []*raftpb.Message, commit uint64, slack time.Durati
 		}
 	}
 	if len(entries) == 0 && hard.GetTerm() == saved.GetTerm() && hard.GetVote() == saved.GetVote() {
-		return nil
+		return false, nil
 	}
 	hard.Commit = &commit
 	if err := g.Log.Append(entries, hard); err != nil {
-		return err
+		return false, err
 	}
-	return g.Log.SyncWithin(slack)
+	return true, g.Log.SyncWithin(slack)
 }
 
 func (g *Group) deliver(done []*raftpb.Message) {
