@@ -39,8 +39,8 @@ type Survivor struct {
 	Replica     *replica.Replica
 	// Lost are the devices that the admin says are gone for good.
 	Lost []ids.Device
-	// CheckNeed fails if the strand has a working majority.
-	CheckNeed func(ctx context.Context) error
+	// CheckNeed fails if the strand has a working majority, or may have one among the devices that are not lost.
+	CheckNeed func(ctx context.Context, lost []ids.Device) error
 	// Disk is the present identity of the device's disk.
 	Disk uint64
 	// Copy brings the replica up to an index of another device's.
@@ -131,7 +131,7 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 	result.Unheard = unheard(voters, answers)
 	// Voters that have come back meanwhile would go on acknowledging commits that the recovery lacks.
 	if len(voters)-len(result.Unheard) >= council.Majority(s.Voters.Voters()) {
-		if err := s.CheckNeed(ctx); err != nil {
+		if err := s.CheckNeed(ctx, s.Lost); err != nil {
 			return nil, err
 		}
 	}

@@ -204,13 +204,21 @@ func (s Survivor) awaitMember(ctx context.Context, d ids.Device) progress {
 	}
 }
 
-// name describes some devices, and gives the flags that say that they are lost.
-func (s Survivor) name(devices []progress) (names, flags string) {
+// Name describes some devices, and gives the flags that say that they are lost.
+func Name(r *roster.Roster, devices []ids.Device) (names, flags string) {
 	var described, lost []string
-	for _, p := range devices {
-		described, lost = append(described, s.Replica.State().Roster.Describe(p.device)), append(lost, "--lost "+p.device.String())
+	for _, d := range devices {
+		described, lost = append(described, r.Describe(d)), append(lost, "--lost "+d.String())
 	}
 	return strings.Join(described, ", "), strings.Join(lost, " ")
+}
+
+func (s Survivor) name(answers []progress) (names, flags string) {
+	var devices []ids.Device
+	for _, a := range answers {
+		devices = append(devices, a.device)
+	}
+	return Name(s.Replica.State().Roster, devices)
 }
 
 // askProgress gives the index 0 for a device that has nothing to offer, or is silent.

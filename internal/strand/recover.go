@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/recovery"
@@ -36,7 +38,7 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 	}
 	defer done()
 	history := h.History()
-	if err := h.checkRecoverable(ctx, key); err != nil {
+	if err := h.checkRecoverable(ctx, key, lost); err != nil {
 		return Recovery{}, err
 	}
 	release, err := h.roles.seize(ctx)
@@ -58,7 +60,7 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 	return result, err
 }
 
-func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey) error {
+func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) error {
 	r := h.Replica.State().Roster
 	if h.KeepsNoCopy() {
 		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does")
@@ -75,18 +77,33 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	if h.Membership().Halted() {
 		return failure.New(failure.Invalid, "%s", h.arbiter.Advice())
 	}
-	return h.checkNeed(ctx)
+	return h.checkNeed(ctx, lost)
 }
 
-func (h *histories) checkNeed(ctx context.Context) error {
+func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) error {
+	began := time.Now()
 	switch _, err := h.Courier.ReadIndex(ctx); {
 	case err == nil:
 		return failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery")
 	case errors.Is(err, failure.NoQuorum):
-		return nil
+		return h.checkMajorityGone(began, lost)
 	default:
 		return err
 	}
+}
+
+// checkMajorityGone fails if most voters have said that they vote since a time, not counting the lost. They may be electing
+// a leader, or have one that this device can't reach, and would acknowledge commits until they heard of the recovery.
+func (h *histories) checkMajorityGone(since time.Time, lost []ids.Device) error {
+	voters, gone := h.Courier.Voters(), slices.Concat(h.Courier.Absent(since), lost)
+	running := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return slices.Contains(gone, d) })
+	others := slices.DeleteFunc(slices.Clone(running), func(d ids.Device) bool { return d == h.Device.Self })
+	if len(running) < council.Majority(voters) || len(others) == 0 {
+		return nil
+	}
+	names, flags := recovery.Name(h.Replica.State().Roster, others)
+	return failure.New(failure.Invalid, "the strand was not recovered, since most of its storage is running, and may have a leader that this device can't reach: %s. "+
+		"See what `strandline doctor` says there. To recover in spite of it, say that it is lost (%s)", names, flags)
 }
 
 // copyFrom takes the pages of a device that needn't be a voter. The caller holds the role lock.
