@@ -14,4 +14,7 @@ A foreign key's action is a step too, and comes between an erased row and its su
 
 **Test.** `TestReplaceIsNotBlamedForATriggersOwnDelete` and `TestATriggerMayPruneAParentTableUnderOrReplace`.
 
-**Still open** for such a parent that is `WITHOUT ROWID`, of which that hook hears nothing: `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` is expected to fail. It refuses too much, but lets nothing past.
+That hook hears nothing of a table `WITHOUT ROWID`. But SQLite's total leaves out erased rows, so none was erased if it has risen by one for each row that changed. In 3,000 random cases that let no erased row past.
+The tests are `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` and `TestNoOtherChangeHidesAnErasedRowWithoutRowID`.
+
+**Still open** for such a parent if the triggers also erase a row elsewhere, or write to a virtual table, whose rows are counted unseen: `TestATriggerMayPruneAParentWithoutRowIDsBesideAVirtualTable` is expected to fail. It refuses too much, but lets nothing past.

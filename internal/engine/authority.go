@@ -82,6 +82,8 @@ type rowWatch struct {
 	// The latest of those rows: its table, and SQLite's total of changes at the time.
 	lastReduced string
 	totalThen   int64
+	// totalDue is what that total comes to if SQLite counts every row that has changed, but for those erased from the target.
+	totalDue int64
 
 	nodes rowSet // see noteNode
 
@@ -95,6 +97,7 @@ func (c *conn) watchRows(p *prepared) (err error) {
 	c.rows = rowWatch{table: p.table, restricted: restricted}
 	c.rows.mayErase = p.class == classChange && p.verb != caps.Delete && !c.world.env.Caps.Has(caps.Schema)
 	if c.rows.mayErase {
+		c.rows.totalDue = c.db.TotalChanges()
 		if c.rows.replacing, err = c.tablesReplaced(p); err != nil {
 			return err
 		}
@@ -178,7 +181,7 @@ func (c *conn) change(p *prepared, args []byte) error {
 	if w.violation == nil && w.given.any && w.checkIDs && p.target.autoIncrement && w.given.high > w.reach {
 		w.violation = errChosenRowID(w.table) // in a row that was skipped
 	}
-	if err := cmp.Or(c.checkErased(), c.clearNodes()); err != nil {
+	if err := cmp.Or(c.checkErased(p), c.clearNodes()); err != nil {
 		c.ended = true
 		return err
 	}
@@ -193,8 +196,10 @@ func (c *conn) change(p *prepared, args []byte) error {
 func (c *conn) noteErasure(row *sqlite3.PreUpdateData) {
 	w, table, deleted := &c.rows, caps.Fold(row.Table), row.Op == sqlite3.AUTH_DELETE
 	switch {
-	case deleted && table == w.table && row.Depth() == 0,
-		!deleted && table == w.lastReduced && c.db.TotalChanges() == w.totalThen:
+	case deleted && table == w.table && row.Depth() == 0:
+		w.erased = addName(w.erased, table)
+		w.totalDue--
+	case !deleted && table == w.lastReduced && c.db.TotalChanges() == w.totalThen:
 		w.erased = addName(w.erased, table)
 	case deleted && slices.Contains(w.replacing, table):
 		w.lastReduced, w.totalThen = table, c.db.TotalChanges()
@@ -213,9 +218,28 @@ func (c *conn) afterRowChange(op sqlite3.AuthorizerActionCode, _, table string, 
 	}
 }
 
-func (c *conn) checkErased() error {
+// countedAllRows reports whether SQLite's total has risen by one for each row that p changed. It leaves out those that REPLACE erases.
+// A virtual table's rows could make up for them, since they are counted and the hook isn't told.
+func (c *conn) countedAllRows(p *prepared) (bool, error) {
+	if c.db.TotalChanges() != c.rows.totalDue {
+		return false, nil
+	}
+	for _, name := range p.writes {
+		if t, err := c.describeTable(name); err != nil || t.virtual {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (c *conn) checkErased(p *prepared) error {
 	if c.rows.doubted != nil {
 		c.db.UpdateHook(nil)
+		if counted, err := c.countedAllRows(p); err != nil {
+			return err
+		} else if counted {
+			clear(c.rows.doubted)
+		}
 	}
 	// A foreign key's action is such a step too, and would come between the two rows.
 	for _, table := range slices.Sorted(maps.Keys(c.rows.doubted)) {
@@ -258,6 +282,7 @@ func (c *conn) mustBeAtomic(p *prepared) bool {
 // act with the schema's authority. So do virtual tables, whose own statements change tables other than the target.
 func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	w := &c.rows
+	w.totalDue++
 	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.doubted != nil) {
 		c.noteErasure(&row)
 	}

@@ -67,9 +67,43 @@ func TestATriggerMayPruneAParentTableUnderOrReplace(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace(t *testing.T) {
-	if _, err := pruneParent(t, " WITHOUT ROWID", 3, 1); err == nil {
+	s, err := pruneParent(t, " WITHOUT ROWID", 3, 1)
+	must(t, err)
+	must(t, s.try(member("eve", "write"), `INSERT OR REPLACE INTO settings VALUES('size', 5, 2)`))
+	s.want(`SELECT id FROM gone`, "1 2")
+	s.exec(`INSERT INTO notes VALUES(5)`)
+	for _, write := range []string{`INSERT OR REPLACE INTO settings VALUES('size', 5, 3)`, `INSERT OR REPLACE INTO settings VALUES('size', 5, 0), ('size', 6, 0)`} {
+		wantFailure(t, s.try(member("eve", "write"), write), failure.Forbidden, "would skip the trigger watch")
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestATriggerMayPruneAParentWithoutRowIDsBesideAVirtualTable(t *testing.T) {
+	s, err := pruneParent(t, " WITHOUT ROWID", 3, 1)
+	must(t, err)
+	s.exec(`CREATE VIRTUAL TABLE names USING fts5(name); CREATE TRIGGER named AFTER INSERT ON settings BEGIN INSERT INTO names VALUES(NEW.name); END`)
+	if s.try(member("eve", "write"), `INSERT OR REPLACE INTO settings VALUES('size', 5, 2)`) == nil {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
+
+// Whatever else a trigger counts as a change, that doesn't make up for a row that REPLACE has erased.
+func TestNoOtherChangeHidesAnErasedRowWithoutRowID(t *testing.T) {
+	for _, step := range []string{
+		`INSERT INTO words VALUES('a')`, `INSERT INTO boxes VALUES(NULL, 1, 2)`, `DELETE FROM words`, `INSERT INTO passage VALUES(1)`, `DELETE FROM passage`,
+		`DELETE FROM plain`, `DELETE FROM keyed`, `INSERT INTO plain SELECT * FROM spare`, `INSERT INTO keyed SELECT * FROM spare`, `UPDATE plain SET id = 9`,
+		`UPDATE keyed SET id = 9`, `INSERT INTO keyed VALUES(1) ON CONFLICT DO UPDATE SET id = 9`, `INSERT INTO counted VALUES(NULL)`, `UPDATE sqlite_sequence SET seq = 9`,
+	} {
+		s := newStrand(t, `CREATE TABLE settings(name PRIMARY KEY); CREATE TABLE log(id INTEGER PRIMARY KEY) WITHOUT ROWID; CREATE TABLE notes(entry REFERENCES log ON DELETE CASCADE);
+			CREATE VIRTUAL TABLE words USING fts5(a); CREATE VIRTUAL TABLE boxes USING rtree(id, low, high); CREATE TABLE counted(id INTEGER PRIMARY KEY AUTOINCREMENT);
+			CREATE TABLE plain(id INTEGER PRIMARY KEY); CREATE TABLE keyed(id INTEGER PRIMARY KEY) WITHOUT ROWID; CREATE TABLE spare(id INTEGER PRIMARY KEY);
+			CREATE VIEW passage AS SELECT 1 AS id; CREATE TRIGGER enters INSTEAD OF INSERT ON passage BEGIN SELECT 1; END; CREATE TRIGGER leaves INSTEAD OF DELETE ON passage BEGIN SELECT 1; END;
+			INSERT INTO log VALUES(1); INSERT INTO notes VALUES(1); INSERT INTO words VALUES('b'); INSERT INTO counted VALUES(1);
+			INSERT INTO plain VALUES(1); INSERT INTO keyed VALUES(1); INSERT INTO spare VALUES(2);
+			CREATE TRIGGER watch BEFORE DELETE ON log BEGIN SELECT 1; END; CREATE TRIGGER record AFTER INSERT ON settings BEGIN INSERT INTO log VALUES(1); `+step+`; END`)
+		t.Run(step, func(t *testing.T) {
+			wantFailure(t, s.try(member("eve", "write"), `INSERT OR REPLACE INTO settings VALUES('size')`), failure.Forbidden, "would skip the trigger watch")
+		})
 	}
 }
