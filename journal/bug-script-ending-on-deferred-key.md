@@ -12,8 +12,10 @@ A model found it by reading, and a test repeated it.
 
 **Test.** `TestAFailedScriptKeepsWhatCameBeforeItsFailure`.
 
-**Open.** A script with no transaction of its own still keeps nothing if it writes again after breaking the key: `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`.
-Its keys are checked only at its end, so nothing names the statement. A trial run that checks after each would, but a keyed repeat could then find another statement and commit a start that the first attempt did not.
-Checking after each in the script's own run would change its program, and so its key, and refuse migrations that mend their keys later. Neither was built.
+**It came back** in a script that wrote again after breaking the key. Its keys are checked only at its end, so nothing named the statement. A trial run that checks after each, and always fails, now finds it: `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`.
+That costs the leader a second run of such a script. If the trial's outcome is unknown, the outbox later lists it as rejected.
+
+**Still open** under an `Idempotency-Key`: `TestAKeyedScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`. A repeat's trial could find another statement, and commit a start that the first attempt did not.
+Checking after each statement in the script's own run would change its program, and so its key, and refuse migrations that mend their keys later.
 
 **No bug.** The script doesn't keep the part of a statement that ends by `OR FAIL`. A statement outside a transaction is all or nothing here, and its error says that it did not commit.

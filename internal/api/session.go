@@ -157,6 +157,9 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 	}
 	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
 	failed := failure.From(err).Statement
+	if failed == 0 && engine.BreaksForeignKey(err) && !needsState && s.key == "" { // a key's repeat might find another statement
+		failed = s.firstToBreakKey(ctx, texts)
+	}
 	if failed == 0 && engine.BreaksForeignKey(err) { // a deferred one, as the script's last write or COMMIT ended
 		failed = min(len(flat)+1, len(texts))
 		for failed > 1 && engine.Classify(texts[failed-1]) == engine.Other && !engine.Writes(texts[failed-1]) {
@@ -170,6 +173,19 @@ func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Ste
 		}
 	}
 	return true, err
+}
+
+// firstToBreakKey returns the number of the statement at which SQLite would find a deferred key broken, or 0 if that can't be told.
+// It tries the script with a last transaction that always fails, which also has keys checked after each statement outside one.
+func (s *stream) firstToBreakKey(ctx context.Context, texts []string) int {
+	trial, err := new(engine.Session).Flattened(append(slices.Clip(texts), "BEGIN", "SELECT require(0, 'only a trial')", "COMMIT"))
+	if err == nil {
+		_, err = s.strand.Batch(ctx, each(trial, bare))
+	}
+	if !engine.BreaksForeignKey(err) || failure.From(err).Statement > len(texts) {
+		return 0
+	}
+	return failure.From(err).Statement
 }
 
 // schema returns the strand's definitions, without waiting for the replica.

@@ -71,15 +71,28 @@ func TestAFailedScriptKeepsWhatCameBeforeItsFailure(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart(t *testing.T) {
-	t.Parallel()
-	db := startBank(t).DB("bank", client.Fresh)
+// keepsStartBeforeBrokenKey runs a script that writes on after it has broken a deferred key.
+func keepsStartBeforeBrokenKey(t *testing.T, key string) bool {
+	t.Helper()
+	d := startBank(t)
+	db := d.DB("bank", client.Fresh)
 	script := "CREATE TABLE child(id REFERENCES accounts DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES (99);" + credit
-	reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{sequence(script), {Op: hrana.Close}}}, "")
+	reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{sequence(script), {Op: hrana.Close}}}, key)
 	check(err)
 	wantCode(t, reply.Responses[0].Err.Failure(), failure.Rejected)
-	if len(must(db.Exec(t.Context(), "SELECT 1 FROM sqlite_schema WHERE name = 'child'")).Rows()) > 0 {
+	d.wantBalances(t, 100, 100)
+	return len(must(db.Exec(t.Context(), "SELECT 1 FROM sqlite_schema WHERE name = 'child'")).Rows()) > 0
+}
+
+func TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	equal(t, keepsStartBeforeBrokenKey(t, ""), true)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestAKeyedScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	if keepsStartBeforeBrokenKey(t, "migration-1") {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }
