@@ -193,6 +193,7 @@ func (t connTx) Commit() error {
 }
 
 func (t connTx) Rollback() error {
+	t.conn.tx.cutShort = t.ctx.Err()
 	err := t.conn.tx.Rollback()
 	t.conn.tx = nil
 	return err
@@ -225,15 +226,25 @@ func (r connResult) RowsAffected() (int64, error) {
 	if n := r.result.RowsAffected(); n >= 0 {
 		return n, nil
 	}
-	return 0, r.result.Err()
+	return 0, r.err()
 }
 
 func (r connResult) LastInsertId() (int64, error) {
 	id, ok := r.result.LastInsertID()
 	if !ok {
-		return 0, cmp.Or(r.result.Err(), errNoRowID)
+		return 0, cmp.Or(r.err(), errNoRowID)
 	}
 	return id, nil
+}
+
+// err says why an effect can't be told. database/sql rolls back as soon as a context ends, so a caller that asks straight
+// after its statement may be too late through no mistake of its own.
+func (r connResult) err() error {
+	err := r.result.Err()
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(r.result.tx.cutShort, err)
 }
 
 var errNoRowID = errors.New("the statement gave no row id: it inserted no row or, inside a transaction, the table has no INTEGER PRIMARY KEY")

@@ -22,6 +22,8 @@ type Tx struct {
 	// managed says that Update or View ends it, and chained that even its rollback is validated.
 	managed, chained bool
 	ended            bool
+	// cutShort is the error of its context, if database/sql has rolled it back for that.
+	cutShort error
 	// unshown is set while a transaction from Begin has given no result or description, and so could take another.
 	unshown *beginning
 }
