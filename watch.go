@@ -62,7 +62,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		err := p.node.Pool().InBackground(ctx, func() (err error) {
 			began := time.Now()
 			r, from, err = s.readWithInputs(ctx, query, level)
-			took = time.Since(began)
+			took = min(time.Since(began), longestRest)
 			return err
 		})
 		// These pass, and an application whose live query had ended would go on showing its last answer.
@@ -82,7 +82,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		if !show(r) {
 			return nil
 		}
-		task.Sleep(ctx, took) // a slow query over a busy table takes half a core at most
+		task.Sleep(ctx, took) // a slow query over a busy table leaves some of its core
 		if r.Position < applied {
 			task.Sleep(ctx, timing.Progress) // the disk has yet to take the change, and no other need follow
 		} else if err := awaitChange(ctx, watcher, from, outboxChanged); err != nil {
@@ -90,6 +90,9 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		}
 	}
 }
+
+// longestRest bounds the pause after a live query has run. Most of the time that it took may have been a frozen process's, or a hung disk's.
+const longestRest = 2 * time.Second
 
 // inputs is what can change a live query's answer.
 type inputs struct {

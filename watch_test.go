@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,4 +137,41 @@ func TestAStaleReadAfterAWriteThatChangedNothingIsCurrentOrSaysSo(t *testing.T) 
 			}
 		})
 	}
+}
+
+// freezing stops, for a minute, the next goroutine that asks it for a value, as a running query does.
+type freezing struct {
+	context.Context //nolint:containedctx // it is one
+	armed           atomic.Bool
+}
+
+func (f *freezing) Value(key any) any {
+	if f.armed.Swap(false) {
+		time.Sleep(time.Minute)
+	}
+	return f.Context.Value(key)
+}
+
+func TestALiveQueryGoesOnSoonAfterItHasStoodStill(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 2, Members: 1}, func(b *busyStrand) {
+		founder, ctx := b.voters[0].Strands()[0], &freezing{Context: b.Context()}
+		next, stop := iter.Pull2(founder.Watch(ctx, strandline.SQL("PRAGMA user_version")))
+		defer stop()
+		show := func(version int) time.Duration {
+			must(founder.Exec(b.Context(), fmt.Sprint("PRAGMA user_version = ", version)))
+			began := time.Now()
+			r, err, _ := next()
+			if must(0, err); r.Rows[0][0] != int64(version) {
+				b.Fatalf("it showed %v for %d", r.Rows, version)
+			}
+			return time.Since(began)
+		}
+		show(1)
+		if ctx.armed.Store(true); show(2) < time.Minute {
+			b.Fatal("the query did not stand still")
+		}
+		if late := show(3); late > 5*time.Second {
+			b.Errorf("it showed the next change after %v", late)
+		}
+	})
 }
