@@ -95,9 +95,13 @@ func (g *Group) appendQueued() {
 		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
 	began, wrote := time.Now(), false
-	err := guarded(func() (err error) {
-		wrote, err = g.write(queued, commit, slack)
-		return err
+	err := guarded(func() error {
+		entries, hard := g.unsaved(queued)
+		if wrote = hard != nil; !wrote {
+			return nil
+		}
+		hard.Commit = &commit
+		return g.write(entries, hard, slack)
 	})
 	g.do(func() {
 		if g.appendDeadline = (time.Time{}); wrote {
@@ -130,7 +134,8 @@ func (g *Group) syncSlack() time.Duration {
 	return slack
 }
 
-func (g *Group) write(queued []*raftpb.Message, commit uint64, slack time.Duration) (wrote bool, err error) {
+// unsaved returns what the log lacks of some appends. The state is nil if it lacks nothing.
+func (g *Group) unsaved(queued []*raftpb.Message) ([]*raftpb.Entry, *raftpb.HardState) {
 	saved := g.Log.State()
 	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote())}
 	var entries []*raftpb.Entry
@@ -146,13 +151,16 @@ func (g *Group) write(queued []*raftpb.Message, commit uint64, slack time.Durati
 		}
 	}
 	if len(entries) == 0 && hard.GetTerm() == saved.GetTerm() && hard.GetVote() == saved.GetVote() {
-		return false, nil
+		return nil, nil
 	}
-	hard.Commit = &commit
+	return entries, hard
+}
+
+func (g *Group) write(entries []*raftpb.Entry, hard *raftpb.HardState, slack time.Duration) error {
 	if err := g.Log.Append(entries, hard); err != nil {
-		return false, err
+		return err
 	}
-	return true, g.Log.SyncWithin(slack)
+	return g.Log.SyncWithin(slack)
 }
 
 func (g *Group) deliver(done []*raftpb.Message) {
