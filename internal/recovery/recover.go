@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
@@ -195,4 +196,21 @@ func (a *Arbiter) summon() {
 			}
 		}
 	})
+}
+
+// AskAdmins has a voter that has been away call the admins that don't vote, since one may have recovered the strand.
+// By now that one calls only once a minute, and until then the old voters would acknowledge commits. It doesn't block.
+func (a *Arbiter) AskAdmins() {
+	const maxAsked = 8
+	r, voters := a.State().Roster, a.Voters.Voters()
+	if r == nil || !council.Has(voters, a.Self) || a.Membership().GetRemoved() {
+		return
+	}
+	admins := r.Active(func(d roster.Device) bool {
+		_, holds, _ := r.Authority(d.ID) // one with no authority holds nothing
+		return holds.Has(caps.Admin) && !council.Has(voters, d.ID)
+	})
+	for _, d := range admins[:min(len(admins), maxAsked)] {
+		a.Voters.Introduce(d.ID)
+	}
 }

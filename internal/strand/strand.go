@@ -178,6 +178,7 @@ func (s *Strand) Start() {
 	}
 	s.submitter.Outbox.Kick()
 	s.histories.arbiter.Start()
+	s.histories.arbiter.AskAdmins()
 }
 
 // ID returns the strand's identity.
