@@ -4,7 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-- Two of seven upgrades under load lost a write or two across a `recover`. Nobody traced them. [consent.md](consent.md) closes four plausible causes.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
