@@ -2,6 +2,8 @@ package strandline_test
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,4 +45,17 @@ func TestAJoinThatACrashLeftUnfinishedCanBeForgotten(t *testing.T) {
 	}
 	must(must(phone.Join(d.ctx, invitation, strandline.JoinOptions{})).Exec(d.ctx, "SELECT 1"))
 	d.is(phone.Forget("market"), strandline.ErrInvalid)
+}
+
+func TestAJoinThatIsForgottenSaysSo(t *testing.T) {
+	d := newTroubled(t, "write")
+	invitation := d.link(d.root.Strand, "write")
+	d.net = simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return 0, true })
+	phone, ended := d.start(vfs.NewMem()), make(chan error, 1)
+	go func() { ended <- errOf(phone.Join(d.ctx, invitation, strandline.JoinOptions{})) }()
+	d.eventually("the join has begun", func() bool { return len(phone.Strands()) == 1 })
+	d.is(phone.Forget("market"), nil)
+	if err := <-ended; !errors.Is(err, strandline.ErrInvalid) || !strings.Contains(err.Error(), "forgotten") {
+		t.Fatal("the join gave", err)
+	}
 }

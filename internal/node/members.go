@@ -132,12 +132,31 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	switch err = s.Admission().Redeem(ctx, j.link, j.memberName); {
 	case err == nil:
 		return s, nil
+	case n.hasForgotten(s):
+		if errors.Is(err, failure.UnknownOutcome) {
+			return nil, failure.New(failure.UnknownOutcome, "%v. If the link has been used, the member stays until an admin removes it", errForgotten)
+		}
+		return nil, errForgotten
 	case readmitted && !errors.Is(err, failure.Removed):
 		return nil, failure.New(failure.UnknownOutcome, "this device has been admitted again, and will finish joining by itself: %v", err)
 	case undo != nil && !s.Admission().Joined() && !errors.Is(err, failure.UnknownOutcome):
 		undo()
 	}
 	return nil, err
+}
+
+var errForgotten = failure.New(failure.Invalid, "the strand was forgotten on this device before the join had finished")
+
+// hasForgotten reports whether a strand has closed because the device has given it up.
+func (n *Node) hasForgotten(s *strand.Strand) bool {
+	select {
+	case <-s.Closed():
+	default:
+		return false
+	}
+	n.changing.Lock() // whoever closed it has then finished
+	defer n.changing.Unlock()
+	return n.hasLeft(s.ID())
 }
 
 // invited returns the strand in which to redeem a link. If it has begun that afresh, undo gives the attempt up.
