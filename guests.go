@@ -33,11 +33,18 @@ type Guest struct {
 	Majority bool `json:"majority"`
 	// Removed says that the strand no longer uses this host, which deletes it when it needs the room.
 	Removed bool `json:"removed,omitempty"`
+	// Error says why the strand can't be opened, if it can't.
+	Error string `json:"error,omitempty"`
 }
 
 // Guests lists the strands that this node stores as a host. It takes a few seconds if some have no majority, and wakes none.
 func (n *Node) Guests(ctx context.Context) (Guests, error) {
-	inner := n.node()
+	inner, guests := n.node(), []Guest{}
+	for _, u := range inner.Unopened() {
+		if !u.Creator.IsZero() {
+			guests = append(guests, Guest{Strand: u.Name, ID: u.ID.String(), Creator: u.Creator.String(), Bytes: u.Bytes, Error: u.Cause.Error()})
+		}
+	}
 	listed := eachStrand(n, func(s *Strand) []Guest {
 		part := s.strand().Strand
 		if !inner.IsGuest(part) {
@@ -53,7 +60,7 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 	limits, usage := inner.HostUsage()
 	barred, err := inner.Barred()
 	return Guests{
-		Guests: append([]Guest{}, slices.Concat(listed...)...), Quota: HostQuota(limits), Bytes: usage.Bytes, Barred: append([]string{}, barred...),
+		Guests: append(guests, slices.Concat(listed...)...), Quota: HostQuota(limits), Bytes: usage.Bytes, Barred: append([]string{}, barred...),
 	}, err
 }
 
@@ -87,10 +94,8 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	var named ids.Strand
 	if err == nil { // an id comes first, since a guest chooses its own name
 		err = changeOnDisk(ctx, inner, true, func() error { return inner.Bar(creator[:], true) })
-	} else if s, missing := inner.Strand(what); missing != nil {
-		err = missing
 	} else {
-		named, err = s.ID(), nil
+		named, err = inner.Find(what)
 	}
 	if err != nil {
 		return nil, err
@@ -100,19 +105,21 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 		err     error
 	}
 	evicted, failures := []Eviction{}, []error(nil)
+	var unopened []outcome
 	for _, u := range inner.Unopened() {
-		if !creator.IsZero() && u.Creator == creator {
-			failures = append(failures, u.Err())
+		if u.ID == named || !creator.IsZero() && u.Creator == creator {
+			err := changeOnDisk(ctx, inner, false, func() error { return inner.EvictUnopened(u, options.force) })
+			unopened = append(unopened, outcome{[]Eviction{{Strand: u.Name, ID: u.ID.String()}}, err})
 		}
 	}
-	for _, o := range eachStrand(n, func(s *Strand) outcome {
+	for _, o := range slices.Concat(unopened, eachStrand(n, func(s *Strand) outcome {
 		part := s.strand().Strand
 		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {
 			return outcome{}
 		}
 		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part, options.force) })
 		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told}}, err}
-	}) {
+	})) {
 		if o.err != nil {
 			failures = append(failures, o.err)
 		} else {
@@ -120,6 +127,8 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 		}
 	}
 	switch {
+	case creator.IsZero() && len(evicted)+len(failures) == 0:
+		return nil, failure.New(ErrOverloaded, "the strand is being deleted or reopened; try again")
 	case len(failures) == 0:
 		return evicted, nil
 	case creator.IsZero():

@@ -53,7 +53,9 @@ func (a *app) showGuests(g strandline.Guests) error {
 	table := screen.Table{Header: []string{"strand", "size", "state", "creator"}, Right: []bool{false, true}}
 	for _, guest := range g.Guests {
 		state := "no majority"
-		if guest.Removed {
+		if guest.Error != "" {
+			state = "can't be opened"
+		} else if guest.Removed {
 			state = "has left"
 		} else if guest.Majority {
 			state = "ok"

@@ -103,9 +103,12 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 	var next *wire.Membership
 	err := n.closeSlot(slot, func() (err error) {
 		// A write may have been queued until the strand closed, and closing leaves those in doubt there too.
-		if err = e.check(s); err == nil {
+		if err = e.check(s); err == nil && e.keepsOutbox {
+			err = outbox.Disown(n.device.Disk, slot.id, s.Member(), n.device.Logger)
+		}
+		if err == nil {
 			next = e.next(s.Membership())
-			err = n.commitErasure(s, e, next)
+			err = n.commitErasure(slot.id, e, next)
 		}
 		slot.closed = slot.closed || err == nil
 		return err
@@ -126,14 +129,34 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 	return n.finishErasure(slot.id)
 }
 
-func (n *Node) commitErasure(s *strand.Strand, e erasure, next *wire.Membership) error {
-	id, disk := s.ID(), n.device.Disk
-	if e.keepsOutbox {
-		if err := outbox.Disown(disk, id, s.Member(), n.device.Logger); err != nil {
-			return err
-		}
+// eraseUnopened forgets a strand that can't be opened, with whatever it holds. It refuses one that has since opened.
+func (n *Node) eraseUnopened(id ids.Strand) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	slot := n.slotOf(id)
+	if slot == nil || n.ctx.Err() != nil {
+		return strand.ErrClosed
 	}
-	batch := disk.NewBatch()
+	slot.opening.Lock()
+	err := errOpenedSince
+	if slot.strand.Load() == nil {
+		err = n.commitErasure(id, erasure{}, forgotten(slot.membership))
+		slot.closed = slot.closed || err == nil
+	}
+	if slot.opening.Unlock(); err != nil {
+		return err
+	}
+	n.device.Network.DropCircle(id)
+	n.device.Witness.UseRelays(id, nil)
+	n.device.Quota.Release(id)
+	n.remove(id, true)
+	return n.finishErasure(id)
+}
+
+var errOpenedSince error = failure.New(failure.Overloaded, "the strand has just opened after all; try again")
+
+func (n *Node) commitErasure(id ids.Strand, e erasure, next *wire.Membership) error {
+	batch := n.device.Disk.NewBatch()
 	if !e.keepsOutbox {
 		outbox.Erase(batch, id)
 	}

@@ -146,6 +146,23 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (told bo
 	return told, n.Forget(s)
 }
 
+// EvictUnopened deletes a guest that can't be opened, and bars it. Nothing can tell what the strand loses by that, so it takes force.
+func (n *Node) EvictUnopened(u Unopened, force bool) error {
+	if u.Creator.IsZero() { // it may be a strand of the device's own member
+		return u.Err()
+	}
+	if !force {
+		return failure.New(failure.Forbidden, "%v. Only a forced eviction deletes it now", u.Err())
+	}
+	if err := n.device.Disk.Writable(); err != nil {
+		return err
+	}
+	if err := n.Bar(u.ID[:], true); err != nil {
+		return err
+	}
+	return n.eraseUnopened(u.ID)
+}
+
 // refuseEviction has a code that no client retries.
 func refuseEviction(s *strand.Strand, why error) error {
 	return failure.New(failure.Forbidden, "%q was not deleted: %v. Its admin can add storage, bring the rest online, or run `hosts remove`. "+

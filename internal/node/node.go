@@ -354,6 +354,23 @@ func (n *Node) Strands() (strands []*strand.Strand) {
 
 // Strand finds a strand by its name on this device, or by its id.
 func (n *Node) Strand(name string) (*strand.Strand, error) {
+	slot, err := n.slotCalled(name)
+	if err != nil {
+		return nil, err
+	}
+	return n.open(slot)
+}
+
+// Find returns the id of the strand that [Node.Strand] would open.
+func (n *Node) Find(name string) (ids.Strand, error) {
+	slot, err := n.slotCalled(name)
+	if err != nil {
+		return ids.Strand{}, err
+	}
+	return slot.id, nil
+}
+
+func (n *Node) slotCalled(name string) (*slot, error) {
 	id, _ := ids.ParseStrand(name) // the zero id names no strand
 	n.mu.RLock()
 	slot := cmp.Or(n.slots[id], n.names[name]) // an inviter chooses the name, which could be another strand's id
@@ -361,7 +378,7 @@ func (n *Node) Strand(name string) (*strand.Strand, error) {
 	if slot == nil {
 		return nil, failure.New(failure.NotFound, "this device is in no strand called %q", name)
 	}
-	return n.open(slot)
+	return slot, nil
 }
 
 func (n *Node) damaged(id ids.Strand) {

@@ -147,9 +147,12 @@ func (n *Node) reconsider() {
 
 // Unopened is a strand that [Node.Strands] leaves out because of a fault.
 type Unopened struct {
+	ID   ids.Strand
 	Name string
 	// Creator is as in [Node.Creator].
 	Creator ids.Device
+	// Bytes is the disk that its pages take.
+	Bytes int64
 	Cause   error
 }
 
@@ -165,7 +168,7 @@ func (n *Node) Unopened() (unopened []Unopened) {
 			n.mu.RLock()
 			name := slot.membership.GetName()
 			n.mu.RUnlock()
-			unopened = append(unopened, Unopened{name, n.recordedCreator(slot.id), err})
+			unopened = append(unopened, Unopened{slot.id, name, n.recordedCreator(slot.id), n.device.Disk.PageFileBytes(slot.id), err})
 		}
 	}
 	return unopened

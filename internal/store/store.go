@@ -165,8 +165,11 @@ func (s *Store) Pages(strand ids.Strand) (*Pages, error) {
 // DropPages deletes a strand's pages. Its snapshots stop working.
 func (s *Store) DropPages(strand ids.Strand) error {
 	p, err := s.Pages(strand)
-	if err != nil {
+	if errors.Is(err, ErrClosed) {
 		return err
+	} else if err != nil { // a file that can't be opened can still be deleted
+		defer s.measureSoon()
+		return s.folder.sub(pagesFolder).remove(strand.String())
 	}
 	err = errors.Join(p.close(), s.folder.sub(pagesFolder).remove(strand.String()))
 	s.measureSoon()
