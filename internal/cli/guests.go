@@ -53,11 +53,12 @@ func (a *app) showGuests(g strandline.Guests) error {
 	table := screen.Table{Header: []string{"strand", "size", "state", "creator"}, Right: []bool{false, true}}
 	for _, guest := range g.Guests {
 		state := "no majority"
-		if guest.Error != "" {
+		switch {
+		case guest.Error != "":
 			state = "can't be opened"
-		} else if guest.Removed {
+		case guest.Removed:
 			state = "has left"
-		} else if guest.Majority {
+		case guest.Majority:
 			state = "ok"
 		}
 		table.Add(guest.Strand, humanize.Bytes(uint64(guest.Bytes)), state, guest.Creator)

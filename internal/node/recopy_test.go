@@ -6,6 +6,7 @@ package node_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // fillingDisk is a file system whose files count against its size.
@@ -78,6 +80,9 @@ func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 	})
 }
 
+// incrementFirst leaves the large rows alone, which a small disk could not save twice.
+const incrementFirst = increment + " WHERE rowid = 1"
+
 // crowdedVoter has a voter with a disk for one copy miss the rewriting of every row. It returns once that disk has filled.
 func (c *cluster) crowdedVoter() *device {
 	const rows = 20
@@ -92,18 +97,28 @@ func (c *cluster) crowdedVoter() *device {
 	voter.wantCount(strand.Stale, 0)
 	time.Sleep(time.Minute)
 	voter.stop()
-	c.eventually("a commit", func() bool { _, err := writer.exec(increment); return err == nil })
+	c.eventually("a commit", func() bool { _, err := writer.exec(incrementFirst); return err == nil })
 	for i := range rows {
 		writer.mustExec(fmt.Sprintf("UPDATE t SET pad = randomblob(1000000) WHERE rowid = %d", i+2))
 	}
 	time.Sleep(10 * time.Minute)
-	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-		return oneWay + time.Duration(len(message))*time.Second/2_000_000, false
+	// This disk refuses no write, so pages must not arrive faster than the voter measures it.
+	var mu sync.Mutex
+	var free time.Time
+	c.net.SetFate(func(_, _ ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
+		if lane != link.Bulk {
+			return oneWay, false
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		free = task.Later(free, time.Now()).Add(time.Duration(len(message)) * time.Second / 4_000_000)
+		return oneWay + time.Until(free), false
 	})
-	voter.startOnDiskOf(42 * megabyte)
+	voter.startOnDiskOf(38 * megabyte)
 	if time.Sleep(20 * time.Second); !voter.warnsOf("disk is full") {
 		c.Fatal("the disk has not filled")
 	}
+	voter.wantCount(strand.Stale, 0)
 	return voter
 }
 
@@ -116,7 +131,7 @@ func (d *device) awaitVacated() {
 func (d *device) wantNeeded() {
 	d.Helper()
 	d.devices[1].crash()
-	d.eventually("a commit that needs it", func() bool { _, err := d.devices[0].exec(increment); return err == nil })
+	d.eventually("a commit that needs it", func() bool { _, err := d.devices[0].exec(incrementFirst); return err == nil })
 	d.wantCount(strand.Fresh, 2)
 }
 

@@ -153,7 +153,7 @@ type Unopened struct {
 	Creator ids.Device
 	// Bytes is the disk that its pages take.
 	Bytes int64
-	Cause   error
+	Cause error
 }
 
 // Err says which strand it is, and has the code of the cause.
