@@ -16,5 +16,8 @@ If all the voters are that small, such a queued write waits until it is cancelle
 
 **What is left.** A follower whose disk can't take the pages still applies them in memory, as `recover` does with entries that may not have committed. A leader judges each write alone, and not several at once.
 
+Two cures for the short disk were weighed, and neither was built. Refusing the entry by its count of pages would refuse a large deletion too, whose blank pages take no memory, and which is how a short disk is freed.
+Giving up part-way through the decoding would leave a committed entry unapplied, so that the strand wouldn't open, and would treat `GOMEMLIMIT` as fatal.
+
 **Tests.** `TestDecodingAWriteTakesLessMemoryThanItsPages`, `TestAHeavyEntryGoesStraightToTheDisk`, `TestAPowerCutDuringAHeavyEntryLosesNothing`, `TestAHeavyEntryThatTheDiskRefusesIsAppliedInMemory`, `TestALeaderRefusesAWriteThatItsMemoryCannotHold`, `TestTheLeadGoesToTheOneVoterWithMemoryForAWrite`.
 `TestAHeavyEntryTakesLittleMemoryOnAShortDisk` is expected to fail. The peaks were measured without a cap.

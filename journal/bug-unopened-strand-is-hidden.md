@@ -6,7 +6,7 @@ A model found this, in the operator's tools.
 
 **Cause.** Whatever went through all the strands saw only those that opened.
 
-**Fix.** Such a strand is a problem to `doctor`, a warning in the node's `status`, and an error from `SyncOnce` and from the eviction of its creator. `guests` still lists only those that open.
+**Fix.** Such a strand is a problem to `doctor`, a warning in the node's `status`, and an error from `SyncOnce` and from the eviction of its creator. `guests` [lists it too](bug-unopened-guest-stays.md).
 
 **Cost.** The node's status has a new field, `warnings`.
 

@@ -20,9 +20,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
-- `guests` leaves out a strand that can't be opened, and its bytes, with no warning. Neither `guests evict --force` nor `forget` can delete one.
+- `forget` [can't delete](bug-unopened-guest-stays.md) a strand that can't be opened.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
-- A join that `forget` cuts short says that the node is closed.
 - With no network, `--expires` [goes by the device's clock](bug-expires-by-wrong-clock.md), as `invitations` always does.
 - The `libsql` package sends no named arguments.
