@@ -124,7 +124,16 @@ func (c *conn) ExecContext(ctx context.Context, text string, args []driver.Named
 
 func (c *conn) QueryContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Rows, error) {
 	r, err := c.run(ctx, text, args)
+	// database/sql would close the rows with the context's error, which says that nothing has committed.
+	if err == nil && c.tx == nil && r.Position != 0 && ctx.Err() != nil && hasWrite(text) {
+		err = failure.New(ErrUnknownOutcome, "the write committed at position %d, but its context ended before its rows could be read", r.Position)
+	}
 	return &connRows{result: r}, err
+}
+
+func hasWrite(script string) bool {
+	texts, _ := engine.Split(script) // it has just run
+	return slices.ContainsFunc(texts, engine.Writes)
 }
 
 // run returns the result of the last statement. Text without arguments may be a script.
