@@ -21,6 +21,15 @@ type credit struct {
 	size, inFlight int
 	// fastest is the shortest round trip so far, and latest the last one.
 	fastest, latest time.Duration
+	// opening is the shortest round trip of a request for an offer, or 0.
+	opening time.Duration
+}
+
+// target is the round trip at which the donor has askAhead of work. A receiver that joins others has seen none without
+// their queue, and would add its own on top. The pages may take a longer way than an offer, so that counts only in part.
+func (c *credit) target() time.Duration {
+	unqueued := min(c.fastest, cmp.Or(c.opening, c.fastest))
+	return max(unqueued+askAhead, c.fastest+askAhead/2)
 }
 
 // chunk is the number of pages that one request should ask for.
@@ -28,12 +37,12 @@ func (c *credit) chunk() int { return min(maxGet, max(2, c.size/requestsInFlight
 
 func (c *credit) hasRoom() bool { return c.inFlight < c.size }
 
-// answered moves the credit towards what would make a round trip askAhead longer than the fastest, but in one
+// answered moves the credit towards what would make a round trip meet the target, but in one
 // it at most doubles, or loses a quarter. ahead is how much was in flight once the request had been sent.
 func (c *credit) answered(pages, ahead int, roundTrip time.Duration) {
 	c.latest, c.fastest = roundTrip, min(roundTrip, cmp.Or(c.fastest, roundTrip))
-	wanted := float64(ahead) * float64(c.fastest+askAhead) / float64(roundTrip)
-	if roundTrip <= c.fastest+askAhead {
+	wanted := float64(ahead) * float64(c.target()) / float64(roundTrip)
+	if roundTrip <= c.target() {
 		wanted = max(wanted, float64(c.size))
 	}
 	c.size = int(max(min(wanted, float64(c.size+pages), maxCredit), float64(c.size-(pages+3)/4), minCredit))

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -230,6 +231,7 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 		from  ids.Device
 		offer *catchuppb.Offer
 		err   *donorError
+		took  time.Duration
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -247,15 +249,19 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 			asked++
 			next = time.After(askNextAfter + slack)
 			calls.Go(func() {
+				began := time.Now()
 				reply, err := f.call(ctx, donor, request, patience)
 				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast || reply.GetOffer().GetCount() > maxOfferedPages) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
-				answers <- answer{donor, reply.GetOffer(), err}
+				answers <- answer{donor, reply.GetOffer(), err, time.Since(began)}
 			})
 		}
 		select {
 		case a := <-answers:
+			if r := f.recordOf(a.from); a.err == nil || a.err.busy() {
+				r.opening = min(a.took, cmp.Or(r.opening, a.took))
+			}
 			if a.err == nil {
 				return a.from, a.offer, nil
 			}

@@ -24,7 +24,8 @@ type source struct {
 
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
-	return &source{device: anchor, credit: credit{size: cmp.Or(f.recordOf(anchor).credit, firstCredit)}}
+	r := f.recordOf(anchor)
+	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}}
 }
 
 // checkSilence returns an error once a storage member has sent nothing for too long. The network resends what is lost,

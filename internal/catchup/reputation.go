@@ -22,6 +22,8 @@ type record struct {
 	pause     time.Duration
 	// credit, if set, is what to start with, since the last transfer from it fell silent.
 	credit int
+	// opening is as in [credit].
+	opening time.Duration
 }
 
 // donorError is a failure that is a donor's rather than this device's.
