@@ -1,0 +1,60 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// The backup lists no other device, but that says nothing of the strand as it is now.
+func TestABackupFromBeforeAnyoneJoinedDoesNotVoteUnwitnessed(t *testing.T) {
+	for name, silence := range map[string]func(r *relays, i int){
+		"its relays are down":        func(r *relays, i int) { r.setDown(i, true) },
+		"its relays have lost marks": func(r *relays, i int) { r.restart(i, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				founder := c.devices[0]
+				founder.stop()
+				backup := founder.snapshot()
+				founder.start()
+				c.join("write").mustExec(increment)
+				time.Sleep(5 * time.Second)
+				founder.stop()
+				c.devices[1].stop()
+				for i := range r.addresses {
+					silence(r, i)
+				}
+				founder.restore(backup)
+				time.Sleep(time.Minute)
+				founder.wantNoQuorum()
+			})
+		})
+	}
+}
+
+func TestAnOnlyDeviceThatWasMovedGoesOnAtItsRelaysWord(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		d := c.devices[0]
+		d.stop()
+		d.copyFolder()
+		d.start()
+		d.mustExec(increment)
+		d.wantCount(strand.Fresh, 1)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-restored-founder-forks-strand.md.
+func TestABackupFromBeforeTheStrandHadARelayDoesNotVote(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		founder := c.devices[0]
+		founder.stop()
+		backup := founder.snapshot()
+		founder.start()
+		c.join("write").mustExec(increment)
+		c.devices[1].stop()
+		founder.restore(backup)
+		founder.wantIncrementLost()
+	})
+}
