@@ -81,7 +81,9 @@ func TestAfterAStopInGoodOrderAChownIsToldFromARestore(t *testing.T) {
 			home := t.TempDir()
 			dir := filepath.Join(home, "data")
 			s := open(t, dir, Options{})
-			if sealed, err := identify(vfs.Default, filepath.Join(dir, sealFile)); err != nil || sealed.Born == 0 {
+			sealed, err := identify(vfs.Default, filepath.Join(dir, sealFile))
+			if ok(t, err); sealed.Born == 0 {
+				runIn(t, dir, `! stat -c %W seal 2>/dev/null | grep '^[1-9]'`) // or the skip would hide that none is read
 				t.Skip("this file system keeps no birth times")
 			}
 			ok(t, put(s, "vote", "old"))
