@@ -185,6 +185,9 @@ func (n *Node) start() (err error) {
 			d.Witness.UseRelays(id, s.membership.GetRelays())
 		}
 	}
+	if d.Quota != nil && n.seatedOnAnotherDisk() {
+		n.spawn(n.askFellows)
+	}
 	d.Witness.Start(d.Network, d.Awake)
 	close(n.ready)
 	n.spawn(func() { n.resumeErasures(unfinished) })

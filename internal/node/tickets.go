@@ -43,6 +43,8 @@ var errNotFiled = errors.New("no relay shows the node's tickets yet")
 // keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle,
 // but not a move to another history: the old ticket would undo that, and its user would have to consent again.
 func (n *Node) keepTickets() {
+	// A relay that loses its records gets back only those that this run has filed. A phone's many starts can't afford that.
+	anew := n.config.Host != nil
 	for tries, rereads := 1, 0; len(n.config.Relays) > 0; tries++ {
 		select {
 		case <-time.After(task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)):
@@ -58,12 +60,12 @@ func (n *Node) keepTickets() {
 			n.device.Logger.Debug("the node's tickets are not read yet", "cause", err)
 		}
 		read, unread := n.ownRelays()
-		if err := n.fileTickets(read[:min(len(read), ticketRelays)]); err != nil {
+		if err := n.fileTickets(read[:min(len(read), ticketRelays)], anew); err != nil {
 			n.device.Logger.Debug("the node's tickets are not filed yet", "cause", err)
 			continue
 		}
 		var retry <-chan time.Time
-		if tries = 0; len(unread) > 0 {
+		if tries, anew = 0, false; len(unread) > 0 {
 			rereads++
 			retry = time.After(task.Backoff(rereads, timing.Sweep, timing.MaxRelayRest))
 		}
@@ -128,7 +130,8 @@ func (n *Node) recall(id ids.Strand) {
 }
 
 // fileTickets reads the relays before it writes to them, and takes back any strand that the disk has lost.
-func (n *Node) fileTickets(relays []string) error {
+// Unless anew is set, it does nothing if they were last seen to have these tickets.
+func (n *Node) fileTickets(relays []string, anew bool) error {
 	if len(relays) == 0 {
 		return errNotFiled
 	}
@@ -137,7 +140,7 @@ func (n *Node) fileTickets(relays []string) error {
 		sum := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %d", records, relays, d.Disk.DiskID(), d.Now().Truncate(refileEvery).Unix()))
 		return sum[:]
 	}
-	if saved, err := d.Disk.Get([]byte{filedKey}); err != nil || bytes.Equal(saved, digest(n.tickets())) {
+	if saved, err := d.Disk.Get([]byte{filedKey}); err != nil || !anew && bytes.Equal(saved, digest(n.tickets())) {
 		return err
 	}
 	filed, err := n.lookUpTickets(relays)
