@@ -11,6 +11,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md).
+- A restored host [doesn't get back](bug-restored-host-misses-strands.md) an idle strand whose ticket and voters it both lacks, until that is next used. In one run of three, an emptied host of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 
 ## Tests
 
