@@ -33,7 +33,7 @@ func (f *fetch) sourceFor(anchor ids.Device) *source {
 func (f *fetch) checkSilence(s *source, now time.Time) error {
 	patience := f.patience
 	if s.latest > 0 {
-		patience = f.patience/2 + max(s.latest-askAhead, s.fastest)
+		patience = f.patience/2 + min(max(s.latest-askAhead, s.fastest), maxPatience) // a round trip may span a freeze of this process
 	}
 	if s.inFlight == 0 || now.Sub(s.heard) < patience {
 		return nil
