@@ -13,3 +13,5 @@ A model found it, testing the core (`core`). **The outage is open.**
 **Why the rest is open.** A follower that passed requests on would have to prove whose they are, since a leader knows a member only by its session. A handover at a member's request needs a new message, and two members that are cut off from different voters would pass the lead back and forth, stalling everyone each time. Neither was tried.
 
 **Tests.** `TestARecoveryIsRefusedBesideAMajorityWhoseLeaderIsOutOfReach`, and `TestAMemberThatReachesEveryVoterButTheLeaderCommits`, which is expected to fail.
+
+**A second try.** At first the refusal counted the last answer of a voter that had just stopped, and `TestAHostThatReturnsAfterARecoveryCanBeAddedAgain` failed in 65 runs of 400. It now searches once more, which makes a refusal 4 s slower, and none of 400 failed.

@@ -80,16 +80,20 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	return h.checkNeed(ctx, lost)
 }
 
-func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) error {
-	began := time.Now()
-	switch _, err := h.Courier.ReadIndex(ctx); {
-	case err == nil:
-		return failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery")
-	case errors.Is(err, failure.NoQuorum):
-		return h.checkMajorityGone(began, lost)
-	default:
-		return err
+// checkNeed searches twice before it refuses on the voters' word, since the first may bring the last word of one that has just stopped.
+func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal error) {
+	for range 2 {
+		began := time.Now()
+		if _, err := h.Courier.ReadIndex(ctx); err == nil {
+			return failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery")
+		} else if !errors.Is(err, failure.NoQuorum) {
+			return err
+		}
+		if refusal = h.checkMajorityGone(began, lost); refusal == nil {
+			break
+		}
 	}
+	return refusal
 }
 
 // checkMajorityGone fails if most voters have said that they vote since a time, not counting the lost. They may be electing
