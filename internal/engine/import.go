@@ -89,7 +89,7 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 			if err := cmp.Or(f.checkUsable(), f.checkWhole(path), tmp.checkCopyOf(f)); err != nil {
 				return err
 			}
-			return f.vacuumInto(target)
+			return f.copyWithRowIDs(ctx, path, target)
 		})
 	}
 	if err == nil {

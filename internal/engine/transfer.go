@@ -166,7 +166,7 @@ func openWholeCopy(ctx context.Context, path string) (io.ReadCloser, error) {
 		if err := f.checkUsable(); err != nil {
 			return err
 		}
-		return f.vacuumInto(target)
+		return f.copyWithRowIDs(ctx, path, target)
 	})
 	if err == nil {
 		file, err = os.Open(target)
