@@ -79,3 +79,23 @@ func TestARejoinInDoubtDoesNotPointToTheOutbox(t *testing.T) {
 		phone.mustExec(increment)
 	})
 }
+
+func TestALinkOutlivesAMoveToAServerWhoseClockWasOnceAhead(t *testing.T) {
+	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
+		founder, server := c.devices[0], c.devices[1]
+		server.clockError.Store(int64(72 * time.Hour))
+		server.stop()
+		server.start()
+		server.stop()
+		server.clockError.Store(0)
+		server.start()
+
+		c.awaitVoters(2, founder, server)
+		link := founder.invite("write")
+		founder.grant(founder, "admin")
+		c.awaitVoters(1, server)
+		link.View = server.strand().View()
+		_, err := c.newDevice().node.Join(c.Context(), link, "phone")
+		c.must(err)
+	})
+}

@@ -41,6 +41,7 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 		return nil, err
 	}
 	secret := binary.BigEndian.AppendUint64(v.Secret[:], uint64(v.byWall.Unix()))
+	secret = append(secret, c.Sole.Voter[:]...)
 	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, secret, c.Position, v.byClocks.Unix()); err != nil {
 		return nil, err
 	}
@@ -259,7 +260,7 @@ func (c *change) whyClosed(id string) error {
 }
 
 func (c *change) expired(v Invitation) bool {
-	return v.lapsed() || v.left(c.Now, c.Latest) <= 0 || !c.Sole.Steady.Before(v.byClocks)
+	return v.lapsed() || v.left(c.Now, c.Latest) <= 0 || c.endedBySteadyClock(v)
 }
 
 // RecoveryKeys returns the recovery keys that would work.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 )
 
 func TestANameIsNobodysID(t *testing.T) {
@@ -66,5 +67,38 @@ func TestALinkAgesWhileTheVotersAreOffAfterAClockWasCorrected(t *testing.T) {
 			}
 			w.is(apply("bob", Redeem(l, key("bob"), "bob"), sole), want)
 		}
+	}
+}
+
+func TestALinkSurvivesAMoveToAnOnlyVoterWhoseClockWasOnceAhead(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		timedBy ids.Device
+		relays  []time.Duration // how far ahead of the voter's wall clock
+		want    error
+	}{
+		"timed by another only voter":      {device("founder"), []time.Duration{0}, nil},
+		"timed by several voters":          {ids.Device{}, []time.Duration{0}, nil},
+		"the relay bears the lead out":     {device("founder"), []time.Duration{day}, failure.InviteExpired},
+		"there is no relay to ask":         {device("founder"), nil, failure.InviteExpired},
+		"set back together with its relay": {device("server"), []time.Duration{0}, failure.InviteExpired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			l := w.link("root", member("write"))
+			apply := func(actor string, op []byte, sole SoleClock) error {
+				w.position++
+				c, r := Context{Strand: strand, Actor: device(actor), Now: w.now, Latest: w.now, Sole: sole, Position: w.position}, w.roster()
+				return w.writer.System(func(s engine.System) error { _, err := r.Apply(s, c, op); return err })
+			}
+			l.Key = key("made before the move")
+			offer := Offer{Kind: NewMember, Key: l.PublicKey(), Lifetime: time.Hour}
+			w.ok(apply("root", Invite(offer), SoleClock{Voter: c.timedBy}))
+			sole := SoleClock{Voter: device("server"), Steady: w.now.Add(day), LeadsSince: w.position}
+			for _, ahead := range c.relays {
+				sole.Relays = append(sole.Relays, w.now.Add(ahead))
+			}
+			w.is(apply("bob", Redeem(l, key("bob"), "bob"), sole), c.want)
+		})
 	}
 }

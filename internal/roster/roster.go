@@ -108,6 +108,8 @@ type Invitation struct {
 	issuedAt int64     // in Unix seconds of the strand's time
 	byClocks time.Time // Expires, as the voters' clocks had it, or Unix time 0 once that has been seen to pass
 	byWall   time.Time // Expires, by the wall clocks as they stood, whatever they had shown before
+	// timedBy is the id of the only voter when it was issued: zeros if there were several, and empty if nothing says.
+	timedBy string
 }
 
 // Authority returns the member that d acts for and what d may do, storage included.

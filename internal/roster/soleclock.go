@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 )
 
 // SoleClock is what a strand's only voter knows of the time besides its wall clock, which no other voter can outvote.
 // It can end an invitation, and never prolong one.
 type SoleClock struct {
+	// Voter is whose clocks these are.
+	Voter ids.Device
 	// Steady is by a clock that never goes back, across restarts too.
 	Steady time.Time
 	// LeadsSince is the position at which the voter last began to lead, which it does at each start.
@@ -20,6 +23,13 @@ type SoleClock struct {
 
 var errExpiredOutside = failure.New(failure.InviteExpired, "the invitation has expired by the clocks of the strand's relays or of this device, "+
 	"though not by that of its only storage device: check those clocks, and ask for a new one")
+
+// endedBySteadyClock reports whether an invitation has run out by the only voter's steady clock. That stays ahead for
+// good once the wall clock has been, so it gives way to the relays' clocks for an invitation that other voters timed.
+func (c *change) endedBySteadyClock(v Invitation) bool {
+	timedElsewhere := v.timedBy != "" && v.timedBy != string(c.Sole.Voter[:])
+	return !c.Sole.Steady.Before(v.byClocks) && (!timedElsewhere || len(c.Sole.Relays) == 0)
+}
 
 // mayHaveMissedTime reports whether the only voter has been stopped since an invitation was made, or has had its clock
 // set back. Time may then have passed that none of its own clocks has counted.

@@ -160,9 +160,10 @@ func (r *Roster) addInvitation(w *row) {
 	secret := next[[]byte](w)
 	v.Secret, v.position, v.issuedAt = w.key(secret), uint64(next[int64](w)), next[int64](w)
 	v.byClocks, v.byWall = time.Unix(next[int64](w), 0).UTC(), never
-	// It follows the secret, where earlier releases neither write nor read it.
+	// These follow the secret, where earlier releases neither write nor read them.
 	if n := len(v.Secret); len(secret) >= n+8 {
 		v.byWall = time.Unix(int64(binary.BigEndian.Uint64(secret[n:])), 0).UTC()
+		v.timedBy = string(secret[n+8:])
 	}
 	r.Invitations = append(r.Invitations, v)
 }

@@ -235,7 +235,7 @@ func (s *Seat) soleClock(leadsSince uint64) func() roster.SoleClock {
 		if len(s.otherVoters()) > 0 {
 			return c
 		}
-		c.Steady, c.LeadsSince = s.Device.Witness.SteadyTime(), leadsSince
+		c.Voter, c.Steady, c.LeadsSince = s.Device.Self, s.Device.Witness.SteadyTime(), leadsSince
 		for _, relay := range s.Device.Network.Relays(s.ID) {
 			if !relay.Time.IsZero() {
 				c.Relays = append(c.Relays, relay.Time)
