@@ -62,6 +62,9 @@ type Options struct {
 	Await func(context.Context)
 	// Reserve, which may be nil, can refuse a state for its size in bytes, or for that of its pages that are in use.
 	Reserve func(bytes, used int64) error
+	// Vet, which may be nil, can refuse a state whose pages are all here, before they replace the present ones.
+	// They have yet to be compared with the checksum.
+	Vet func(ctx context.Context, staged pages.Source, sum pages.Checksum) error
 	// Progress, which may be nil, is called a few times a second from Fetch's goroutine.
 	Progress func(Progress)
 }
@@ -212,6 +215,11 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 	}
 	f.unfinished, f.partial = nil, nil
 	state := offer.GetState()
+	if f.Vet != nil {
+		if err := f.Vet(ctx, stagedState{f.staging.Staging, offer.GetCount()}, pages.Checksum(state.GetChecksum())); err != nil {
+			return err
+		}
+	}
 	err = f.staging.Install(store.Mark{
 		Index: state.GetIndex(), Term: offer.GetTerm(), Position: offer.GetPosition(),
 		Checksum: pages.Checksum(state.GetChecksum()), Meta: offer.GetMeta(),
@@ -221,6 +229,14 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 	}
 	return err
 }
+
+// stagedState is a [pages.Source] of what is about to be installed.
+type stagedState struct {
+	*store.Staging
+	count uint32
+}
+
+func (s stagedState) Count() uint32 { return s.count }
 
 // maxOfferedPages is twice the largest strand. Pages that hold nothing don't travel, so a few bytes can offer any number.
 const maxOfferedPages = 16 << 30 / pages.Size

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -48,12 +50,47 @@ func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	c.offered.Store(nil)
 	err := c.fetch(ctx, catchup.Options{
 		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
-		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed,
+		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed, Vet: c.vet,
 	})
 	if err == nil {
 		c.Copied()
 	}
 	return err
+}
+
+var errOvertaken = errors.New("the storage members' pages lack transactions that its own hold")
+
+// vet keeps a copy from overwriting commits that the strand has lost. A copy leaps over every index at which
+// a checksum would show them. The replica diverges instead, and the next copy finds these pages still staged.
+func (c *Copier) vet(ctx context.Context, staged pages.Source, sum pages.Checksum) error {
+	if c.Facts().Continuable() {
+		switch lacks, err := c.isLackingIn(ctx, staged, sum); {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case err != nil: // the copy may be what mends that
+			c.Log.Warn("the replica could not be compared with the pages that replace it", "error", err)
+		case lacks:
+			c.Replica.Diverge(errOvertaken)
+		}
+	}
+	if c.Replica.MustAbandon() {
+		return errOvertaken
+	}
+	return nil
+}
+
+// isLackingIn reports whether some staged pages are sure not to follow from the replica's.
+func (c *Copier) isLackingIn(ctx context.Context, staged pages.Source, sum pages.Checksum) (bool, error) {
+	head, err := c.Replica.Head()
+	if err != nil {
+		return false, err
+	}
+	defer head.Release()
+	if lacks, err := sequencer.LacksVerdicts(ctx, c.Replica.Pool, head, staged); !lacks || err != nil {
+		return false, err
+	}
+	actual, err := pages.Sum(staged) // wrong pages prove nothing, and won't be installed
+	return actual == sum, err
 }
 
 // awaitNeed holds a copy back while only this device's readers could want it, and it dozes. In moments of a few seconds

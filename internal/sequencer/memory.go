@@ -150,13 +150,17 @@ func (m *memory) load(key sessionName) (*session, error) {
 	}
 	if row != nil {
 		s.row, s.size = column[int64](row, 0), len(column[[]byte](row, 1))
-		state, _ := protowire.ConsumeBytes(column[[]byte](row, 1))
-		if err := wire.Unmarshal(state, &s.Session); err != nil {
+		if err := decodeSession(column[[]byte](row, 1), &s.Session); err != nil {
 			return nil, err
 		}
 	}
 	m.sessions[key] = s
 	return s, nil
+}
+
+func decodeSession(padded []byte, s *wire.Session) error {
+	state, _ := protowire.ConsumeBytes(padded)
+	return wire.Unmarshal(state, s)
 }
 
 func (s *session) find(sequence uint64) (int, bool) {
