@@ -6,7 +6,22 @@ A model found it, testing the core (`core`), with slowed syncs. **It is open.**
 
 **Cause.** The recovery is on disk, and old voters follow any that an admin made and that runs. The same happens if the laptop dies just after a `recover` that succeeded.
 
-**Why it is open.** These were weighed, and none was built.
+**The attempt.** A device that started with a recovery installed, but not entered, left it so. It asked the old voters for a read index, and went back to them if they gave one. Only a repeated `recover` finished the move.
+The device was then stopped at each of the four syncs of a `recover`, to see what became of a later commit:
+
+| Stopped at | Power cut, before | With the attempt | Killed, before | With the attempt |
+|---|---|---|---|---|
+| The first two | Kept | Kept | Kept | Kept |
+| The install's last | Kept | Kept | Lost | Kept |
+| The move's | Lost | Kept | Lost | **Lost** |
+
+So the test below, which only cuts the power, no longer showed the fault. But the tester's script, which kills the real program, still lost all 50 commits in one run of three.
+A process that is killed in its last sync has already written the record, so its disk is that of a `recover` that succeeded. A further record would only move that moment.
+
+The attempt was not kept. It added a state in which the replica is on one history and the device on another for any length of time, and a repeated `recover` would finish an old recovery without a new survey.
+Its first version lost the commits and then left the strand with no voter, since the device took its voters from the replica.
+
+**Other cures.** These were weighed, and not built.
 
 | Cure | Why not |
 |---|---|
