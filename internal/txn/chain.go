@@ -239,6 +239,11 @@ func (m *Manager) sendChain(c *chain) error {
 	if c.err != nil {
 		return c.err
 	}
+	if len(verdicts) == 0 && m.gate.Busy() {
+		// Its callers have all given up. The line has waited for this search, and must not begin another.
+		_, err := m.reader.ReadIndex(ctx)
+		return err
+	}
 	return m.awaitRound(ctx, index, rest)
 }
 

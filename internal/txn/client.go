@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,9 @@ const (
 	// lostAfter is the silence after which a call is taken for lost. A voter that is merely busy has refused it by then.
 	lostAfter = timing.Answer + hedgeAfter
 )
+
+// errUnready stands for a voter's catching_up, which a caller would take to be about its own device.
+var errUnready error = failure.New(failure.Overloaded, "the storage members that were asked are not ready to answer; try again soon")
 
 // RemoteClient has SQL run on the voters, and keeps the outline of a device that has no copy. It is safe for concurrent use.
 type RemoteClient struct {
@@ -133,6 +138,13 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 			reply, answered, err = c.ask(ctx, call, now, remoteTimeout)
 		}
 	}
+	// A majority has answered since, so some voter is ready. The call may have gone to a copy of it, or come as it started.
+	for tries := 1; errors.Is(err, errUnready) && time.Since(began) < timing.Patience; tries++ {
+		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, hedgeAfter/2)) {
+			return nil, answered, context.Cause(ctx)
+		}
+		reply, answered, err = c.ask(ctx, call, c.targets(), remoteTimeout)
+	}
 	c.HeedRemoval(membership, err) // the voter speaks of a fresh state
 	return reply, answered, err
 }
@@ -204,6 +216,9 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 					default: // the network must not wait
 					}
 				})
+				if errors.Is(err, failure.CatchingUp) {
+					err = cmp.Or(context.Cause(ctx), errUnready)
+				}
 				results <- result{reply, attempt{to, call}, err}
 			}(targets[0])
 			pending = append(pending, sentCall{targets[0], time.Now().Add(lostAfter)})

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -41,5 +43,50 @@ func TestARemoteReadWhoseCallsWereAllLostAsksAgain(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// answerAsCopies has the calls that run SQL answered for a while as a copy of a voter does, which has its key and no vote.
+func (w *world) answerAsCopies(span time.Duration) {
+	until := time.Now().Add(span)
+	w.net.SetFate(func(from, to ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
+		e := new(wire.Envelope)
+		must(0, wire.Unmarshal(message, e))
+		delay, lost := w.fate(from, to, lane, message)
+		if call := e.GetCall(); (call.GetRemoteRead() != nil || call.GetStep() != nil) && time.Now().Before(until) {
+			refusal := &wire.Reply{Id: call.GetId(), Failure: wire.FailureOf(replica.ErrCopying)}
+			for _, v := range w.voters {
+				if v.node.Device() == to {
+					server, _ := v.Transactions().NewServer()
+					time.AfterFunc(delay, func() { server.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: refusal}}) })
+				}
+			}
+			lost = true
+		}
+		return delay, lost
+	})
+}
+
+func TestAVotersCatchingUpIsNotPassedOnAsTheCallersOwn(t *testing.T) {
+	for name, read := range map[string]func(*world) error{
+		"a read": func(w *world) error {
+			return errOf(w.phone.Remote(w.Context(), must(engine.OneShot(statements(balance), engine.OneShotOptions{}))))
+		},
+		"a transaction": func(w *world) error { return errOf(w.run(w.begin(onAVoter), balance)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.answerAsCopies(2 * time.Second)
+				w.within(3*time.Second, func() {
+					if err := read(w); err != nil {
+						w.Error(err)
+					}
+				})
+				w.answerAsCopies(time.Minute)
+				w.within(6*time.Second, func() { w.wantCode(read(w), failure.Overloaded) })
+				time.AfterFunc(trip, w.cutOffPhone)
+				w.within(refusalLimit, func() { w.wantCode(read(w), failure.NoQuorum) })
+			})
+		})
 	}
 }

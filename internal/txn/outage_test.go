@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -61,6 +62,35 @@ func TestTheLineIsRefusedWhileItsChainIsInDoubt(t *testing.T) {
 		w.within(refusalLimit, func() { w.wantCode(errOf(w.phone.Transactions().Begin(w.Context(), optimistic)), failure.NoQuorum) })
 		w.wantCode(<-done, failure.UnknownOutcome)
 	})
+}
+
+func TestTheLineWaitsForOneSearchThoughItsChainsCallersGiveUp(t *testing.T) {
+	for name, returns := range map[string]bool{"the majority stays away": false, "it returns": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				w.contend(optimistic, balance)
+				inDoubt, done := w.begin(optimistic), make(chan error)
+				must(w.run(inDoubt, debit))
+				w.cutOffPhone()
+				impatient, cancel := context.WithTimeout(w.Context(), 2*time.Second)
+				defer cancel()
+				go func() { done <- errOf(inDoubt.Finish(impatient, true)) }()
+				if returns {
+					time.AfterFunc(2500*time.Millisecond, func() { w.cut.Store(nil) })
+				}
+				time.Sleep(trip)
+				w.within(refusalLimit, func() {
+					_, err := w.update(optimistic, func(tx *txn.Tx) error { return errOf(w.run(tx, credit)) })
+					if !returns {
+						w.wantCode(err, failure.NoQuorum)
+					} else if err != nil {
+						w.Error(err)
+					}
+				})
+				w.wantCode(<-done, failure.UnknownOutcome)
+			})
+		})
+	}
 }
 
 func TestAColdOptimisticTransactionIsValidatedAsItEnds(t *testing.T) {
