@@ -6,12 +6,12 @@ import (
 	"log/slog"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/noisekey"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/timing/timingtest"
 )
 
 func keyOf(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, 32)) }
@@ -24,20 +24,6 @@ func newSet() *Set {
 	return NewSet(Options{Key: noisekey.New(keyOf(0)), Log: slog.New(slog.DiscardHandler)})
 }
 
-// afterSleep returns the time as a machine reads it after sleeping: only the wall clock has moved.
-// Package time has no way to make one.
-func afterSleep(t *testing.T, before time.Time, slept time.Duration) time.Time {
-	after := before.Add(slept)
-	(*struct {
-		wall      uint64
-		monotonic int64
-	})(unsafe.Pointer(&after)).monotonic -= int64(slept)
-	if after.Sub(before) != 0 || after.Round(0).Sub(before) != slept {
-		t.Fatal("the layout of time.Time has changed")
-	}
-	return after
-}
-
 // A relay forgets a sleeping device, so its first packet must bring the ticket and ask for the reservation again.
 func TestSleepIsNoticedByTheWallClock(t *testing.T) {
 	for slept, want := range map[time.Duration]hop.Kind{time.Second: hop.KindUp, time.Minute: hop.KindTicket, time.Hour: hop.KindTicket} {
@@ -47,7 +33,7 @@ func TestSleepIsNoticedByTheWallClock(t *testing.T) {
 		s.Take()
 		c.confirmed, c.heardAt, c.answeredAt, c.pings = true, now, now, 0
 		c.ticket = hop.NewChecker(noisekey.New(keyOf(1)), hop.Pass{}).Ticket(c.hello.Conn, hop.Identity{}, now)
-		c.Send(afterSleep(t, now, slept), hop.Frame{Type: hop.TypeCall})
+		c.Send(timingtest.Stepped(t, now, slept), hop.Frame{Type: hop.TypeCall})
 		if prefix, _ := hop.ParsePrefix(s.Take().Packets[0].Data); prefix.Kind != want || (c.pings == 1) != (want == hop.KindTicket) {
 			t.Errorf("after %v it sent kind %d and %d pings", slept, prefix.Kind, c.pings)
 		}

@@ -25,7 +25,9 @@ type entry struct {
 	publisher ids.Device
 	source    fairshare.Source
 	sealed    []byte
-	expires   int64
+	// expires keeps its monotonic reading, so that a step of the relay's clock ages no record.
+	// One that was restored from disk has only the wall clock to go by.
+	expires time.Time
 	// serial is different for every filing.
 	serial uint64
 }
@@ -55,7 +57,7 @@ func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now 
 		b.lasting.marks, b.lasting.larger = newStock(maxMarks), newStock(lastingBytes)
 	}
 	b.filed++
-	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime).Unix(), b.filed}
+	fresh := entry{publisher, from, f.Sealed, now.Add(Lifetime), b.filed}
 	if f.Tag.lasts() && len(f.Sealed) > 0 && !b.makeRoomToLast(f.Tag, &fresh) {
 		return false
 	}
@@ -65,7 +67,7 @@ func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now 
 	}
 	switch {
 	case f.Tag.lasts():
-		fresh.expires = now.Add(LastingLifetime).Unix()
+		fresh.expires = now.Add(LastingLifetime)
 		b.lasting.add(place{publisher, f.Tag}, fresh)
 	case b.makeRoom(fresh):
 		b.room.Add(from, fresh.cost())
@@ -116,7 +118,7 @@ func (b *Board) find(tags []Tag, now time.Time) (found []Filing, version uint64)
 	defer b.mu.Unlock()
 	for _, tag := range tags {
 		for _, e := range b.entries[tag] {
-			if e.expires > now.Unix() {
+			if e.expires.After(now) {
 				found, version = append(found, Filing{tag, e.sealed}), version*31+e.serial
 			}
 		}
@@ -124,12 +126,15 @@ func (b *Board) find(tags []Tag, now time.Time) (found []Filing, version uint64)
 	return found, version
 }
 
-// Sweep frees expired records.
+// Sweep frees expired records, and corrects the dates of lasting ones.
 func (b *Board) Sweep(now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for tag := range b.entries {
-		b.remove(tag, func(e entry) bool { return e.expires <= now.Unix() })
+		b.remove(tag, func(e entry) bool { return !e.expires.After(now) })
+		if tag.lasts() {
+			b.redate(tag, now)
+		}
 	}
 }
 

@@ -117,6 +117,17 @@ func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
 	return true
 }
 
+// redate has the records that were filed while the clock was far behind saved again. By their old dates, the relay's next
+// start could find them expired.
+func (b *Board) redate(tag Tag, now time.Time) {
+	const farBehind = 24 * time.Hour
+	for i, e := range b.entries[tag] {
+		if due := now.Add(e.expires.Sub(now)); due.Round(0).Sub(e.expires) > farBehind {
+			b.entries[tag][i].expires, b.lasting.unsaved[place{e.publisher, tag}] = due, struct{}{}
+		}
+	}
+}
+
 // Changes returns what has happened to the lasting records since the last call, for [Board.Restore].
 func (b *Board) Changes() (log []byte) {
 	b.mu.Lock()
@@ -144,7 +155,7 @@ func (b *Board) AllLasting() (log []byte) {
 // appendSaved adds the record at a place, which is empty if it has been removed.
 func (b *Board) appendSaved(log []byte, p place) []byte {
 	e, start := b.entryAt(p), len(log)
-	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(e.expires))
+	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(max(e.expires.Unix(), 0)))
 	log = append(binary.BigEndian.AppendUint16(log, uint16(len(e.sealed))), e.sealed...)
 	return binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
 }

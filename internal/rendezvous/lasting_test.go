@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/timing/timingtest"
 )
 
 func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
@@ -54,5 +55,33 @@ func TestNoOtherRecordCrowdsOutAMark(t *testing.T) {
 		if !board.File(ids.Device{31: n}, 0, Filing{Lasting(Secret{31: n}).tag(ids.Device{}, now), filler[:markSealed]}, now) {
 			t.Fatal("a full board refused mark", n)
 		}
+	}
+}
+
+func TestAStepOfTheRelaysClockAgesNoRecord(t *testing.T) {
+	now := time.Now()
+	booted := timingtest.Stepped(t, now, time.Unix(60, 0).Sub(now))
+	plain, mark := Secret{}.tag(ids.Device{}, now), Lasting(Secret{}).tag(ids.Device{}, now)
+	var board, restarted Board
+	want := func(b *Board, after time.Duration, records int) {
+		t.Helper()
+		b.Sweep(now.Add(after))
+		if found, _ := b.find([]Tag{plain, mark}, now.Add(after)); len(found) != records {
+			t.Errorf("after %v there are %d records, want %d", after, len(found), records)
+		}
+	}
+	board.File(ids.Device{1}, 0, Filing{plain, []byte("record")}, booted)
+	board.File(ids.Device{1}, 0, Filing{mark, []byte("mark")}, booted)
+	log := board.Changes()
+
+	want(&board, Lifetime-time.Minute, 2)
+	restarted.Restore(append(log, board.Changes()...))
+	want(&board, Lifetime, 1)
+	if board.Changes() != nil {
+		t.Error("the mark was saved again though the clock had not stepped again")
+	}
+	for _, b := range []*Board{&board, &restarted} {
+		want(b, LastingLifetime-time.Minute, 1)
+		want(b, LastingLifetime+time.Minute, 0)
 	}
 }

@@ -1,4 +1,4 @@
-// Package timingtest lets a package's tests state how its durations relate.
+// Package timingtest lets a package's tests state how its durations relate, and step the wall clock.
 package timingtest
 
 import (
